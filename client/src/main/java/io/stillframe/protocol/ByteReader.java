@@ -1,0 +1,115 @@
+package io.stillframe.protocol;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what {@link ByteWriter} wrote. Malformed input throws {@link StillframeException} and allocates little. */
+public final class ByteReader {
+    private final ByteBuffer buffer;
+
+    public ByteReader(byte[] bytes) {
+        buffer = ByteBuffer.wrap(bytes);
+    }
+
+    public static StillframeException malformed(String what) {
+        return new StillframeException(ErrorCode.ERR, "malformed message: " + what);
+    }
+
+    public boolean hasMore() {
+        return buffer.hasRemaining();
+    }
+
+    public int readByte() {
+        return require(1).get() & 0xff;
+    }
+
+    public boolean readBoolean() {
+        return readByte() != 0;
+    }
+
+    public long readLong() {
+        return require(Long.BYTES).getLong();
+    }
+
+    public long readVarint() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            int next = readByte();
+            value |= (long) (next & 0x7f) << shift;
+            if (next < 0x80) {
+                return value;
+            }
+        }
+        throw malformed("a number is too long");
+    }
+
+    /** A varint that must fit an int and not be negative. */
+    public int readInt() {
+        long value = readVarint();
+        if (value < 0 || value > Integer.MAX_VALUE) {
+            throw malformed("a number is out of range");
+        }
+        return (int) value;
+    }
+
+    /** The constant whose ordinal is the next byte. */
+    public <E extends Enum<E>> E readEnum(E[] constants) {
+        int ordinal = readByte();
+        if (ordinal >= constants.length) {
+            throw malformed("unknown constant " + ordinal);
+        }
+        return constants[ordinal];
+    }
+
+    public byte[] readBytes() {
+        int length = readInt();
+        require(length);
+        byte[] bytes = new byte[length];
+        buffer.get(bytes);
+        return bytes;
+    }
+
+    public byte @Nullable [] readNullableBytes() {
+        return readBoolean() ? readBytes() : null;
+    }
+
+    public String readString() {
+        return new String(readBytes(), StandardCharsets.UTF_8);
+    }
+
+    public Key readKey() {
+        return Key.of(readBytes());
+    }
+
+    public Span readSpan() {
+        return new Span(readKey(), readKey());
+    }
+
+    public Version readVersion() {
+        return new Version(readKey(), readLong(), readNullableBytes());
+    }
+
+    public <T> List<T> readList(Function<ByteReader, T> readItem) {
+        int count = readInt();
+        require(count);
+        if (count <= 1) {
+            return count == 0 ? List.of() : List.of(readItem.apply(this));
+        }
+        List<T> items = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            items.add(readItem.apply(this));
+        }
+        return items;
+    }
+
+    private ByteBuffer require(int bytes) {
+        if (buffer.remaining() < bytes) {
+            throw malformed("it ends early");
+        }
+        return buffer;
+    }
+}

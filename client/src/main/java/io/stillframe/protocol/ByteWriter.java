@@ -1,0 +1,101 @@
+package io.stillframe.protocol;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the binary form that {@link ByteReader} reads. */
+public final class ByteWriter {
+    private static final int VARINT_BYTES_MAX = 10;
+
+    private ByteBuffer buffer;
+
+    public ByteWriter(int expectedBytes) {
+        buffer = ByteBuffer.allocate(expectedBytes);
+    }
+
+    public ByteWriter writeByte(int value) {
+        reserve(1).put((byte) value);
+        return this;
+    }
+
+    public ByteWriter writeBoolean(boolean value) {
+        return writeByte(value ? 1 : 0);
+    }
+
+    /** Eight bytes, most significant first. */
+    public ByteWriter writeLong(long value) {
+        reserve(Long.BYTES).putLong(value);
+        return this;
+    }
+
+    /** Seven bits a byte, least significant first: short for small numbers that are not negative. */
+    public ByteWriter writeVarint(long value) {
+        reserve(VARINT_BYTES_MAX);
+        long rest = value;
+        while ((rest & ~0x7fL) != 0) {
+            buffer.put((byte) (rest | 0x80));
+            rest >>>= 7;
+        }
+        buffer.put((byte) rest);
+        return this;
+    }
+
+    public ByteWriter writeBytes(byte[] bytes) {
+        writeVarint(bytes.length).reserve(bytes.length).put(bytes);
+        return this;
+    }
+
+    public ByteWriter writeNullableBytes(byte @Nullable [] bytes) {
+        writeBoolean(bytes != null);
+        return bytes == null ? this : writeBytes(bytes);
+    }
+
+    public ByteWriter writeString(String text) {
+        return writeBytes(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public ByteWriter writeKey(Key key) {
+        return writeBytes(key.bytes());
+    }
+
+    public ByteWriter writeSpan(Span span) {
+        return writeKey(span.start()).writeKey(span.end());
+    }
+
+    public ByteWriter writeVersion(Version version) {
+        return writeKey(version.key()).writeLong(version.timestamp()).writeNullableBytes(version.value());
+    }
+
+    public <T> ByteWriter writeList(Collection<T> items, BiConsumer<ByteWriter, T> writeItem) {
+        writeVarint(items.size());
+        for (T item : items) {
+            writeItem.accept(this, item);
+        }
+        return this;
+    }
+
+    public int size() {
+        return buffer.position();
+    }
+
+    public byte[] toBytes() {
+        return Arrays.copyOf(buffer.array(), buffer.position());
+    }
+
+    /** Empties the writer and keeps its memory. */
+    public void clear() {
+        buffer.clear();
+    }
+
+    private ByteBuffer reserve(int bytes) {
+        if (buffer.remaining() < bytes) {
+            int capacity = Math.max(2 * buffer.capacity(), buffer.position() + bytes + 64);
+            buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
+        }
+        return buffer;
+    }
+}

@@ -1,0 +1,12 @@
+package io.stillframe.protocol;
+
+/** A test of one key. If any condition of a write fails, the write changes nothing. */
+public sealed interface Condition {
+    Key key();
+
+    /** The key's live version has this timestamp; 0 means absent or deleted. */
+    record HasVersion(Key key, long timestamp) implements Condition {}
+
+    /** The key has no version, not even a delete, after this timestamp. */
+    record UnchangedSince(Key key, long timestamp) implements Condition {}
+}

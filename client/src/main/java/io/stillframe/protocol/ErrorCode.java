@@ -1,0 +1,31 @@
+package io.stillframe.protocol;
+
+/** Why a request failed. The order is part of the protocol: add new codes last. */
+public enum ErrorCode {
+    /** A bad request. Nothing was written. */
+    ERR,
+    /** A write names keys of more than one group. Nothing was written. */
+    CROSSGROUP,
+    /** A key, value, request or reply is over its limit. Nothing was written. */
+    TOOLARGE,
+    /** The timestamp is older than the retained history. */
+    TOOOLD,
+    /** Nothing was written; safe to retry. */
+    UNAVAILABLE,
+    /** Nothing was written; safe to retry after a pause. */
+    OVERLOADED,
+    /** The write happened once or not at all. */
+    UNKNOWN,
+    /** The caller's role does not allow this. Nothing was written. */
+    NOPERM,
+    /** The timestamp is well ahead of the node's clock. Nothing was written. */
+    FUTURE,
+    /** The keys are being restored. Nothing was written. */
+    RESTORING,
+    /** Internal: this node does not lead, or does not hold, the range. Ask another. */
+    NOT_HERE,
+    /** Internal: the write was issued more than the retry window ago. This attempt wrote nothing. */
+    EXPIRED,
+    /** Internal: a write that this one follows has not been applied. This attempt wrote nothing. */
+    OUT_OF_ORDER
+}

@@ -1,0 +1,21 @@
+package io.stillframe.protocol;
+
+import java.time.Duration;
+
+/** Sizes and times that clients and nodes agree on. */
+public final class Limits {
+    public static final int KEY_BYTES_MAX = 8 << 10;
+    public static final int VALUE_BYTES_MAX = 4 << 20;
+    public static final int REQUEST_BYTES_MAX = 16 << 20;
+
+    /** Room for the largest request together with the headers that replication adds. */
+    public static final int FRAME_BYTES_MAX = 24 << 20;
+
+    /** How long after it was issued a write may still be applied, and so how long its outcome is remembered. */
+    public static final long RETRY_WINDOW_NANOS = Duration.ofSeconds(30).toNanos();
+
+    /** A timestamp further ahead of a node's clock than this is refused as being in the future. */
+    public static final long CLOCK_ALLOWANCE_NANOS = Duration.ofMillis(500).toNanos();
+
+    private Limits() {}
+}

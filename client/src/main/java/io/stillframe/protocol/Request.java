@@ -1,0 +1,86 @@
+package io.stillframe.protocol;
+
+import java.util.List;
+
+/** What a range's leader is asked. The node finds the range from {@link #routingKey()}. */
+public sealed interface Request {
+    /** As a read timestamp: the newest state. */
+    long LATEST = 0;
+
+    /** As a restore job: none. */
+    long NO_JOB = 0;
+
+    Key routingKey();
+
+    /** Reads keys of one range from one snapshot. Answered with {@link Response.Values}. */
+    record Get(List<Key> keys, long asOf) implements Request {
+        @Override
+        public Key routingKey() {
+            return keys.getFirst();
+        }
+    }
+
+    /**
+     * Reads live keys from the span's start, at most to the end of that range. Answered with {@link Response.Rows}.
+     *
+     * @param restoreJob the restore whose fence this scan may pass, or {@link #NO_JOB}
+     */
+    record Scan(Span span, long asOf, int limit, long restoreJob) implements Request {
+        @Override
+        public Key routingKey() {
+            return span.start();
+        }
+    }
+
+    /** Asks for a timestamp at or after every write that the range has acknowledged: {@link Response.Done}. */
+    record Time(Key routingKey) implements Request {}
+
+    /**
+     * One attempt at a write, answered with {@link Response.Written}. A session and a sequence number name the
+     * write, so that it is applied once however many attempts arrive.
+     *
+     * @param settledBelow the session will not retry, or wait for, any write with a lower sequence number
+     * @param issuedAt the client's estimate of cluster time at the first attempt; the same in every attempt
+     * @param after the write is stamped above this: the highest timestamp that the client has seen
+     * @param follows the session's unanswered earlier writes to the same keys, which must be applied first
+     */
+    record Attempt(
+            long session, long sequence, long settledBelow, long issuedAt, long after, long[] follows, Write write)
+            implements Request {
+        @Override
+        public Key routingKey() {
+            return write.routingKey();
+        }
+    }
+
+    /** Closes the span to all but a restore job, as far as the end of the first range: {@link Response.Done}. */
+    record Fence(long job, Span span) implements Request {
+        @Override
+        public Key routingKey() {
+            return span.start();
+        }
+    }
+
+    /**
+     * Writes rows of one range, in key order, behind the job's fence and at a fresh timestamp. A row without a value
+     * deletes its key. Safe to repeat. Answered with {@link Response.Done}.
+     */
+    record Load(long job, List<Version> rows) implements Request {
+        @Override
+        public Key routingKey() {
+            return rows.getFirst().key();
+        }
+    }
+
+    /**
+     * Lifts the job's fence for good, as far as the end of the first range: {@link Response.Done}.
+     *
+     * @param visibleAt a timestamp after every load; reads between the fence's start and this stay refused
+     */
+    record Unfence(long job, Span span, long visibleAt) implements Request {
+        @Override
+        public Key routingKey() {
+            return span.start();
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package io.stillframe.protocol;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What one write made of one key. A null value is a delete. */
+public record Version(Key key, long timestamp, byte @Nullable [] value) {
+    /** Stands for a key with no retained version: a delete at timestamp 0. */
+    public static Version absent(Key key) {
+        return new Version(key, 0, null);
+    }
+
+    public boolean isLive() {
+        return value != null;
+    }
+
+    /** Key and value bytes together. */
+    public int logicalBytes() {
+        return key.length() + (value == null ? 0 : value.length);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Version that
+                && key.equals(that.key)
+                && timestamp == that.timestamp
+                && Arrays.equals(value, that.value);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(key, timestamp);
+    }
+}

@@ -1,0 +1,16 @@
+package io.stillframe.protocol;
+
+import java.util.List;
+
+/**
+ * An atomic change to the keys of one group.
+ *
+ * @param continueOnError whether a failed increment is only that step's result, as in Redis's EXEC; otherwise it
+ *     fails the whole write with {@link ErrorCode#ERR}
+ */
+public record Write(List<Condition> conditions, List<Step> steps, boolean continueOnError) {
+    /** A key that the write names. All of them lie in one range. */
+    public Key routingKey() {
+        return steps.isEmpty() ? conditions.getFirst().key() : steps.getFirst().key();
+    }
+}

@@ -1,0 +1,24 @@
+package io.stillframe.runtime;
+
+import io.stillframe.net.Network;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** Everything that protocol code may take from the machine. The simulator supplies its own. */
+public interface Environment {
+    Loop newLoop(String name);
+
+    /** Threads for work that may block. With one thread, tasks run in order. Callers bound what they queue. */
+    Executor newWorkers(String name, int threads);
+
+    /** A generator for one owner's use. */
+    RandomGenerator newRandom();
+
+    /** Nanoseconds since 1970 by this machine's clock, which may be wrong by any amount. */
+    long wallNanos();
+
+    Network network();
+
+    /** Stops the process at once: an invariant is broken, or the disk has failed. */
+    void halt(Throwable cause);
+}

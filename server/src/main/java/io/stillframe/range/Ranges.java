@@ -1,0 +1,69 @@
+package io.stillframe.range;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Span;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicas on this node, as the layers above see them. Any thread may call these methods, and none blocks.
+ * Futures and callbacks complete on threads that must not be held up, so callers move to their own loop first.
+ */
+public interface Ranges {
+    /** Answers a client's request exactly once. Writes from one thread are ordered as they were made. */
+    void serve(Request request, Consumer<Response> reply);
+
+    /** Takes a frame that a peer gave to its {@link Peers#send}. */
+    void receive(byte[] frame);
+
+    /** Cluster time on this node. It never goes back while the node runs. */
+    long now();
+
+    /** Moves the clock up to a timestamp that another node made. */
+    void observe(long timestamp);
+
+    /** What this node's own replica says about a key's range. */
+    @Nullable
+    Route route(Key key);
+
+    /** The spans whose leases this node holds, and a timestamp at or after every write acknowledged in them. */
+    LeaseTime leaseTime();
+
+    /**
+     * Carries out a change at the range's leader, and completes with the routes that result. Fails with NOT_HERE on
+     * any other node, and with UNAVAILABLE if the change is worth asking for again.
+     */
+    CompletableFuture<List<Route>> change(long rangeId, RangeChange change);
+
+    /** Every replica on this node, the metadata group's included. */
+    CompletableFuture<List<ReplicaStatus>> replicas();
+
+    /**
+     * Offers the directory's descriptor for the start key of one of this node's replicas (or the metadata group's).
+     * If that proves the replica removed or merged away, its data is deleted.
+     */
+    void retireIfObsolete(long rangeId, RangeDescriptor current);
+
+    /** Throws away a follower's data, which is damaged, and has it copied again from the leader. */
+    void discardData(long rangeId);
+
+    /**
+     * While set, the node gives its leases away and takes none, as before a stop or with a full disk. The future
+     * completes when it leads nothing that another node could, or after a few seconds.
+     */
+    CompletableFuture<Void> refuseLeases(boolean refuse);
+
+    /** The most bytes a second that this node sends to build other nodes' replicas. */
+    void setTransferRate(long bytesPerSecond);
+
+    SealedData sealedData();
+
+    /** The result of {@link #leaseTime()}. Adjacent spans are joined. */
+    record LeaseTime(long timestamp, List<Span> spans) {}
+}

@@ -1,0 +1,25 @@
+package io.stillframe.range;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Route;
+import java.util.List;
+
+/**
+ * One replica at one moment. Counters start at 0 when the node starts or the replica is made.
+ *
+ * @param leading whether this replica leads and can serve
+ * @param hasData false while the replica waits for, or receives, a copy
+ * @param lagging on a leader, the members that are down or far behind
+ * @param requests reads and writes that it has served as leader
+ * @param writtenBytes key and value bytes that it has applied
+ * @param sampledKeys the keys of some recent requests
+ */
+public record ReplicaStatus(
+        Route route,
+        boolean leading,
+        boolean hasData,
+        long appliedIndex,
+        List<Integer> lagging,
+        long requests,
+        long writtenBytes,
+        List<Key> sampledKeys) {}

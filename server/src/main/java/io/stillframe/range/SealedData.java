@@ -1,0 +1,27 @@
+package io.stillframe.range;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import io.stillframe.storage.Cursor;
+import io.stillframe.storage.Page;
+import io.stillframe.storage.PageLimits;
+import io.stillframe.storage.Selection;
+import java.util.concurrent.CompletableFuture;
+
+/** History that can no longer change, on leaders and followers alike. Nothing here holds anything of a range's. */
+public interface SealedData {
+    /**
+     * Completes, with its span, once this node's replica of the key's range is sealed at the timestamp. Asks the
+     * leader for an entry if one is needed. Fails with NOT_HERE if there is no such replica, and with UNAVAILABLE
+     * after a few seconds.
+     */
+    CompletableFuture<Span> awaitSealed(Key key, long timestamp);
+
+    /**
+     * Reads one page from a snapshot that lasts only for this call, which waits for the disk. If the replica ends
+     * before {@code end}, so does the page, and it resumes at the boundary. Fails with NOT_HERE unless a replica here
+     * owns the cursor's key and is sealed at {@code selection.to()}; with TOOOLD if GC has passed {@code
+     * selection.from()}; and with RESTORING if {@code selection.to()} falls inside a restore.
+     */
+    Page read(Cursor cursor, Key end, Selection selection, PageLimits limits);
+}

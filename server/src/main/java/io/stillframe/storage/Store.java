@@ -1,0 +1,92 @@
+package io.stillframe.storage;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's versions, and beside them unversioned system rows. One thread, the writer, commits batches; any thread
+ * reads. A crash loses some newest whole batches, but none committed before a {@link #flush()} began. Methods may
+ * wait for the disk unless they say otherwise.
+ */
+public interface Store extends AutoCloseable {
+    /** Starts the writer's next batch. Only one is open at a time. */
+    Batch batch();
+
+    /** The newest version, which may be a delete or {@link Version#absent}. */
+    Version latest(Key key);
+
+    /** Like {@link #latest}, but never waits: null if the answer is not in memory. */
+    @Nullable
+    Version cachedLatest(Key key);
+
+    /** Pins the present state. Cheap. */
+    Snapshot snapshot();
+
+    /** Makes every batch committed so far durable, without holding up the writer. */
+    void flush();
+
+    /** Reads below this are refused. Never waits. */
+    long gcThreshold();
+
+    /** Lets history below the threshold be collected, in the background. A lower value is ignored. Never waits. */
+    void raiseGcThreshold(long threshold);
+
+    /** Says how long history is kept, which sets the width of new time buckets. Never waits. */
+    void setRetentionNanos(long retentionNanos);
+
+    /** Versions that GC has deleted since the store was opened. */
+    long collectedVersions();
+
+    /** About how many key and value bytes the span holds, history included. */
+    long estimateBytes(Span span);
+
+    /** A key that divides the span's bytes about evenly, or null if there is none. */
+    @Nullable
+    Key middleKey(Span span);
+
+    @Override
+    void close();
+
+    /** Changes that become visible together. */
+    interface Batch {
+        /** Adds a version. Each key's versions arrive in rising order, but may be below the GC threshold. */
+        void put(Version version);
+
+        /** The newest version, counting this batch. */
+        Version latest(Key key);
+
+        /** Removes every version in the span, so that it can be filled again with old timestamps. */
+        void clear(Span span);
+
+        void putSystem(Key key, byte[] value);
+
+        void deleteSystem(Key key);
+
+        void clearSystem(Span span);
+
+        /** Raises the GC threshold together with this batch, durably with it. */
+        void raiseGcThreshold(long threshold);
+
+        void commit();
+    }
+
+    /** One unchanging state. One thread at a time uses it. */
+    interface Snapshot extends AutoCloseable {
+        /** History at or above this is whole in the snapshot. */
+        long gcThreshold();
+
+        /** The newest version at or before the timestamp. Fails with TOOOLD below the threshold. */
+        Version get(Key key, long asOf);
+
+        /** A page from the cursor to {@code end}, which is open if empty. Fails with TOOOLD below the threshold. */
+        Page read(Cursor cursor, Key end, Selection selection, PageLimits limits);
+
+        void forEachSystem(Span span, BiConsumer<Key, byte[]> action);
+
+        @Override
+        void close();
+    }
+}

@@ -1,0 +1,37 @@
+package io.stillframe.wal;
+
+import io.stillframe.raft.RaftLog;
+import java.util.Set;
+
+/** A node's write-ahead log. Only the range loop calls it, and callbacks run there. No method blocks. */
+public interface Wal extends AutoCloseable {
+    /** The log of a range; the same object each time. Asking for one writes nothing. */
+    RaftLog log(long rangeId);
+
+    /** The ranges whose logs were ever written. */
+    Set<Long> rangeIds();
+
+    /**
+     * Runs the callback once every change made so far is on disk; later, never from inside this call. Callbacks run
+     * in order. Changes are written only when someone asks, and those made during one fsync share the next.
+     */
+    void sync(Runnable whenDurable);
+
+    /** How many changes to range logs are on disk, over the node's whole life. Witness notes do not count. */
+    long durablePosition();
+
+    /** The highest durable position that a peer is known to have reached, or 0. */
+    long witnessed(int node);
+
+    /** Notes a peer's position if it is higher. Cheap to call often: the next sync writes only the latest. */
+    void witness(int node, long position);
+
+    /** Bytes that wait to be written. */
+    long pendingBytes();
+
+    /** Bytes appended since the log was opened, plus those found in it then. */
+    long writtenBytes();
+
+    @Override
+    void close();
+}
