@@ -1,0 +1,43 @@
+package io.stillframe.backup.api;
+
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Key;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starting and steering jobs. Every call is safe to retry: one that starts a job carries a random {@code requestId},
+ * and a repeat answers with the job that the first made. A {@code uri} or {@code keyFile} that is a path must be
+ * absolute, since the nodes open it.
+ */
+public final class JobCalls {
+    /** As an {@code asOf}: now for a backup or a fingerprint, and the newest covered moment for a restore. */
+    public static final long NEWEST = 0;
+
+    private JobCalls() {}
+
+    public record CreateBackup(
+            long requestId, String uri, @Nullable String keyFile, boolean incremental, long asOf, boolean withHistory)
+            implements Call<JobInfo> {}
+
+    /** An empty prefix restores every key. */
+    public record StartRestore(
+            long requestId, String uri, @Nullable String keyFile, long asOf, Key prefix) implements Call<JobInfo> {}
+
+    /** Hashes the cluster's keys and values. The completed job carries the result. */
+    public record StartFingerprint(long requestId, long asOf) implements Call<JobInfo> {}
+
+    public record ShowJob(long job) implements Call<JobInfo> {}
+
+    public record PauseJob(long job) implements Call<JobInfo> {}
+
+    public record ResumeJob(long job) implements Call<JobInfo> {}
+
+    /** A cancelled restore still shows as running until it has erased its rows. */
+    public record CancelJob(long job) implements Call<JobInfo> {}
+
+    public record ListJobs() implements Call<JobList> {}
+
+    /** Jobs, oldest first. */
+    public record JobList(List<JobInfo> jobs) {}
+}

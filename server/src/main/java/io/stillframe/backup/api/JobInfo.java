@@ -1,0 +1,48 @@
+package io.stillframe.backup.api;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonFormat.Shape;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job as operators see it.
+ *
+ * @param uri the collection; null for a fingerprint
+ * @param from where an incremental's window, or a full backup's history, begins; 0 for other jobs
+ * @param doneBytes key and value bytes that are checkpointed
+ * @param progress an estimate from 0 to 1
+ * @param bytesPerSecond the recent growth of {@code doneBytes}
+ * @param secondsLeft an estimate, if there is one yet
+ * @param waitingFor what holds the job up at present
+ * @param historyHeldSeconds the age of the oldest history that the job keeps from being collected
+ * @param error why the job failed
+ * @param id the backup's name in its collection, once it is complete
+ * @param versions versions exported or restored so far
+ * @param bytes bytes written to, or read from, the collection so far
+ * @param scannedBytes bytes read from the nodes' storage so far
+ * @param fingerprint the result of a complete fingerprint job, whose {@code keys} counts the live keys
+ * @param schedule the schedule that started the job
+ */
+public record JobInfo(
+        long job,
+        JobKind kind,
+        JobState state,
+        @Nullable String uri,
+        @JsonFormat(shape = Shape.STRING) long from,
+        @JsonFormat(shape = Shape.STRING) long asOf,
+        @JsonFormat(shape = Shape.STRING) long startedAt,
+        double elapsedSeconds,
+        long doneBytes,
+        double progress,
+        long bytesPerSecond,
+        @Nullable Long secondsLeft,
+        @Nullable String waitingFor,
+        long historyHeldSeconds,
+        @Nullable String error,
+        @Nullable String id,
+        long versions,
+        long bytes,
+        long scannedBytes,
+        @Nullable String fingerprint,
+        @Nullable Long keys,
+        @Nullable Long schedule) {}

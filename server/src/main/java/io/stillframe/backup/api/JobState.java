@@ -1,0 +1,23 @@
+package io.stillframe.backup.api;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** Where a job stands, as operators see it. */
+public enum JobState {
+    RUNNING,
+    PAUSED,
+    COMPLETE,
+    FAILED,
+    CANCELLED;
+
+    public boolean isFinal() {
+        return this != RUNNING && this != PAUSED;
+    }
+
+    @JsonValue
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,55 @@
+package io.stillframe.backup.api;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonFormat.Shape;
+import io.stillframe.protocol.Call;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Recurring backups. Every call is safe to retry. */
+public final class ScheduleCalls {
+    private ScheduleCalls() {}
+
+    /**
+     * Cron expressions are in UTC and have five fields, or six with the seconds first.
+     *
+     * @param requestId random, and the same in every retry
+     * @param incremental null for full backups only
+     * @param keepNanos how far back restores must stay possible; 0 keeps every backup
+     */
+    public record CreateSchedule(
+            long requestId,
+            String uri,
+            @Nullable String keyFile,
+            String full,
+            @Nullable String incremental,
+            long keepNanos)
+            implements Call<ScheduleInfo> {}
+
+    /** Starts no more backups. Running ones go on, and the collection stays as it is. */
+    public record DropSchedule(long schedule) implements Call<Call.Ok> {}
+
+    public record ListSchedules() implements Call<ScheduleList> {}
+
+    public record ScheduleList(List<ScheduleInfo> schedules) {}
+
+    /**
+     * A schedule as operators see it.
+     *
+     * @param nextIncremental 0 if there will be none
+     * @param lastSuccess the timestamp of its newest complete backup, or 0
+     * @param running its unfinished jobs
+     * @param missed why a backup that was due has not been made, until a later one succeeds
+     */
+    public record ScheduleInfo(
+            long schedule,
+            String uri,
+            String full,
+            @Nullable String incremental,
+            long keepSeconds,
+            @JsonFormat(shape = Shape.STRING) long nextFull,
+            @JsonFormat(shape = Shape.STRING) long nextIncremental,
+            @JsonFormat(shape = Shape.STRING) long lastSuccess,
+            List<Long> running,
+            @Nullable String missed) {}
+}
