@@ -25,4 +25,57 @@
       <version>2.0.20</version>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- Lays out target/dist/lib as in an installed package. bin/stillframe and bin/package build with this. -->
+    <profile>
+      <id>dist</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-jar-plugin</artifactId>
+            <configuration>
+              <outputDirectory>${project.build.directory}/dist/lib</outputDirectory>
+              <archive>
+                <manifest>
+                  <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+                </manifest>
+              </archive>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <configuration>
+              <includeScope>runtime</includeScope>
+            </configuration>
+            <executions>
+              <execution>
+                <id>jars</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>copy-dependencies</goal>
+                </goals>
+                <configuration>
+                  <outputDirectory>${project.build.directory}/dist/lib</outputDirectory>
+                </configuration>
+              </execution>
+              <!-- Otherwise each node unpacks its own copy of RocksDB, and a killed one leaves it behind. -->
+              <execution>
+                <id>native</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>unpack-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeArtifactIds>rocksdbjni</includeArtifactIds>
+                  <includes>librocksdbjni-linux64.so,librocksdbjni-linux-aarch64.so</includes>
+                  <outputDirectory>${project.build.directory}/dist/lib/native</outputDirectory>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>
