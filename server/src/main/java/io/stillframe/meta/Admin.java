@@ -1,0 +1,98 @@
+package io.stillframe.meta;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Key;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The operator's calls. Any node accepts them, and each is safe to repeat. The replies are what users see as JSON. */
+public final class Admin {
+    private Admin() {}
+
+    /** Forms a cluster from the node's join list, unless there is one, and answers once it serves. */
+    public record Init() implements Call<Formed> {}
+
+    public record Formed(String clusterId, boolean alreadyFormed) {}
+
+    /** Asks a node about itself. It answers from the moment that it listens, cluster or no cluster. */
+    public record Describe() implements Call<Description> {}
+
+    /**
+     * One node's own account.
+     *
+     * @param id 0 until it has joined
+     * @param waitingFor why it does not serve yet; null once it does
+     */
+    public record Description(
+            int id,
+            @Nullable String clusterId,
+            boolean serving,
+            @Nullable String waitingFor) {}
+
+    public record GetStatus() implements Call<Status> {}
+
+    /**
+     * The cluster's health. Figures are about a second old.
+     *
+     * @param underReplicatedRanges ranges with fewer live voters than the replication setting asks for
+     * @param unavailableRanges ranges without a live majority
+     * @param warnings what an operator should look at, such as a missed backup
+     */
+    public record Status(
+            String clusterId,
+            int metaLeader,
+            List<Integer> metaVoters,
+            int ranges,
+            int underReplicatedRanges,
+            int unavailableRanges,
+            @JsonFormat(shape = JsonFormat.Shape.STRING) long gcThreshold,
+            List<NodeStatus> nodes,
+            List<Protection> protections,
+            List<String> warnings) {}
+
+    /** Lists every node that has not been removed. */
+    public record ListNodes() implements Call<Nodes> {}
+
+    public record Nodes(List<NodeStatus> nodes) {}
+
+    /** Starts moving a node's replicas and leases to others, or with {@code undo} lets it take them again. */
+    public record DrainNode(int id, boolean undo) implements Call<NodeStatus> {}
+
+    /** Forgets a node for good. Refused while it is live and holds replicas, or while a range cannot do without it. */
+    public record RemoveNode(int id) implements Call<Call.Ok> {}
+
+    public record ListRanges() implements Call<RangeList> {}
+
+    public record RangeList(List<RangeInfo> ranges) {}
+
+    /** One range. An empty end is open, and the leader is 0 if none is known. */
+    public record RangeInfo(
+            long id,
+            Key start,
+            Key end,
+            int leader,
+            List<Integer> replicas,
+            List<Integer> learners,
+            boolean pinned,
+            long bytes,
+            long requestsPerSecond) {}
+
+    /** Makes each key start a range. Answers with those ranges. */
+    public record SplitRanges(List<Key> keys) implements Call<RangeList> {}
+
+    /** Removes the boundary at the key, moving replicas first if need be. Answers with the range that holds the key. */
+    public record MergeRanges(Key key) implements Call<RangeList> {}
+
+    /** Moves the lease of the key's range to a node, giving it a replica first if need be. Answers with that range. */
+    public record MoveLease(Key key, int to) implements Call<RangeList> {}
+
+    public record ListSettings() implements Call<SettingList> {}
+
+    public record SettingList(List<SettingInfo> settings) {}
+
+    public record SettingInfo(String name, String value, String defaultValue, String meaning) {}
+
+    /** Changes a setting, and answers once the live nodes have it. */
+    public record SetSetting(String name, String value) implements Call<SettingInfo> {}
+}

@@ -1,0 +1,62 @@
+package io.stillframe.meta;
+
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Span;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * One term as the metadata leader, for services that run beside it, on the control loop. What it shows includes
+ * commits that are still on their way. When the term ends, throw away everything built on it.
+ */
+public interface MetaLeader {
+    /** Higher for every later leader. */
+    long term();
+
+    /** Whether the term goes on, and no other node can have become leader. */
+    boolean isLeading();
+
+    CompletableFuture<Void> ended();
+
+    /** Runs a task again and again until the term ends. */
+    void repeat(Duration period, Runnable task);
+
+    /** Loads a table. Ask once a term for each name, which has no slash. */
+    <T> Table<T> table(String name, Class<T> rowType);
+
+    /** Starts an atomic change to tables and protections. */
+    Changes changes();
+
+    /**
+     * Answers a kind of call during this term. A reply is held until every commit begun before it is durable, so a
+     * handler may answer from memory.
+     */
+    <R, C extends Call<R>> void handle(Class<C> type, Function<C, CompletableFuture<R>> handler);
+
+    Settings settings();
+
+    /** The oldest timestamp that can still be protected. */
+    long gcThreshold();
+
+    List<Protection> protections();
+
+    /** Every node that has not been removed, by id. */
+    List<NodeStatus> nodes();
+
+    /** Whether the node has reported in the last few seconds. A new leader gives each node that long. */
+    boolean isLive(int node);
+
+    /** The directory's hint for a key. There always is one, but it may be out of date. */
+    Route route(Key key);
+
+    /** Hints that tile the span, in key order. The first and last may reach beyond it. */
+    List<Route> routes(Span span);
+
+    /** Adds a source of warnings to {@code status}, such as missed backups. */
+    void addWarnings(Supplier<List<String>> source);
+}

@@ -1,0 +1,43 @@
+package io.stillframe.meta;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** A node as the metadata leader sees it. The figures are from its last report. */
+public record NodeStatus(
+        int id,
+        String addr,
+        String zone,
+        boolean live,
+        State state,
+        int replicas,
+        int leases,
+        long requestsPerSecond,
+        long collectedVersions,
+        Exports exports,
+        DiskUse disk) {
+
+    /** A node's place in the cluster, whether or not it is running. */
+    public enum State {
+        ACTIVE,
+        DRAINING,
+        /** A node with an empty disk has taken its address, so it will never be back. */
+        REPLACED,
+        REMOVED;
+
+        public boolean mayReturn() {
+            return this == ACTIVE || this == DRAINING;
+        }
+
+        @JsonValue
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** Exports that hold a slot on the node, and ranges that wait for one. */
+    public record Exports(int running, int queued) {
+        public static final Exports NONE = new Exports(0, 0);
+    }
+}

@@ -1,0 +1,151 @@
+package io.stillframe.meta;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * One cluster setting: its name, default and valid values.
+ *
+ * @param <T> the parsed value
+ */
+public final class Setting<T> {
+    private static final SortedMap<String, Setting<?>> BY_NAME = new TreeMap<>();
+
+    public static final Setting<Integer> EXPORT_SLOTS =
+            define("export.slots", "4", count(1, 64), "Exports at once on a node, over all jobs");
+    public static final Setting<Long> EXPORT_RATE =
+            define("export.rate", "200MiB", rate("1KiB"), "Most bytes a second that a node reads for exports");
+    public static final Setting<Long> EXPORT_PAGE_SIZE =
+            define("export.page-size", "1MiB", size("1KiB", "16MiB"), "Bytes in a page");
+    public static final Setting<Duration> HISTORY_RETENTION =
+            define("history.retention", "4h", duration("2s"), "How long overwritten versions stay readable");
+    public static final Setting<Duration> HISTORY_MAX_HOLD =
+            define("history.max-hold", "48h", duration("1s"), "A job that holds history back for longer fails");
+    public static final Setting<Long> RANGE_MAX_SIZE =
+            define("range.max-size", "512MiB", size("64KiB", "64GiB"), "A larger range splits");
+    public static final Setting<Integer> RANGE_MAX_LOAD = define(
+            "range.max-load",
+            "5000",
+            count(10, 1_000_000_000),
+            "A range with more requests a second splits, if that can spread the load");
+    public static final Setting<Duration> RANGE_MERGE_AFTER = define(
+            "range.merge-after", "5m", duration("1s"), "How long neighbours stay small and cold before they merge");
+    public static final Setting<Integer> REPLICATION_FACTOR =
+            define("replication.factor", "3", Setting::parseFactor, "Replicas of each range: 3 or 5");
+    public static final Setting<Long> TRANSFER_RATE = define(
+            "replication.transfer-rate",
+            "64MiB",
+            rate("64KiB"),
+            "Most bytes a second that a node sends to build other nodes' replicas");
+    public static final Setting<Duration> DEAD_AFTER = define(
+            "replication.dead-after",
+            "2m",
+            duration("5s"),
+            "How long a node is silent before its replicas are rebuilt");
+    public static final Setting<Boolean> BALANCE = define(
+            "placement.balance",
+            "on",
+            Setting::parseSwitch,
+            "Whether ranges split, merge and move to even out load; repairs and splits by size always go on");
+
+    private final String name;
+    private final String defaultText;
+    private final Function<String, T> parser;
+    private final String meaning;
+
+    private Setting(String name, String defaultText, Function<String, T> parser, String meaning) {
+        this.name = name;
+        this.defaultText = defaultText;
+        this.parser = parser;
+        this.meaning = meaning;
+    }
+
+    public String name() {
+        return name;
+    }
+
+    static Collection<Setting<?>> all() {
+        return Collections.unmodifiableCollection(BY_NAME.values());
+    }
+
+    static Setting<?> named(String name) {
+        Setting<?> setting = BY_NAME.get(name);
+        if (setting == null) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "there is no setting '" + name + "'; the settings are " + String.join(", ", BY_NAME.keySet()));
+        }
+        return setting;
+    }
+
+    String defaultText() {
+        return defaultText;
+    }
+
+    Admin.SettingInfo describe(String value) {
+        return new Admin.SettingInfo(name, value, defaultText, meaning);
+    }
+
+    T parse(String text) {
+        try {
+            return parser.apply(text);
+        } catch (StillframeException bad) {
+            throw new StillframeException(ErrorCode.ERR, name + ": " + bad.getMessage());
+        }
+    }
+
+    private static <T> Setting<T> define(String name, String defaultText, Function<String, T> parser, String meaning) {
+        Setting<T> setting = new Setting<>(name, defaultText, parser, meaning);
+        BY_NAME.put(name, setting);
+        return setting;
+    }
+
+    private static Function<String, Integer> count(int least, int most) {
+        return between(Units::parseCount, Integer.toString(least), Integer.toString(most))
+                .andThen(Math::toIntExact);
+    }
+
+    private static Function<String, Long> size(String least, String most) {
+        return between(Units::parseBytes, least, most);
+    }
+
+    private static Function<String, Long> rate(String least) {
+        return between(Units::parseRate, least, "unlimited");
+    }
+
+    private static Function<String, Duration> duration(String least) {
+        return between(Units::parseDuration, least, "3650d");
+    }
+
+    private static <T extends Comparable<T>> Function<String, T> between(
+            Function<String, T> parser, String least, String most) {
+        return text -> {
+            T value = parser.apply(text);
+            if (value.compareTo(parser.apply(least)) < 0 || value.compareTo(parser.apply(most)) > 0) {
+                throw Units.expected("a value from " + least + " to " + most, text);
+            }
+            return value;
+        };
+    }
+
+    private static Integer parseFactor(String text) {
+        return switch (text) {
+            case "3", "5" -> Integer.valueOf(text);
+            default -> throw Units.expected("3 or 5", text);
+        };
+    }
+
+    private static Boolean parseSwitch(String text) {
+        return switch (text) {
+            case "on" -> true;
+            case "off" -> false;
+            default -> throw Units.expected("on or off", text);
+        };
+    }
+}

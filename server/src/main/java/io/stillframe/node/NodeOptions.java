@@ -1,0 +1,29 @@
+package io.stillframe.node;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to run a node.
+ *
+ * @param listen {@code host:port} of the native protocol; Redis is on the next port, and HTTP on the one after
+ * @param advertise the host (or {@code host:port}) by which others reach this node, if not the one it listens on
+ * @param join native addresses of a few nodes, the same list everywhere; it may include this node
+ * @param zone the failure domain, or empty for none
+ * @param insecure whether to allow addresses other than loopback without TLS
+ * @param certsDir where the TLS certificates are, or null for no TLS
+ * @param memoryBytes memory outside the Java heap for the store's caches and write buffers; 0 picks a default
+ */
+public record NodeOptions(
+        Path dir,
+        String listen,
+        @Nullable String advertise,
+        List<String> join,
+        String zone,
+        boolean insecure,
+        @Nullable Path certsDir,
+        long memoryBytes) {
+    public static final int RESP_PORT_OFFSET = 1;
+    public static final int HTTP_PORT_OFFSET = 2;
+}
