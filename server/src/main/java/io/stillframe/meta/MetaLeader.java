@@ -57,6 +57,12 @@ public interface MetaLeader {
     /** Hints that tile the span, in key order. The first and last may reach beyond it. */
     List<Route> routes(Span span);
 
+    /**
+     * Prepares for a bulk load: makes each key's group start a range, unpinned, and gives placement a few seconds to
+     * spread those ranges over the nodes while they are empty.
+     */
+    CompletableFuture<Void> splitAndScatter(List<Key> keys);
+
     /** Adds a source of warnings to {@code status}, such as missed backups. */
     void addWarnings(Supplier<List<String>> source);
 }

@@ -13,6 +13,7 @@ public record NodeStatus(
         int replicas,
         int leases,
         long requestsPerSecond,
+        long writeP99Micros,
         long collectedVersions,
         Exports exports,
         DiskUse disk) {
