@@ -23,6 +23,15 @@ public final class Setting<T> {
             define("export.rate", "200MiB", rate("1KiB"), "Most bytes a second that a node reads for exports");
     public static final Setting<Long> EXPORT_PAGE_SIZE =
             define("export.page-size", "1MiB", size("1KiB", "16MiB"), "Bytes in a page");
+    public static final Setting<Boolean> EXPORT_ADAPTIVE = define(
+            "export.throttle",
+            "adaptive",
+            either("adaptive", "fixed"),
+            "Whether exports slow down below export.rate while writes are slow: adaptive or fixed");
+    public static final Setting<Boolean> EXPORT_FROM_FOLLOWERS = define(
+            "export.from", "followers", either("followers", "leaders"), "Who is asked to export: followers or leaders");
+    public static final Setting<Long> RESTORE_RATE =
+            define("restore.rate", "unlimited", rate("1KiB"), "Most bytes a second that a node loads for restores");
     public static final Setting<Duration> HISTORY_RETENTION =
             define("history.retention", "4h", duration("2s"), "How long overwritten versions stay readable");
     public static final Setting<Duration> HISTORY_MAX_HOLD =
@@ -51,7 +60,7 @@ public final class Setting<T> {
     public static final Setting<Boolean> BALANCE = define(
             "placement.balance",
             "on",
-            Setting::parseSwitch,
+            either("on", "off"),
             "Whether ranges split, merge and move to even out load; repairs and splits by size always go on");
 
     private final String name;
@@ -141,11 +150,12 @@ public final class Setting<T> {
         };
     }
 
-    private static Boolean parseSwitch(String text) {
-        return switch (text) {
-            case "on" -> true;
-            case "off" -> false;
-            default -> throw Units.expected("on or off", text);
+    private static Function<String, Boolean> either(String yes, String no) {
+        return text -> {
+            if (!text.equals(yes) && !text.equals(no)) {
+                throw Units.expected(yes + " or " + no, text);
+            }
+            return text.equals(yes);
         };
     }
 }

@@ -1,0 +1,84 @@
+package io.stillframe.backup.admission;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/**
+ * Finds the export rate that foreground writes do not notice. It compares their p99 in each period with their usual
+ * p99, backs off quickly when that has risen, and speeds up slowly when it has not.
+ *
+ * <p>The usual p99 is learnt while nothing is exported, and also at the floor: what is still slow there is not slow
+ * because of exports. The floor holds whatever the latency, since a starved backup fails just as a stalled write does.
+ */
+final class AdaptiveRate {
+    static final Duration PERIOD = Duration.ofMillis(250);
+
+    /** Reads 40 TB on 60 nodes in six hours. */
+    static final long FLOOR_BYTES_PER_SECOND = 31_000_000;
+
+    /** Exports lose time between pages, so the bucket must fill a little faster to deliver the floor. */
+    private static final double LOWEST_RATE = FLOOR_BYTES_PER_SECOND * 1.05;
+
+    private static final double BACK_OFF = 0.6;
+    private static final double SPEED_UP = 1.15;
+    private static final double TOLERATED_RISE = 1.25;
+    private static final long TOLERATED_RISE_MICROS = 1_000;
+    private static final double LEARNING_WEIGHT_IDLE = 0.2;
+    private static final double LEARNING_WEIGHT_AT_FLOOR = 0.02;
+    private static final int SAMPLES_MIN = 20;
+    private static final int QUIET_PERIODS = 4;
+
+    private final Recorder recorder = new Recorder(2);
+    private final Histogram samples = new Histogram(2);
+    private Histogram interval = recorder.getIntervalHistogram();
+    private int periodsSampled;
+    private double usualMicros;
+    private double rate = ByteRate.UNLIMITED;
+
+    /** Any thread may call this. */
+    void recordWriteLatency(long nanos) {
+        recorder.recordValue(Math.max(0, TimeUnit.NANOSECONDS.toMicros(nanos)));
+    }
+
+    long bytesPerSecond() {
+        return (long) rate;
+    }
+
+    /** Ends a period in which exports ran, or waited, and scanned this many bytes. */
+    void endPeriod(boolean exporting, long scannedBytes) {
+        interval = recorder.getIntervalHistogram(interval);
+        samples.add(interval);
+        periodsSampled++;
+        if (samples.getTotalCount() >= SAMPLES_MIN) {
+            adapt(samples.getValueAtPercentile(99), exporting, scannedBytes * 1e9 / PERIOD.toNanos());
+        } else if (periodsSampled >= QUIET_PERIODS) {
+            // With next to no writes, there is nobody to disturb.
+            rate = ByteRate.UNLIMITED;
+        } else {
+            return;
+        }
+        samples.reset();
+        periodsSampled = 0;
+    }
+
+    private void adapt(long p99Micros, boolean exporting, double scannedPerSecond) {
+        if (!exporting) {
+            learn(p99Micros, LEARNING_WEIGHT_IDLE);
+            // The next export starts gently, because there is traffic.
+            rate = LOWEST_RATE;
+        } else if (p99Micros <= Math.max(usualMicros * TOLERATED_RISE, usualMicros + TOLERATED_RISE_MICROS)) {
+            // Never far above what is in use, or the first steps back would change nothing.
+            rate = Math.max(LOWEST_RATE, Math.min(rate * SPEED_UP, 2 * scannedPerSecond));
+        } else if (rate > LOWEST_RATE) {
+            rate = Math.max(LOWEST_RATE, Math.min(rate, scannedPerSecond) * BACK_OFF);
+        } else {
+            learn(p99Micros, LEARNING_WEIGHT_AT_FLOOR);
+        }
+    }
+
+    private void learn(long p99Micros, double weight) {
+        usualMicros = usualMicros == 0 ? p99Micros : usualMicros + weight * (p99Micros - usualMicros);
+    }
+}

@@ -1,0 +1,187 @@
+package io.stillframe.backup.admission;
+
+import io.stillframe.range.SealedData;
+import io.stillframe.runtime.Invariants;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's export queue. A page waits here for a slot and for bytes, and only then runs, on a worker, with the {@link
+ * Permit} that lets it open a snapshot. An export that queued while it held a range would block a split, and every
+ * write behind that split; here it has no means to get hold of anything before its turn.
+ *
+ * <p>A slot lasts until the page has been written out, so slots times the page size bounds the memory in pages. Jobs
+ * take turns page by page, so a short job never waits for a long one to end.
+ */
+public final class Admission implements AutoCloseable {
+    /** What is done with one page. It runs on a worker, and may wait for the disk and the destination. */
+    public interface PageWork<T> {
+        T run(Permit permit) throws Exception;
+    }
+
+    private record Waiter<T>(PageWork<T> work, CompletableFuture<T> result) {}
+
+    private final Loop loop;
+    private final Executor workers;
+    private final SealedData data;
+    private final ByteRate rate;
+    private final AdaptiveRate adaptive = new AdaptiveRate();
+    private final Loop.Timer adapting;
+
+    /** Waiters by job, in the order of the jobs' turns. */
+    private final SequencedMap<Long, Deque<Waiter<?>>> turns = new LinkedHashMap<>();
+
+    private ExportLimits limits;
+    private Loop.@Nullable Timer wakeUp;
+    private int running;
+    private long scannedBytes;
+    private long scannedBytesBeforePeriod;
+
+    public Admission(Loop loop, Executor workers, SealedData data, ExportLimits limits) {
+        this.loop = loop;
+        this.workers = workers;
+        this.data = data;
+        this.limits = limits;
+        this.rate = new ByteRate(loop);
+        this.rate.set(limits.bytesPerSecond());
+        this.adapting = loop.repeat(AdaptiveRate.PERIOD, this::adapt);
+    }
+
+    /**
+     * Queues one page's work, and completes on the control loop. Only that loop may ask. A snapshot is only ever open
+     * on a worker and a range is only ever held on the range loop, so asking while holding either fails at once.
+     */
+    public <T> CompletableFuture<T> submit(long job, PageWork<T> work) {
+        Invariants.check(loop.inLoop(), "an export queues on the control loop, holding no snapshot and no range");
+        Waiter<T> waiter = new Waiter<>(work, new CompletableFuture<>());
+        turns.computeIfAbsent(job, _ -> new ArrayDeque<>()).add(waiter);
+        admit();
+        return waiter.result();
+    }
+
+    /** Cancels the job's pages that are still waiting. */
+    public void withdraw(long job) {
+        Deque<Waiter<?>> waiters = turns.remove(job);
+        if (waiters != null) {
+            waiters.forEach(waiter -> waiter.result().cancel(false));
+        }
+    }
+
+    /** Takes effect at once, also for pages that are waiting. */
+    public void configure(ExportLimits newLimits) {
+        limits = newLimits;
+        applyRate();
+    }
+
+    public ExportLimits limits() {
+        return limits;
+    }
+
+    /** Tells the adaptive throttle how long a foreground write took. Any thread may call this; it never waits. */
+    public void recordWriteLatency(long nanos) {
+        adaptive.recordWriteLatency(nanos);
+    }
+
+    /** Slots in use. */
+    public int running() {
+        return running;
+    }
+
+    /** Bytes that exports have read from storage since the node started. */
+    public long scannedBytes() {
+        return scannedBytes;
+    }
+
+    /** The rate in force, which the adaptive throttle may hold below the ceiling. */
+    public long bytesPerSecond() {
+        return limits.adaptive()
+                ? Math.min(limits.bytesPerSecond(), adaptive.bytesPerSecond())
+                : limits.bytesPerSecond();
+    }
+
+    /** Whether the job has a page in the queue. */
+    public boolean isWaiting(long job) {
+        return turns.containsKey(job);
+    }
+
+    /** Whether the queue is held up by the rate, with a slot free. */
+    public boolean isThrottled() {
+        return wakeUp != null;
+    }
+
+    @Override
+    public void close() {
+        adapting.cancel();
+    }
+
+    private void adapt() {
+        long scanned = scannedBytes - scannedBytesBeforePeriod;
+        scannedBytesBeforePeriod = scannedBytes;
+        adaptive.endPeriod(scanned > 0 || running > 0 || !turns.isEmpty(), scanned);
+        applyRate();
+    }
+
+    private void applyRate() {
+        rate.set(bytesPerSecond());
+        admit();
+    }
+
+    private void admit() {
+        if (wakeUp != null) {
+            wakeUp.cancel();
+            wakeUp = null;
+        }
+        while (running < limits.slots() && !turns.isEmpty()) {
+            // Half a burst leaves the bucket room to go on filling if the timer is late.
+            int budgetBytes = Math.clamp(rate.burstBytes() / 2, 1, limits.pageBytes());
+            Duration delay = rate.delayFor(budgetBytes);
+            if (!delay.isZero()) {
+                wakeUp = loop.schedule(delay, this::admit);
+                return;
+            }
+            start(nextWaiter(), budgetBytes);
+        }
+    }
+
+    private Waiter<?> nextWaiter() {
+        var turn = turns.pollFirstEntry();
+        Waiter<?> waiter = turn.getValue().remove();
+        if (!turn.getValue().isEmpty()) {
+            turns.putLast(turn.getKey(), turn.getValue());
+        }
+        return waiter;
+    }
+
+    private <T> void start(Waiter<T> waiter, int budgetBytes) {
+        running++;
+        rate.charge(budgetBytes);
+        workers.execute(() -> {
+            Permit permit = new Permit(data, budgetBytes);
+            Runnable answer = run(waiter, permit);
+            long scanned = permit.expire();
+            loop.execute(() -> {
+                running--;
+                scannedBytes += scanned;
+                rate.charge(scanned - budgetBytes);
+                answer.run();
+                admit();
+            });
+        });
+    }
+
+    private static <T> Runnable run(Waiter<T> waiter, Permit permit) {
+        try {
+            T value = waiter.work().run(permit);
+            return () -> waiter.result().complete(value);
+        } catch (Exception failure) {
+            return () -> waiter.result().completeExceptionally(failure);
+        }
+    }
+}

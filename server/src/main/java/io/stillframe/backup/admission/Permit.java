@@ -1,0 +1,43 @@
+package io.stillframe.backup.admission;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.range.SealedData;
+import io.stillframe.runtime.Invariants;
+import io.stillframe.storage.Cursor;
+import io.stillframe.storage.Page;
+import io.stillframe.storage.PageLimits;
+import io.stillframe.storage.Selection;
+
+/**
+ * A slot and the bytes for one page, and the only way for an export to read. It exists only while {@link Admission}
+ * runs the work that it was made for, so the snapshot is always opened after the wait, never before.
+ */
+public final class Permit {
+    /** Bounds a page's objects when keys and values are tiny. */
+    private static final int PAGE_VERSIONS_MAX = 16_384;
+
+    private final SealedData data;
+    private final int budgetBytes;
+    private boolean spent;
+    private long scannedBytes;
+
+    Permit(SealedData data, int budgetBytes) {
+        this.data = data;
+        this.budgetBytes = budgetBytes;
+    }
+
+    /** Reads one page, as {@link SealedData#read} does. The snapshot is closed by the time this returns. */
+    public Page read(Cursor cursor, Key end, Selection selection) {
+        Invariants.check(!spent, "a permit reads one page");
+        spent = true;
+        Page page = data.read(cursor, end, selection, new PageLimits(budgetBytes, PAGE_VERSIONS_MAX));
+        scannedBytes = page.scannedBytes();
+        return page;
+    }
+
+    /** Ends the permit, and gives the bytes that it scanned. */
+    long expire() {
+        spent = true;
+        return scannedBytes;
+    }
+}
