@@ -1,0 +1,36 @@
+package io.stillframe.raft;
+
+import static io.stillframe.protocol.RangeDescriptor.NO_NODE;
+
+import io.stillframe.raft.RaftMessage.Ballot;
+import io.stillframe.raft.RaftMessage.VoteReply;
+import io.stillframe.raft.RaftMessage.VoteRequest;
+
+/** The rules for giving a vote, which need only a log. A node that has no replica yet can follow them too. */
+public final class Ballots {
+    private Ballots() {}
+
+    /** Decides a request and saves the vote. The reply may be sent once the log is durable. */
+    public static VoteReply cast(RaftLog log, int candidate, VoteRequest request) {
+        boolean upToDate = compareLogs(request, log) >= 0;
+        if (request.ballot() == Ballot.PRE_VOTE) {
+            boolean granted = upToDate && request.term() > log.term();
+            return new VoteReply(granted ? request.term() : log.term(), request.ballot(), granted);
+        }
+        if (request.term() > log.term()) {
+            log.saveVote(request.term(), NO_NODE);
+        }
+        boolean free = log.votedFor() == NO_NODE || log.votedFor() == candidate;
+        boolean granted = upToDate && free && request.term() == log.term();
+        if (granted) {
+            log.saveVote(request.term(), candidate);
+        }
+        return new VoteReply(log.term(), request.ballot(), granted);
+    }
+
+    /** Positive if the candidate's log is further on than this one, and 0 if they end alike. */
+    static int compareLogs(VoteRequest request, RaftLog log) {
+        int byTerm = Long.compare(request.lastTerm(), log.termAt(log.lastIndex()));
+        return byTerm != 0 ? byTerm : Long.compare(request.lastIndex(), log.lastIndex());
+    }
+}

@@ -1,0 +1,388 @@
+package io.stillframe.raft;
+
+import static io.stillframe.protocol.RangeDescriptor.NO_NODE;
+import static io.stillframe.runtime.Invariants.check;
+
+import io.stillframe.raft.Progress.Mode;
+import io.stillframe.raft.RaftMessage.Append;
+import io.stillframe.raft.RaftMessage.AppendReply;
+import io.stillframe.raft.RaftMessage.Appended;
+import io.stillframe.raft.RaftMessage.NeedsCopy;
+import io.stillframe.raft.RaftMessage.Rejected;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One term as leader: proposing, replicating, committing and handing over. */
+public final class Leadership {
+    private static final int APPEND_BYTES_MAX = 512 << 10;
+    private static final long PROBE_AFTER_NANOS = Duration.ofMillis(150).toNanos();
+    private static final long HANDOVER_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** A leader that cannot hear its followers must go, or their promises would bind them to it for ever. */
+    private static final long NO_LEASE_NANOS = Duration.ofMillis(1000).toNanos();
+
+    /** A member within this many entries of the commit index counts as caught up. */
+    private static final int CAUGHT_UP_ENTRIES = 5000;
+
+    private final Raft raft;
+    private final RaftLog log;
+    private final RaftHost host;
+    private final Promises promises;
+    private final long term;
+    private final long firstIndex;
+    private final Runnable wake;
+    private final List<Progress> others = new ArrayList<>();
+
+    private Lease lease;
+    private long leaselessSinceNanos;
+    private boolean leaseless;
+    private long durableIndex;
+    private long syncRequestedIndex;
+    private long membershipIndex;
+    private int successor = NO_NODE;
+    private long handoverDeadlineNanos;
+
+    Leadership(Raft raft, RaftLog log, RaftHost host, Promises promises) {
+        this.raft = raft;
+        this.log = log;
+        this.host = host;
+        this.promises = promises;
+        this.term = log.term();
+        this.firstIndex = log.lastIndex() + 1;
+        this.wake = host::wake;
+        trackMembers();
+        this.lease = currentLease();
+    }
+
+    public long term() {
+        return term;
+    }
+
+    /** Reads may begin once this index is applied, since every earlier leader's writes then are. */
+    public long firstIndex() {
+        return firstIndex;
+    }
+
+    public Lease lease() {
+        return lease;
+    }
+
+    /** False during a handover. */
+    public boolean acceptsProposals() {
+        return successor == NO_NODE;
+    }
+
+    /** Appends an entry stamped above every earlier one, and no lower than the host's clock. */
+    public Entry propose(Entry.Kind kind, byte[] payload) {
+        check(acceptsProposals(), "nothing is proposed during a handover");
+        long timestamp = Math.max(log.lastTimestamp() + 1, host.clock());
+        Entry entry = new Entry(log.lastIndex() + 1, term, timestamp, kind, payload);
+        raft.append(entry);
+        host.wake();
+        return entry;
+    }
+
+    /** One change at a time, and none before this term has committed an entry, so that any two majorities meet. */
+    public boolean mayChangeMembers() {
+        return acceptsProposals() && raft.commit() >= Math.max(firstIndex, membershipIndex);
+    }
+
+    /** Proposes members that differ from the present ones by one node, other than this one. */
+    public Entry proposeMembers(Membership members) {
+        check(mayChangeMembers() && members.isVoter(host.self()), "membership changes one at a time");
+        Entry entry = propose(Entry.Kind.MEMBERSHIP, members.encode());
+        membershipIndex = entry.index();
+        trackMembers();
+        publishLease();
+        return entry;
+    }
+
+    /** Whether a member is alive, has data, and is close behind. */
+    public boolean isCaughtUp(int node) {
+        Progress member = progress(node);
+        if (member == null) {
+            return node == host.self();
+        }
+        return member.mode == Mode.STREAMING
+                && isAlive(member)
+                && member.match >= firstIndex
+                && member.applied + CAUGHT_UP_ENTRIES >= raft.commit();
+    }
+
+    /** A learner that is ready to be made a voter, or {@code NO_NODE}. */
+    public int promotableLearner() {
+        for (Progress member : others) {
+            boolean learner = !raft.members().isVoter(member.node);
+            if (learner && isCaughtUp(member.node) && member.applied > member.catchUpIndex) {
+                return member.node;
+            }
+        }
+        return NO_NODE;
+    }
+
+    /** Whether every other member has durably recorded that this control entry is committed. */
+    public boolean allKnowCommitted(long index) {
+        return others.stream().allMatch(member -> member.commit >= index);
+    }
+
+    /** Starts to hand over to a voter. Returns false if it is not fit to lead. Gives up by itself if it takes long. */
+    public boolean handOver(int node) {
+        if (!acceptsProposals() || node == host.self() || !raft.members().isVoter(node) || !isCaughtUp(node)) {
+            return false;
+        }
+        successor = node;
+        handoverDeadlineNanos = host.nanoTime() + HANDOVER_NANOS;
+        host.wake();
+        return true;
+    }
+
+    /** Ends a copy. The member may now have the state at this index; 0 if the copy failed. */
+    public void onCopyEnded(int node, long index) {
+        Progress member = progress(node);
+        if (member != null && member.mode == Mode.COPYING) {
+            member.probeAfter(index > 0 ? index : log.lastIndex());
+            member.probeDue = index > 0;
+            member.waitingSinceNanos = host.nanoTime();
+            host.wake();
+        }
+    }
+
+    /** The index up to which no member that keeps up still needs entries from memory. */
+    public long sentThrough() {
+        long index = log.lastIndex();
+        for (Progress member : others) {
+            if (member.mode == Mode.STREAMING && isAlive(member)) {
+                index = Math.min(index, member.next - 1);
+            }
+        }
+        return index;
+    }
+
+    void probe(int node) {
+        Progress member = progress(node);
+        if (member != null) {
+            member.probeDue = true;
+            host.wake();
+        }
+    }
+
+    void onReply(int from, AppendReply reply) {
+        Progress member = progress(from);
+        if (member == null) {
+            return;
+        }
+        if (reply.epoch() != member.epoch && reply.epoch() != Promises.NO_EPOCH) {
+            member.epoch = reply.epoch();
+            publishLease();
+        }
+        switch (reply) {
+            case Appended appended -> onAppended(member, appended);
+            case Rejected rejected -> onRejected(member, rejected);
+            case NeedsCopy _ -> startCopy(member);
+        }
+        host.wake();
+    }
+
+    private void onAppended(Progress member, Appended reply) {
+        if (reply.match() > member.match || reply.commit() > member.commit) {
+            member.waitingSinceNanos = host.nanoTime();
+        }
+        member.match = Math.max(member.match, reply.match());
+        member.next = Math.max(member.next, member.match + 1);
+        member.commit = Math.max(member.commit, reply.commit());
+        member.applied = reply.applied();
+        if (member.mode == Mode.PROBING && member.match == member.next - 1) {
+            member.mode = Mode.STREAMING;
+        }
+        advanceCommit();
+    }
+
+    private void onRejected(Progress member, Rejected reply) {
+        boolean current = switch (member.mode) {
+            case PROBING -> reply.previousIndex() == member.next - 1;
+            case STREAMING -> reply.previousIndex() > member.match;
+            case COPYING -> false;
+        };
+        if (current) {
+            member.probeAfter(reply.hint());
+        }
+    }
+
+    private void startCopy(Progress member) {
+        if (member.mode != Mode.COPYING) {
+            member.mode = Mode.COPYING;
+            host.startCopy(member.node);
+        }
+    }
+
+    /** Sends what is due, and starts this node's own disk write, which so overlaps the followers'. */
+    void flush() {
+        for (Progress member : others) {
+            replicate(member);
+        }
+        long index = log.lastIndex();
+        if (index > syncRequestedIndex) {
+            syncRequestedIndex = index;
+            host.whenDurable(() -> onDurable(index));
+        }
+        Progress heir = progress(successor);
+        if (heir != null && heir.match == index && raft.commit() == index) {
+            raft.yieldTo(successor);
+        }
+    }
+
+    private void replicate(Progress member) {
+        if (member.mode != Mode.COPYING && member.next <= log.baseIndex() && isAlive(member)) {
+            startCopy(member);
+        }
+        while (mayStream(member)) {
+            List<Entry> entries = log.entries(member.next, log.lastIndex(), APPEND_BYTES_MAX, wake);
+            if (entries.isEmpty()) {
+                break;
+            }
+            send(member, entries);
+        }
+        boolean urgentCommit = member.sentCommit < raft.urgentIndex() && hasNewsOfCommit(member);
+        if (member.probeDue || urgentCommit) {
+            send(member, List.of());
+        }
+    }
+
+    private boolean mayStream(Progress member) {
+        return member.mode == Mode.STREAMING
+                && member.next <= log.lastIndex()
+                && member.next > log.baseIndex()
+                && member.hasWindow()
+                && isAlive(member)
+                && host.hasRoomFor(member.node);
+    }
+
+    private boolean hasNewsOfCommit(Progress member) {
+        return member.mode == Mode.STREAMING && member.sentCommit < Math.min(raft.commit(), member.next - 1);
+    }
+
+    private void send(Progress member, List<Entry> entries) {
+        if (member.probeDue || !member.owesAnswer()) {
+            member.waitingSinceNanos = host.nanoTime();
+        }
+        long previous = Math.max(member.next - 1, log.baseIndex());
+        host.send(member.node, new Append(term, previous, log.termAt(previous), raft.commit(), entries));
+        for (Entry entry : entries) {
+            member.onSent(entry);
+        }
+        member.sentCommit = Math.min(raft.commit(), member.next - 1);
+        member.probeDue = false;
+    }
+
+    private void onDurable(long index) {
+        if (raft.leadership() == this) {
+            durableIndex = index;
+            advanceCommit();
+        }
+    }
+
+    private void advanceCommit() {
+        long best = majorityHas(durableIndex) ? durableIndex : 0;
+        for (Progress member : others) {
+            if (member.match > best && majorityHas(member.match)) {
+                best = member.match;
+            }
+        }
+        // An earlier term's entry can still be overwritten while on a majority, until one of this term follows it.
+        if (best >= firstIndex && best > raft.commit()) {
+            raft.commitThrough(best);
+            host.wake();
+        }
+    }
+
+    private boolean majorityHas(long index) {
+        Membership members = raft.members();
+        int copies = durableIndex >= index ? 1 : 0;
+        for (Progress member : others) {
+            if (member.match >= index && members.isVoter(member.node)) {
+                copies++;
+            }
+        }
+        return copies >= members.majority();
+    }
+
+    /** Returns whether there is still something to wait for. */
+    boolean tick() {
+        long now = host.nanoTime();
+        if (lease.isValid()) {
+            leaseless = false;
+        } else if (!leaseless) {
+            leaseless = true;
+            leaselessSinceNanos = now;
+        } else if (now - leaselessSinceNanos > NO_LEASE_NANOS) {
+            raft.resign();
+            return true;
+        }
+        if (successor != NO_NODE && now - handoverDeadlineNanos > 0) {
+            successor = NO_NODE;
+            host.onLeadershipChanged();
+        }
+        boolean busy = leaseless || successor != NO_NODE || raft.commit() < log.lastIndex();
+        for (Progress member : others) {
+            if (isAlive(member) && !isSettled(member)) {
+                busy = true;
+                member.probeDue |= now - member.waitingSinceNanos > PROBE_AFTER_NANOS;
+                if (!member.probeDue && hasNewsOfCommit(member)) {
+                    send(member, List.of());
+                }
+            }
+        }
+        flush();
+        return busy;
+    }
+
+    private boolean isSettled(Progress member) {
+        return member.mode == Mode.STREAMING
+                && member.commit == log.lastIndex()
+                && member.applied + CAUGHT_UP_ENTRIES >= raft.commit()
+                && member.epoch == promises.heldFrom(member.node)
+                && raft.members().isVoter(member.node);
+    }
+
+    private boolean isAlive(Progress member) {
+        return promises.heldFrom(member.node) != Promises.NO_EPOCH;
+    }
+
+    private void trackMembers() {
+        Membership members = raft.members();
+        others.removeIf(member -> !members.contains(member.node));
+        for (int node : members.all()) {
+            if (node != host.self() && progress(node) == null) {
+                // Either the term's first entry or the change of members comes after this index.
+                Progress member = new Progress(node, Math.max(firstIndex, membershipIndex) - 1);
+                member.waitingSinceNanos = host.nanoTime();
+                others.add(member);
+            }
+        }
+    }
+
+    private void publishLease() {
+        lease = currentLease();
+        host.onLeadershipChanged();
+    }
+
+    private Lease currentLease() {
+        Membership members = raft.members();
+        List<Progress> voters =
+                others.stream().filter(member -> members.isVoter(member.node)).toList();
+        int[] nodes = voters.stream().mapToInt(member -> member.node).toArray();
+        long[] epochs = voters.stream().mapToLong(member -> member.epoch).toArray();
+        return new Lease(promises, nodes, epochs, members.majority() - 1);
+    }
+
+    private @Nullable Progress progress(int node) {
+        for (Progress member : others) {
+            if (member.node == node) {
+                return member;
+            }
+        }
+        return null;
+    }
+}

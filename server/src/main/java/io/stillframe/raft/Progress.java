@@ -1,0 +1,69 @@
+package io.stillframe.raft;
+
+/** What a leader knows of one other member. */
+final class Progress {
+    /** A member has at most twice this many unacknowledged bytes. */
+    private static final int WINDOW_BYTES = 2 << 20;
+
+    enum Mode {
+        /** Looking for the place where the logs agree, one empty append at a time. */
+        PROBING,
+        /** Sending entries without waiting for answers. */
+        STREAMING,
+        /** Waiting for the host to copy the applied state. */
+        COPYING
+    }
+
+    final int node;
+
+    /** A learner becomes a voter only after applying this, which proves that it is no leftover of an earlier stay. */
+    final long catchUpIndex;
+
+    Mode mode = Mode.PROBING;
+    long match;
+    long next;
+    long commit;
+    long applied;
+    long sentCommit;
+    long epoch = Promises.NO_EPOCH;
+
+    /** Whether to send an append at the next flush even if it has no entries. */
+    boolean probeDue = true;
+
+    /** When the member last answered, was last probed, or was first left owing an answer. */
+    long waitingSinceNanos;
+
+    private long windowEndIndex;
+    private long windowBytes;
+
+    Progress(int node, long lastIndex) {
+        this.node = node;
+        this.catchUpIndex = lastIndex;
+        this.next = lastIndex + 1;
+    }
+
+    void probeAfter(long index) {
+        mode = Mode.PROBING;
+        next = Math.max(index, match) + 1;
+        probeDue = true;
+        windowEndIndex = 0;
+        windowBytes = 0;
+    }
+
+    boolean hasWindow() {
+        if (windowBytes >= WINDOW_BYTES && match >= windowEndIndex) {
+            windowEndIndex = next - 1;
+            windowBytes = 0;
+        }
+        return windowBytes < WINDOW_BYTES;
+    }
+
+    void onSent(Entry entry) {
+        next = entry.index() + 1;
+        windowBytes += entry.payload().length;
+    }
+
+    boolean owesAnswer() {
+        return match < next - 1 || commit < sentCommit;
+    }
+}

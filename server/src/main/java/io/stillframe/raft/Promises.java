@@ -1,0 +1,19 @@
+package io.stillframe.raft;
+
+/**
+ * Promises between nodes, renewed by node heartbeats: "for a short time I will not vote against your leaders". A
+ * promise gets a new epoch whenever it has lapsed. It binds a follower only to a leader whose term it acknowledged, and
+ * a leader counts it only in the epoch of that acknowledgement, so healing a partition cannot revive a dead lease.
+ */
+public interface Promises {
+    long NO_EPOCH = 0;
+
+    /** The epoch of this node's promise to another, or {@link #NO_EPOCH} if it has lapsed. */
+    long givenTo(int node);
+
+    /** The epoch of another node's promise to this one, or {@link #NO_EPOCH} if it may have lapsed. Any thread. */
+    long heldFrom(int node);
+
+    /** False for a while after a restart, since promises made before it are forgotten. */
+    boolean mayVote();
+}

@@ -1,0 +1,398 @@
+package io.stillframe.raft;
+
+import static io.stillframe.protocol.RangeDescriptor.NO_NODE;
+import static io.stillframe.runtime.Invariants.check;
+
+import io.stillframe.raft.RaftMessage.Append;
+import io.stillframe.raft.RaftMessage.AppendReply;
+import io.stillframe.raft.RaftMessage.Appended;
+import io.stillframe.raft.RaftMessage.Ballot;
+import io.stillframe.raft.RaftMessage.LeaderCheck;
+import io.stillframe.raft.RaftMessage.NeedsCopy;
+import io.stillframe.raft.RaftMessage.Rejected;
+import io.stillframe.raft.RaftMessage.Resigned;
+import io.stillframe.raft.RaftMessage.TakeOver;
+import io.stillframe.raft.RaftMessage.VoteReply;
+import io.stillframe.raft.RaftMessage.VoteRequest;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of a Raft group: following, voting and standing. Leading is in {@link Leadership}.
+ *
+ * <p>A group has no heartbeat. A follower trusts its leader for as long as its node's promise to the leader's node
+ * lasts, so the host must call {@link #tick()} again whenever a promise to or from a member begins or ends.
+ */
+public final class Raft {
+    /** The term of a new group. Elections start above it, so only {@link #leadFirstTerm()} can lead in it. */
+    public static final long FIRST_TERM = 1;
+
+    private static final long FIRST_STAND_NANOS = Duration.ofMillis(60).toNanos();
+    private static final long ELECTION_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long EXPECT_LEADER_NANOS = Duration.ofMillis(400).toNanos();
+    private static final int BACKOFF_DOUBLINGS_MAX = 3;
+
+    private final RaftLog log;
+    private final RaftHost host;
+    private final Promises promises;
+    private final Allegiance allegiance;
+
+    private Membership members;
+    private long commit;
+    private int leader = NO_NODE;
+    private @Nullable Leadership leadership;
+    private @Nullable Campaign campaign;
+    private long standAtNanos;
+    private int lostElections;
+
+    /** The newest entry that is not plain data. Followers hear at once that it is committed, and save that. */
+    private long urgentIndex;
+
+    /** If the host has data, the log must hold the applied entry, at least as its base. */
+    public Raft(RaftLog log, RaftHost host, Promises promises) {
+        this.log = log;
+        this.host = host;
+        this.promises = promises;
+        this.allegiance = new Allegiance(host, promises);
+        this.members = latestMembers();
+        this.commit = Math.max(host.appliedIndex(), log.savedCommit());
+        this.urgentIndex = log.lastIndex();
+        this.standAtNanos = host.nanoTime() + ELECTION_NANOS + host.random(EXPECT_LEADER_NANOS);
+    }
+
+    public long term() {
+        return log.term();
+    }
+
+    public long commit() {
+        return commit;
+    }
+
+    /** The node believed to lead, or {@code NO_NODE}. */
+    public int leader() {
+        return leader;
+    }
+
+    /** The members in the newest entry, committed or not. */
+    public Membership members() {
+        return members;
+    }
+
+    /** Null unless this node leads. */
+    public @Nullable Leadership leadership() {
+        return leadership;
+    }
+
+    /** Leads a new group without an election. The host must ensure that only one node ever does this, once. */
+    public void leadFirstTerm() {
+        check(log.term() == FIRST_TERM, "only a new group is led without an election");
+        lead();
+    }
+
+    /** Gives a leader that is about to appear time to do so. */
+    public void expectLeader() {
+        standAtNanos = host.nanoTime() + EXPECT_LEADER_NANOS + host.random(ELECTION_NANOS);
+    }
+
+    /** Makes a follower find out whether its leader still leads, as after that node's restart. */
+    public void doubtLeader() {
+        allegiance.doubt();
+        host.wake();
+    }
+
+    /** The host has replaced its state with a copy, and has made the log agree with it. */
+    public void onCopyInstalled() {
+        commit = Math.max(commit, host.appliedIndex());
+        members = latestMembers();
+        expectLeader();
+        host.wake();
+    }
+
+    /** Stops leading or standing, and frees the followers to elect another. */
+    public void resign() {
+        follow(NO_NODE);
+        expectLeader();
+        sendToVoters(new Resigned(log.term()));
+    }
+
+    /** Sends what proposals and replies since the last call have made due. */
+    public void flush() {
+        if (leadership != null) {
+            leadership.flush();
+        }
+    }
+
+    /** Acts on the passing of time. Returns false if the group is idle, and needs no tick until it is woken. */
+    public boolean tick() {
+        if (leadership != null) {
+            return leadership.tick();
+        }
+        if (allegiance.binds()) {
+            return allegiance.tick();
+        }
+        if (leader != NO_NODE) {
+            follow(NO_NODE);
+            standAtNanos = host.nanoTime() + host.random(FIRST_STAND_NANOS);
+        }
+        if (host.nanoTime() - standAtNanos >= 0) {
+            onElectionTimeout();
+        }
+        return true;
+    }
+
+    public void receive(int from, RaftMessage message) {
+        switch (message) {
+            case Append append -> onAppend(from, append);
+            case AppendReply reply -> onAppendReply(from, reply);
+            case VoteRequest request -> onVoteRequest(from, request);
+            case VoteReply reply -> onVoteReply(from, reply);
+            case TakeOver(long term) -> onTakeOver(term);
+            case LeaderCheck(long term) -> onLeaderCheck(from, term);
+            case Resigned(long term) -> {
+                allegiance.onResigned(from, term);
+                host.wake();
+            }
+        }
+    }
+
+    private void onAppend(int from, Append append) {
+        if (append.term() < log.term()) {
+            host.send(from, new Rejected(log.term(), Promises.NO_EPOCH, 0, 0));
+            return;
+        }
+        adoptTerm(append.term());
+        check(leadership == null, "a term has one leader");
+        follow(from);
+        lostElections = 0;
+        long epoch = allegiance.pledge(from, append.term());
+        if (epoch == Promises.NO_EPOCH) {
+            host.wake();
+        }
+        host.sendWhenDurable(from, host.hasData() ? accept(append, epoch) : new NeedsCopy(log.term(), epoch));
+    }
+
+    private AppendReply accept(Append append, long epoch) {
+        long previous = append.previousIndex();
+        if (previous > log.lastIndex()) {
+            return new Rejected(log.term(), epoch, previous, log.lastIndex());
+        }
+        if (previous > commit && log.termAt(previous) != append.previousTerm()) {
+            return new Rejected(log.term(), epoch, previous, commit);
+        }
+        for (Entry entry : append.entries()) {
+            long index = entry.index();
+            if (index > commit && (index > log.lastIndex() || log.termAt(index) != entry.term())) {
+                append(entry);
+            }
+        }
+        long match = Math.max(commit, previous + append.entries().size());
+        commitThrough(Math.min(append.commit(), match));
+        return new Appended(log.term(), epoch, match, commit, host.appliedIndex());
+    }
+
+    private void onAppendReply(int from, AppendReply reply) {
+        adoptTerm(reply.term());
+        if (leadership != null && reply.term() == log.term()) {
+            leadership.onReply(from, reply);
+        }
+    }
+
+    private void onLeaderCheck(int from, long term) {
+        if (leadership == null) {
+            host.send(from, new Resigned(term));
+        } else if (members.contains(from)) {
+            leadership.probe(from);
+        }
+    }
+
+    private void onVoteRequest(int from, VoteRequest request) {
+        if (leadership != null) {
+            leadership.probe(from);
+            return;
+        }
+        if (request.ballot() == Ballot.HANDOVER) {
+            allegiance.onHandover(request.term());
+        }
+        if (allegiance.binds()) {
+            doubtLeader();
+            return;
+        }
+        // A learner without data may be a returning member whose earlier log is gone.
+        boolean mayHaveLostLog = !host.hasData() && !host.appliedMembership().isVoter(host.self());
+        if (!promises.mayVote() || mayHaveLostLog || winsTieWith(from, request)) {
+            return;
+        }
+        if (request.ballot() != Ballot.PRE_VOTE) {
+            adoptTerm(request.term());
+        }
+        VoteReply reply = Ballots.cast(log, from, request);
+        if (reply.granted()) {
+            follow(NO_NODE);
+            standAtNanos = host.nanoTime() + ELECTION_NANOS + electionTimeout();
+        }
+        host.sendWhenDurable(from, reply);
+        host.wake();
+    }
+
+    /** Of two that stand at once with equal logs, the lower id goes on, so that they do not split the vote. */
+    private boolean winsTieWith(int rival, VoteRequest request) {
+        return campaign != null
+                && campaign.ballot == Ballot.PRE_VOTE
+                && request.ballot() == Ballot.PRE_VOTE
+                && request.term() == campaign.term
+                && Ballots.compareLogs(request, log) == 0
+                && host.self() < rival
+                && lostElections < BACKOFF_DOUBLINGS_MAX;
+    }
+
+    private void onVoteReply(int from, VoteReply reply) {
+        if (!reply.granted()) {
+            adoptTerm(reply.term());
+        } else if (campaign != null && campaign.count(from, reply)) {
+            if (campaign.ballot == Ballot.PRE_VOTE) {
+                stand(Ballot.VOTE);
+            } else {
+                lead();
+            }
+        }
+    }
+
+    private void onTakeOver(long term) {
+        if (term == log.term() && leadership == null && mayStand()) {
+            allegiance.release();
+            stand(Ballot.HANDOVER);
+        }
+    }
+
+    private void onElectionTimeout() {
+        // A node that would rather not lead still stands in the end, since its log may be the only complete one.
+        boolean willing = host.wantsToLead() || lostElections >= BACKOFF_DOUBLINGS_MAX;
+        if (!mayStand() || !reachesMajority()) {
+            follow(NO_NODE);
+            expectLeader();
+        } else if (willing) {
+            stand(Ballot.PRE_VOTE);
+            lostElections++;
+        } else {
+            resign();
+            lostElections++;
+        }
+    }
+
+    private boolean mayStand() {
+        return members.isVoter(host.self()) && host.hasData() && promises.mayVote();
+    }
+
+    private boolean reachesMajority() {
+        long reached = members.voters().stream()
+                .filter(node -> node == host.self() || promises.heldFrom(node) != Promises.NO_EPOCH)
+                .count();
+        return reached >= members.majority();
+    }
+
+    private void stand(Ballot ballot) {
+        follow(NO_NODE);
+        long term = log.term() + 1;
+        Campaign round = new Campaign(term, ballot, members);
+        campaign = round;
+        standAtNanos = host.nanoTime() + electionTimeout();
+        if (ballot != Ballot.PRE_VOTE) {
+            log.saveVote(term, host.self());
+            standAtNanos += EXPECT_LEADER_NANOS;
+        }
+        VoteRequest request = new VoteRequest(term, ballot, log.lastIndex(), log.termAt(log.lastIndex()));
+        host.whenDurable(() -> {
+            if (campaign == round) {
+                sendToVoters(request);
+                onVoteReply(host.self(), new VoteReply(term, ballot, true));
+            }
+        });
+        host.wake();
+    }
+
+    private long electionTimeout() {
+        long timeout = ELECTION_NANOS << Math.min(lostElections, BACKOFF_DOUBLINGS_MAX);
+        return timeout + host.random(timeout);
+    }
+
+    private void lead() {
+        campaign = null;
+        lostElections = 0;
+        leader = host.self();
+        leadership = new Leadership(this, log, host, promises);
+        leadership.propose(Entry.Kind.EMPTY, new byte[0]);
+        host.onLeadershipChanged();
+    }
+
+    private void adoptTerm(long term) {
+        if (term > log.term()) {
+            boolean led = leadership != null;
+            follow(NO_NODE);
+            log.saveVote(term, NO_NODE);
+            if (led) {
+                resign();
+            }
+            doubtLeader();
+        }
+    }
+
+    private void follow(int node) {
+        boolean changed = leader != node;
+        leader = node;
+        leadership = null;
+        campaign = null;
+        if (changed) {
+            host.onLeadershipChanged();
+        }
+    }
+
+    private void sendToVoters(RaftMessage message) {
+        for (int voter : members.voters()) {
+            if (voter != host.self()) {
+                host.send(voter, message);
+            }
+        }
+    }
+
+    /** Ends the lease first, for good: the request to take over may arrive at any later time. */
+    void yieldTo(int successor) {
+        follow(NO_NODE);
+        expectLeader();
+        host.send(successor, new TakeOver(log.term()));
+        host.wake();
+    }
+
+    void append(Entry entry) {
+        boolean truncates = entry.index() <= log.lastIndex();
+        log.append(entry);
+        if (entry.kind() != Entry.Kind.DATA) {
+            urgentIndex = Math.max(urgentIndex, entry.index());
+        }
+        if (truncates || entry.kind() == Entry.Kind.MEMBERSHIP) {
+            members = latestMembers();
+        }
+    }
+
+    void commitThrough(long index) {
+        if (index > commit) {
+            if (commit < urgentIndex) {
+                log.saveCommit(index);
+            }
+            commit = index;
+            host.onCommit();
+        }
+    }
+
+    long urgentIndex() {
+        return urgentIndex;
+    }
+
+    private Membership latestMembers() {
+        List<Entry> changes = log.membershipEntries();
+        if (changes.isEmpty() || changes.getLast().index() <= host.appliedIndex()) {
+            return host.appliedMembership();
+        }
+        return Membership.decode(changes.getLast().payload());
+    }
+}

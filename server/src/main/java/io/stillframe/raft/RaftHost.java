@@ -1,0 +1,47 @@
+package io.stillframe.raft;
+
+/** What one {@link Raft} needs from the replica that it serves. None of these may call back into it. */
+public interface RaftHost {
+    int self();
+
+    long nanoTime();
+
+    /** A number from 0 up to, but not including, the bound. */
+    long random(long bound);
+
+    /** The least timestamp for a new entry. */
+    long clock();
+
+    long appliedIndex();
+
+    /** The members as of {@link #appliedIndex()}. */
+    Membership appliedMembership();
+
+    /** False while the replica waits for a copy. It then takes no entries and does not stand for election. */
+    boolean hasData();
+
+    boolean wantsToLead();
+
+    /** Whether the link to this node has room for more entries. */
+    boolean hasRoomFor(int node);
+
+    void send(int to, RaftMessage message);
+
+    /** Sends the message once all changes to the log so far are on disk. */
+    void sendWhenDurable(int to, RaftMessage message);
+
+    /** Runs the task, later, once all changes to the log so far are on disk. */
+    void whenDurable(Runnable task);
+
+    /** Asks for {@link Raft#flush()} soon, and for {@link Raft#tick()} until the group is idle again. */
+    void wake();
+
+    /** Asks for the applied state to be copied to a member. The host ends it with {@link Leadership#onCopyEnded}. */
+    void startCopy(int node);
+
+    /** The commit index has risen. */
+    void onCommit();
+
+    /** The leader, this node's role or its {@link Lease} has changed. */
+    void onLeadershipChanged();
+}
