@@ -1,0 +1,244 @@
+package io.stillframe.protocol;
+
+import static io.stillframe.protocol.ByteReader.malformed;
+
+import java.util.List;
+
+/**
+ * The binary form of data requests and their parts. Logs and stored state use it too, so a tag never changes its
+ * meaning. Readers throw {@link StillframeException} on malformed input.
+ */
+public final class Codec {
+    private static final int GET = 0;
+    private static final int SCAN = 1;
+    private static final int TIME = 2;
+    private static final int ATTEMPT = 3;
+    private static final int FENCE = 4;
+    private static final int LOAD = 5;
+    private static final int UNFENCE = 6;
+
+    private static final int VALUES = 0;
+    private static final int ROWS = 1;
+    private static final int WRITTEN = 2;
+    private static final int DONE = 3;
+    private static final int REDIRECT = 4;
+    private static final int FAILURE = 5;
+
+    private static final int HAS_VERSION = 0;
+    private static final int UNCHANGED_SINCE = 1;
+
+    private static final int SET = 0;
+    private static final int INCREMENT = 1;
+    private static final int READ = 2;
+
+    private static final ErrorCode[] ERROR_CODES = ErrorCode.values();
+    private static final Step.When[] WHENS = Step.When.values();
+    private static final StepResult.Status[] STATUSES = StepResult.Status.values();
+    private static final long[] NO_SEQUENCES = {};
+
+    private Codec() {}
+
+    public static ByteWriter writeRequest(ByteWriter out, Request request) {
+        return switch (request) {
+            case Request.Get get ->
+                out.writeByte(GET).writeList(get.keys(), ByteWriter::writeKey).writeVarint(get.asOf());
+            case Request.Attempt attempt -> writeAttempt(out.writeByte(ATTEMPT), attempt);
+            case Request.Scan scan ->
+                out.writeByte(SCAN)
+                        .writeSpan(scan.span())
+                        .writeVarint(scan.asOf())
+                        .writeVarint(scan.limit())
+                        .writeVarint(scan.restoreJob());
+            case Request.Time time -> out.writeByte(TIME).writeKey(time.routingKey());
+            case Request.Fence fence ->
+                out.writeByte(FENCE).writeVarint(fence.job()).writeSpan(fence.span());
+            case Request.Load load ->
+                out.writeByte(LOAD).writeVarint(load.job()).writeList(load.rows(), ByteWriter::writeVersion);
+            case Request.Unfence unfence ->
+                out.writeByte(UNFENCE)
+                        .writeVarint(unfence.job())
+                        .writeSpan(unfence.span())
+                        .writeLong(unfence.visibleAt());
+        };
+    }
+
+    public static Request readRequest(ByteReader in) {
+        return switch (in.readByte()) {
+            case GET -> new Request.Get(in.readList(ByteReader::readKey), in.readVarint());
+            case ATTEMPT -> readAttempt(in);
+            case SCAN -> new Request.Scan(in.readSpan(), in.readVarint(), in.readInt(), in.readVarint());
+            case TIME -> new Request.Time(in.readKey());
+            case FENCE -> new Request.Fence(in.readVarint(), in.readSpan());
+            case LOAD -> new Request.Load(in.readVarint(), in.readList(ByteReader::readVersion));
+            case UNFENCE -> new Request.Unfence(in.readVarint(), in.readSpan(), in.readLong());
+            default -> throw malformed("unknown kind of request");
+        };
+    }
+
+    public static ByteWriter writeResponse(ByteWriter out, Response response) {
+        return switch (response) {
+            case Response.Values values -> out.writeByte(VALUES).writeList(values.versions(), ByteWriter::writeVersion);
+            case Response.Written written ->
+                out.writeByte(WRITTEN)
+                        .writeLong(written.timestamp())
+                        .writeBoolean(written.applied())
+                        .writeList(written.results(), Codec::writeStepResult);
+            case Response.Rows(var versions, var resume) -> {
+                out.writeByte(ROWS)
+                        .writeList(versions, ByteWriter::writeVersion)
+                        .writeBoolean(resume != null);
+                yield resume == null ? out : out.writeKey(resume);
+            }
+            case Response.Done done ->
+                out.writeByte(DONE).writeLong(done.timestamp()).writeSpan(done.range());
+            case Response.Redirect(var route) -> {
+                out.writeByte(REDIRECT).writeBoolean(route != null);
+                yield route == null ? out : writeRoute(out, route);
+            }
+            case Response.Failure failure ->
+                out.writeByte(FAILURE).writeByte(failure.code().ordinal()).writeString(failure.message());
+        };
+    }
+
+    public static Response readResponse(ByteReader in) {
+        return switch (in.readByte()) {
+            case VALUES -> new Response.Values(in.readList(ByteReader::readVersion));
+            case WRITTEN -> new Response.Written(in.readLong(), in.readBoolean(), in.readList(Codec::readStepResult));
+            case ROWS ->
+                new Response.Rows(in.readList(ByteReader::readVersion), in.readBoolean() ? in.readKey() : null);
+            case DONE -> new Response.Done(in.readLong(), in.readSpan());
+            case REDIRECT -> new Response.Redirect(in.readBoolean() ? readRoute(in) : null);
+            case FAILURE -> new Response.Failure(in.readEnum(ERROR_CODES), in.readString());
+            default -> throw malformed("unknown kind of response");
+        };
+    }
+
+    public static ByteWriter writeWrite(ByteWriter out, Write write) {
+        return out.writeList(write.conditions(), Codec::writeCondition)
+                .writeList(write.steps(), Codec::writeStep)
+                .writeBoolean(write.continueOnError());
+    }
+
+    public static Write readWrite(ByteReader in) {
+        return new Write(in.readList(Codec::readCondition), in.readList(Codec::readStep), in.readBoolean());
+    }
+
+    public static ByteWriter writeStepResult(ByteWriter out, StepResult result) {
+        return out.writeByte(result.status().ordinal()).writeNullableBytes(result.value());
+    }
+
+    public static StepResult readStepResult(ByteReader in) {
+        return new StepResult(in.readEnum(STATUSES), in.readNullableBytes());
+    }
+
+    public static ByteWriter writeRangeDescriptor(ByteWriter out, RangeDescriptor range) {
+        return out.writeVarint(range.id())
+                .writeVarint(range.generation())
+                .writeSpan(range.span())
+                .writeList(range.voters(), Codec::writeNode)
+                .writeList(range.learners(), Codec::writeNode)
+                .writeBoolean(range.pinned());
+    }
+
+    public static RangeDescriptor readRangeDescriptor(ByteReader in) {
+        return new RangeDescriptor(
+                in.readVarint(),
+                in.readVarint(),
+                in.readSpan(),
+                in.readList(ByteReader::readInt),
+                in.readList(ByteReader::readInt),
+                in.readBoolean());
+    }
+
+    public static ByteWriter writeRoute(ByteWriter out, Route route) {
+        return writeRangeDescriptor(out, route.range())
+                .writeVarint(route.leader())
+                .writeVarint(route.term());
+    }
+
+    public static Route readRoute(ByteReader in) {
+        return new Route(readRangeDescriptor(in), in.readInt(), in.readVarint());
+    }
+
+    private static void writeNode(ByteWriter out, int node) {
+        out.writeVarint(node);
+    }
+
+    private static ByteWriter writeAttempt(ByteWriter out, Request.Attempt attempt) {
+        out.writeLong(attempt.session())
+                .writeVarint(attempt.sequence())
+                .writeVarint(attempt.settledBelow())
+                .writeLong(attempt.issuedAt())
+                .writeLong(attempt.after())
+                .writeVarint(attempt.follows().length);
+        for (long sequence : attempt.follows()) {
+            out.writeVarint(sequence);
+        }
+        return writeWrite(out, attempt.write());
+    }
+
+    private static Request.Attempt readAttempt(ByteReader in) {
+        return new Request.Attempt(
+                in.readLong(),
+                in.readVarint(),
+                in.readVarint(),
+                in.readLong(),
+                in.readLong(),
+                readSequences(in),
+                readWrite(in));
+    }
+
+    private static long[] readSequences(ByteReader in) {
+        List<Long> sequences = in.readList(ByteReader::readVarint);
+        return sequences.isEmpty()
+                ? NO_SEQUENCES
+                : sequences.stream().mapToLong(Long::longValue).toArray();
+    }
+
+    private static ByteWriter writeCondition(ByteWriter out, Condition condition) {
+        return switch (condition) {
+            case Condition.HasVersion(Key key, long timestamp) ->
+                out.writeByte(HAS_VERSION).writeKey(key).writeLong(timestamp);
+            case Condition.UnchangedSince(Key key, long timestamp) ->
+                out.writeByte(UNCHANGED_SINCE).writeKey(key).writeLong(timestamp);
+        };
+    }
+
+    private static Condition readCondition(ByteReader in) {
+        return switch (in.readByte()) {
+            case HAS_VERSION -> new Condition.HasVersion(in.readKey(), in.readLong());
+            case UNCHANGED_SINCE -> new Condition.UnchangedSince(in.readKey(), in.readLong());
+            default -> throw malformed("unknown kind of condition");
+        };
+    }
+
+    private static ByteWriter writeStep(ByteWriter out, Step step) {
+        return switch (step) {
+            case Step.Set set ->
+                out.writeByte(SET)
+                        .writeKey(set.key())
+                        .writeNullableBytes(set.value())
+                        .writeByte(set.when().ordinal())
+                        .writeNullableBytes(set.expected())
+                        .writeBoolean(set.returnPrevious());
+            case Step.Increment(Key key, long delta) ->
+                out.writeByte(INCREMENT).writeKey(key).writeVarint(delta);
+            case Step.Read(Key key) -> out.writeByte(READ).writeKey(key);
+        };
+    }
+
+    private static Step readStep(ByteReader in) {
+        return switch (in.readByte()) {
+            case SET ->
+                new Step.Set(
+                        in.readKey(),
+                        in.readNullableBytes(),
+                        in.readEnum(WHENS),
+                        in.readNullableBytes(),
+                        in.readBoolean());
+            case INCREMENT -> new Step.Increment(in.readKey(), in.readVarint());
+            case READ -> new Step.Read(in.readKey());
+            default -> throw malformed("unknown kind of step");
+        };
+    }
+}

@@ -1,0 +1,141 @@
+package io.stillframe.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules that a request must meet wherever its keys lie. Clients check to fail early, and nodes check because they
+ * cannot trust clients. A check throws {@link StillframeException}, or returns roughly the request's size in bytes.
+ */
+public final class Validation {
+    /** Counted for each key, so that a request of many tiny keys cannot outgrow a frame once it is encoded. */
+    private static final int BYTES_PER_KEY = 16;
+
+    private Validation() {}
+
+    public static int check(Request request) {
+        return switch (request) {
+            case Request.Get get -> checkGet(get);
+            case Request.Attempt attempt -> checkAttempt(attempt);
+            case Request.Scan scan -> checkScan(scan);
+            case Request.Time time -> checkBound(time.routingKey());
+            case Request.Fence fence -> checkJob(fence.job(), checkSpan(fence.span()));
+            case Request.Load load -> checkJob(load.job(), checkRows(load.rows()));
+            case Request.Unfence unfence -> checkJob(unfence.job(), checkSpan(unfence.span()));
+        };
+    }
+
+    public static int check(Write write) {
+        require(!write.steps().isEmpty() || !write.conditions().isEmpty(), "a write must name at least one key");
+        Key first = write.routingKey();
+        long bytes = 0;
+        for (Condition condition : write.conditions()) {
+            bytes += checkMember(first, condition.key());
+        }
+        for (Step step : write.steps()) {
+            bytes += checkMember(first, step.key());
+            if (step instanceof Step.Set set) {
+                require(
+                        set.when() != Step.When.IF_EQUAL || set.expected() != null,
+                        "IF_EQUAL needs a value to compare");
+                bytes += checkValue(set.value()) + checkValue(set.expected());
+            }
+        }
+        return checkTotal(bytes);
+    }
+
+    public static int checkKey(Key key) {
+        require(!key.isEmpty(), "a key must have at least one byte");
+        return checkSize("a key", key.length(), Limits.KEY_BYTES_MAX) + BYTES_PER_KEY;
+    }
+
+    public static int checkSpan(Span span) {
+        int bytes = checkBound(span.start()) + checkBound(span.end());
+        require(span.endsAfter(span.start()), "a span must end after its start");
+        return bytes;
+    }
+
+    private static int checkGet(Request.Get get) {
+        require(!get.keys().isEmpty(), "a read must name at least one key");
+        checkTimestamp(get.asOf());
+        long bytes = 0;
+        for (Key key : get.keys()) {
+            bytes += checkKey(key);
+        }
+        return checkTotal(bytes);
+    }
+
+    private static int checkAttempt(Request.Attempt attempt) {
+        checkTimestamp(attempt.issuedAt());
+        checkTimestamp(attempt.after());
+        Write write = attempt.write();
+        int keys = write.steps().size() + write.conditions().size();
+        require(attempt.follows().length <= keys, "a write may follow at most one other for each of its keys");
+        return check(write);
+    }
+
+    private static int checkScan(Request.Scan scan) {
+        require(scan.limit() > 0, "a scan's limit must be at least 1");
+        checkTimestamp(scan.asOf());
+        return checkSpan(scan.span());
+    }
+
+    private static int checkRows(List<Version> rows) {
+        require(!rows.isEmpty(), "a load must have at least one row");
+        long bytes = 0;
+        Key previous = Key.EMPTY;
+        for (Version row : rows) {
+            bytes += checkKey(row.key()) + checkValue(row.value());
+            require(previous.isBefore(row.key()), "a load's rows must be in key order, without repeats");
+            previous = row.key();
+        }
+        return checkTotal(bytes);
+    }
+
+    private static int checkMember(Key first, Key key) {
+        int bytes = checkKey(key);
+        if (key != first && !key.group().equals(first.group())) {
+            throw new StillframeException(
+                    ErrorCode.CROSSGROUP,
+                    "keys '%s' and '%s' are in different groups; start both with the same {tag} to write them together"
+                            .formatted(first, key));
+        }
+        return bytes;
+    }
+
+    /** A bound may be the successor of the longest key, which is one byte longer. */
+    private static int checkBound(Key bound) {
+        return checkSize("a span's bound", bound.length(), Limits.KEY_BYTES_MAX + 1);
+    }
+
+    private static int checkValue(byte @Nullable [] value) {
+        return value == null ? 0 : checkSize("a value", value.length, Limits.VALUE_BYTES_MAX);
+    }
+
+    private static int checkTotal(long bytes) {
+        return checkSize("a request", bytes, Limits.REQUEST_BYTES_MAX);
+    }
+
+    private static int checkSize(String what, long bytes, int bytesMax) {
+        if (bytes > bytesMax) {
+            throw new StillframeException(
+                    ErrorCode.TOOLARGE, "%s of %d bytes is over the limit of %d".formatted(what, bytes, bytesMax));
+        }
+        return (int) bytes;
+    }
+
+    private static int checkJob(long job, int bytes) {
+        require(job != Request.NO_JOB, "a restore request must name its job");
+        return bytes;
+    }
+
+    private static void checkTimestamp(long timestamp) {
+        require(timestamp >= 0, "a timestamp cannot be negative");
+    }
+
+    private static void require(boolean holds, String rule) {
+        if (!holds) {
+            throw new StillframeException(ErrorCode.ERR, rule);
+        }
+    }
+}
