@@ -1,10 +1,28 @@
 package io.stillframe.wal;
 
 import io.stillframe.raft.RaftLog;
+import io.stillframe.runtime.Environment;
+import io.stillframe.runtime.Loop;
+import java.io.IOException;
 import java.util.Set;
 
 /** A node's write-ahead log. Only the range loop calls it, and callbacks run there. No method blocks. */
 public interface Wal extends AutoCloseable {
+    /**
+     * Reads the log in a directory, or starts an empty one, and takes the directory over. This blocks, so call it off
+     * the loop. From then on, an I/O error halts the environment.
+     *
+     * @throws DamagedLogException if anything that was acknowledged as durable cannot be read
+     */
+    static Wal open(Environment environment, Loop loop, LogDirectory directory, WalOptions options) throws IOException {
+        try {
+            return new SegmentedWal(environment, loop, directory, options);
+        } catch (IOException e) {
+            directory.close();
+            throw e;
+        }
+    }
+
     /** The log of a range; the same object each time. Asking for one writes nothing. */
     RaftLog log(long rangeId);
 
@@ -32,6 +50,7 @@ public interface Wal extends AutoCloseable {
     /** Bytes appended since the log was opened, plus those found in it then. */
     long writtenBytes();
 
+    /** Stops at once, as a crash would: what was not synced may be lost. Any thread may call it. */
     @Override
     void close();
 }

@@ -1,0 +1,29 @@
+package io.stillframe.wal;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** Reads a file a chunk at a time, so that small reads near each other share a system call. */
+final class FileWindow {
+    private final LogDirectory.File file;
+    private final int chunkBytes;
+    private ByteBuffer chunk = ByteBuffer.allocate(0);
+    private long chunkOffset;
+
+    FileWindow(LogDirectory.File file, int chunkBytes) {
+        this.file = file;
+        this.chunkBytes = chunkBytes;
+    }
+
+    /** Fewer bytes than asked for only at the end of the file. */
+    ByteBuffer read(long offset, int length) throws IOException {
+        if (offset < chunkOffset || offset + length > chunkOffset + chunk.limit()) {
+            // A damaged length must not decide how much memory is taken.
+            long available = Math.max(0, file.size() - offset);
+            chunk = file.read(offset, (int) Math.min(available, Math.max(length, chunkBytes)));
+            chunkOffset = offset;
+        }
+        int from = (int) (offset - chunkOffset);
+        return chunk.slice(from, Math.min(length, chunk.limit() - from));
+    }
+}

@@ -1,0 +1,163 @@
+package io.stillframe.wal;
+
+import io.stillframe.runtime.Loop;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Gathers records into batches, and keeps at most one batch on its way to the disk. */
+final class GroupCommit {
+    private static final int BUFFER_BYTES_MIN = 4 << 10;
+    private static final int BUFFER_BYTES_KEPT_MAX = 4 << 20;
+
+    /** Damage to the very last batch looks like a torn write, so a log that falls idle ends with an empty batch. */
+    private static final Duration CONFIRMATION_DELAY = Duration.ofSeconds(1);
+
+    private final Loop loop;
+    private final LogThreads threads;
+    private final Segments segments;
+    private final Listener listener;
+    private ByteBuffer pending = newBuffer();
+    private ByteBuffer idle = newBuffer();
+    private List<Runnable> waiting = new ArrayList<>();
+    private long pendingLocation;
+    private long durableEnd;
+    private long changes;
+    private long durableChanges;
+    private long keptFrom;
+    private boolean headerWanted;
+    private boolean busy;
+    private boolean confirmationScheduled;
+
+    /** Hears of each batch. */
+    interface Listener {
+        /** The last chance to add records. */
+        void beforeBatch();
+
+        void afterBatch();
+    }
+
+    GroupCommit(Loop loop, LogThreads threads, Segments segments, Recovery.Result found, Listener listener) {
+        this.loop = loop;
+        this.threads = threads;
+        this.segments = segments;
+        this.listener = listener;
+        pendingLocation = found.end();
+        durableEnd = found.end();
+        changes = found.changes();
+        durableChanges = found.changes();
+        keptFrom = found.keptFrom();
+    }
+
+    /** Adds a change that a range made, and returns its location. */
+    long addChange(LogRecord record) {
+        changes++;
+        return add(record);
+    }
+
+    /** Adds a record of the log's own, and returns its location. */
+    long add(LogRecord record) {
+        int bytes = record.storedBytes();
+        if (pending.remaining() < bytes) {
+            int capacity = Math.addExact(pending.position(), Math.max(bytes, pending.position()));
+            pending = ByteBuffer.allocate(capacity).put(pending.flip());
+        }
+        long location = pendingLocation + pending.position();
+        record.writeTo(pending);
+        return location;
+    }
+
+    /** Has the next batch say that nothing before this location is needed. */
+    void keepFrom(long location) {
+        keptFrom = Math.max(keptFrom, location);
+        headerWanted = true;
+    }
+
+    void sync(Runnable whenDurable) {
+        waiting.add(whenDurable);
+        if (!busy) {
+            busy = true;
+            // Tasks that are already queued on the loop get to share the batch.
+            loop.execute(this::startBatch);
+        }
+    }
+
+    long durableChanges() {
+        return durableChanges;
+    }
+
+    long durableEnd() {
+        return durableEnd;
+    }
+
+    /** The location after the last record added. */
+    long end() {
+        return hasRecords() ? pendingLocation + pending.position() : pendingLocation;
+    }
+
+    private boolean hasRecords() {
+        return pending.position() > BatchHeader.BYTES;
+    }
+
+    private void startBatch() {
+        List<Runnable> callbacks = waiting;
+        waiting = new ArrayList<>();
+        listener.beforeBatch();
+        if (hasRecords()) {
+            scheduleConfirmation();
+        } else if (!headerWanted) {
+            finish(callbacks);
+            return;
+        }
+        headerWanted = false;
+        write(callbacks);
+    }
+
+    private void write(List<Runnable> callbacks) {
+        ByteBuffer batch = pending.flip();
+        long location = pendingLocation;
+        long batchChanges = changes;
+        long batchKeptFrom = keptFrom;
+        pending = idle;
+        pendingLocation += batch.limit();
+        Segment segment = segments.forBatch(location, batch.limit());
+        threads.write(() -> {
+            segment.write(batch, location, batchChanges, batchKeptFrom);
+            return () -> onWritten(batch, batchChanges, callbacks);
+        });
+    }
+
+    private void onWritten(ByteBuffer batch, long batchChanges, List<Runnable> callbacks) {
+        durableEnd = pendingLocation;
+        durableChanges = batchChanges;
+        idle = batch.capacity() > BUFFER_BYTES_KEPT_MAX
+                ? newBuffer()
+                : batch.clear().position(BatchHeader.BYTES);
+        listener.afterBatch();
+        finish(callbacks);
+    }
+
+    private void finish(List<Runnable> callbacks) {
+        callbacks.forEach(Runnable::run);
+        busy = !waiting.isEmpty();
+        if (busy) {
+            loop.execute(this::startBatch);
+        }
+    }
+
+    private void scheduleConfirmation() {
+        if (!confirmationScheduled) {
+            confirmationScheduled = true;
+            loop.schedule(CONFIRMATION_DELAY, () -> {
+                confirmationScheduled = false;
+                headerWanted = true;
+                sync(() -> {});
+            });
+        }
+    }
+
+    private static ByteBuffer newBuffer() {
+        return ByteBuffer.allocate(BUFFER_BYTES_MIN).position(BatchHeader.BYTES);
+    }
+}

@@ -1,0 +1,143 @@
+package io.stillframe.wal;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A log's folder on the real file system. */
+final class LocalDirectory implements LogDirectory {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalDirectory.class);
+
+    /** The JDK copies through a native buffer as large as the call, and each thread keeps its largest. */
+    private static final int CALL_BYTES_MAX = 1 << 20;
+
+    private final Path path;
+    private final Set<FileChannel> channels = ConcurrentHashMap.newKeySet();
+    private boolean closed;
+
+    LocalDirectory(Path path) throws IOException {
+        this.path = Files.createDirectories(path).toAbsolutePath();
+        Path parent = this.path.getParent();
+        if (parent != null) {
+            syncFolder(parent);
+        }
+    }
+
+    @Override
+    public List<String> list() throws IOException {
+        try (Stream<Path> files = Files.list(path)) {
+            return files.map(file -> file.getFileName().toString()).toList();
+        }
+    }
+
+    @Override
+    public synchronized File open(String name) throws IOException {
+        FileChannel channel = FileChannel.open(resolve(name), CREATE, READ, WRITE);
+        channels.add(channel);
+        return new LocalFile(channel);
+    }
+
+    @Override
+    public synchronized void rename(String from, String to) throws IOException {
+        Files.move(resolve(from), resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public synchronized void delete(String name) throws IOException {
+        Files.delete(resolve(name));
+    }
+
+    @Override
+    public void sync() throws IOException {
+        syncFolder(path);
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        for (FileChannel channel : channels) {
+            try {
+                channel.close();
+            } catch (IOException e) {
+                LOG.warn("Could not close a file in {}", path, e);
+            }
+        }
+    }
+
+    @Override
+    public String toString() {
+        return path.toString();
+    }
+
+    private Path resolve(String name) throws IOException {
+        if (closed) {
+            throw new ClosedChannelException();
+        }
+        return path.resolve(name);
+    }
+
+    private static void syncFolder(Path folder) throws IOException {
+        try (FileChannel channel = FileChannel.open(folder, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private final class LocalFile implements File {
+        private final FileChannel channel;
+
+        LocalFile(FileChannel channel) {
+            this.channel = channel;
+        }
+
+        @Override
+        public long size() throws IOException {
+            return channel.size();
+        }
+
+        @Override
+        public ByteBuffer read(long offset, int length) throws IOException {
+            ByteBuffer bytes = ByteBuffer.allocate(length);
+            while (bytes.position() < length) {
+                bytes.limit(bytes.position() + Math.min(length - bytes.position(), CALL_BYTES_MAX));
+                if (channel.read(bytes, offset + bytes.position()) < 0) {
+                    break;
+                }
+            }
+            return bytes.flip();
+        }
+
+        @Override
+        public void write(long offset, ByteBuffer bytes) throws IOException {
+            int written = 0;
+            while (written < bytes.remaining()) {
+                int length = Math.min(bytes.remaining() - written, CALL_BYTES_MAX);
+                written += channel.write(bytes.slice(bytes.position() + written, length), offset + written);
+            }
+        }
+
+        @Override
+        public void sync() throws IOException {
+            channel.force(false);
+        }
+
+        @Override
+        public void close() throws IOException {
+            channels.remove(channel);
+            channel.close();
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.stillframe.wal;
+
+import io.stillframe.raft.Entry;
+import java.nio.ByteBuffer;
+
+/**
+ * One change, as it is stored: a length, a type, the fields and a checksum. A record has a checksum of its own because
+ * old entries are read back without the rest of their batch.
+ */
+sealed interface LogRecord {
+    /** The length, the type and the checksum. */
+    int FRAME_BYTES = 9;
+
+    byte APPENDED = 1;
+    byte CARRIED = 2;
+    byte STATE = 3;
+    byte RESET = 4;
+    byte WITNESS = 5;
+
+    /**
+     * An entry of a range.
+     *
+     * @param carried whether it is a copy out of an old segment, which leaves later entries in place
+     */
+    record Stored(long rangeId, Entry entry, boolean carried) implements LogRecord {}
+
+    /**
+     * All that a range's log holds besides its entries. It replaces the range's earlier states.
+     *
+     * @param reset whether it drops every entry, and not only those up to the base
+     */
+    record State(
+            long rangeId,
+            long term,
+            int votedFor,
+            long commit,
+            long baseIndex,
+            long baseTerm,
+            long lastTimestamp,
+            boolean reset)
+            implements LogRecord {}
+
+    /** How far a peer's log was seen to reach. */
+    record Witness(int node, long position) implements LogRecord {}
+
+    default int storedBytes() {
+        return FRAME_BYTES
+                + switch (this) {
+                    case Stored stored -> 4 * Long.BYTES + 1 + stored.entry().payload().length;
+                    case State _ -> 6 * Long.BYTES + Integer.BYTES;
+                    case Witness _ -> Integer.BYTES + Long.BYTES;
+                };
+    }
+
+    default void writeTo(ByteBuffer out) {
+        int start = out.position();
+        out.putInt(storedBytes());
+        switch (this) {
+            case Stored(long rangeId, Entry entry, boolean carried) -> {
+                out.put(carried ? CARRIED : APPENDED).putLong(rangeId);
+                out.putLong(entry.index()).putLong(entry.term()).putLong(entry.timestamp());
+                out.put((byte) entry.kind().ordinal()).put(entry.payload());
+            }
+            case State state -> {
+                out.put(state.reset() ? RESET : STATE).putLong(state.rangeId());
+                out.putLong(state.term()).putInt(state.votedFor()).putLong(state.commit());
+                out.putLong(state.baseIndex()).putLong(state.baseTerm()).putLong(state.lastTimestamp());
+            }
+            case Witness(int node, long position) ->
+                out.put(WITNESS).putInt(node).putLong(position);
+        }
+        out.putInt(Checksums.of(out, start, out.position() - start));
+    }
+
+    /** Reads the record at the buffer's position, and moves past it. */
+    static LogRecord readFrom(ByteBuffer bytes) throws DamagedLogException {
+        int length = bytes.remaining() < FRAME_BYTES ? 0 : bytes.getInt(bytes.position());
+        if (length < FRAME_BYTES || length > bytes.remaining()) {
+            throw new DamagedLogException("a record has an impossible length");
+        }
+        ByteBuffer in = bytes.slice(bytes.position(), length);
+        if (!Checksums.trailerMatches(in, length)) {
+            throw new DamagedLogException("a record does not match its checksum");
+        }
+        bytes.position(bytes.position() + length);
+        byte type = in.position(Integer.BYTES).limit(length - Integer.BYTES).get();
+        return switch (type) {
+            case APPENDED, CARRIED -> new Stored(in.getLong(), readEntry(in), type == CARRIED);
+            case STATE, RESET ->
+                new State(
+                        in.getLong(),
+                        in.getLong(),
+                        in.getInt(),
+                        in.getLong(),
+                        in.getLong(),
+                        in.getLong(),
+                        in.getLong(),
+                        type == RESET);
+            case WITNESS -> new Witness(in.getInt(), in.getLong());
+            default -> throw new DamagedLogException("a record has the unknown type " + type);
+        };
+    }
+
+    private static Entry readEntry(ByteBuffer in) {
+        long index = in.getLong();
+        long term = in.getLong();
+        long timestamp = in.getLong();
+        Entry.Kind kind = Entry.Kind.values()[in.get()];
+        byte[] payload = new byte[in.remaining()];
+        in.get(payload);
+        return new Entry(index, term, timestamp, kind, payload);
+    }
+}

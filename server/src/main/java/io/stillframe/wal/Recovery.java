@@ -1,0 +1,114 @@
+package io.stillframe.wal;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Replays the segments on disk, and tells a torn last batch from damage. */
+final class Recovery {
+    private static final int CHUNK_BYTES = 1 << 20;
+
+    private final SegmentFiles files;
+    private final ObjLongConsumer<LogRecord> replay;
+    private final List<Segment> segments = new ArrayList<>();
+    private long end;
+    private long changes;
+    private long keptFrom;
+
+    /** What was found. The log goes on at {@code end}. */
+    record Result(List<Segment> segments, long end, long changes, long keptFrom) {}
+
+    /** The consumer gets each record with its location. */
+    Recovery(SegmentFiles files, ObjLongConsumer<LogRecord> replay) {
+        this.files = files;
+        this.replay = replay;
+    }
+
+    Result run() throws IOException {
+        List<SegmentFile> unused = new ArrayList<>();
+        for (SegmentFile file : files.openAll()) {
+            if (!replaySegment(file)) {
+                requireNoBatchAfter(file, SegmentFile.HEADER_BYTES);
+                unused.add(file);
+            }
+        }
+        if (!segments.isEmpty()) {
+            if (segments.getFirst().start() > keptFrom) {
+                throw new DamagedLogException(
+                        "a segment before " + segments.getFirst().source().name() + " is missing or unreadable");
+            }
+            Segment last = segments.getLast();
+            requireNoBatchAfter(last.source(), last.offsetOf(end));
+            // If only the process died, the last batch can be read without being on disk.
+            last.source().file().sync();
+        }
+        for (SegmentFile file : unused) {
+            files.retire(file);
+        }
+        return new Result(segments, end, changes, keptFrom);
+    }
+
+    /** Returns whether the file holds a whole batch. */
+    private boolean replaySegment(SegmentFile file) throws IOException {
+        FileWindow window = new FileWindow(file.file(), CHUNK_BYTES);
+        Batch batch = readBatch(file, window, SegmentFile.HEADER_BYTES);
+        if (batch == null) {
+            return false;
+        }
+        if (segments.isEmpty()) {
+            end = batch.header().location();
+        }
+        Segment segment = new Segment(file, end);
+        segments.add(segment);
+        for (; batch != null; batch = readBatch(file, window, segment.offsetOf(end))) {
+            if (batch.header().location() != end) {
+                throw new DamagedLogException("bytes " + end + " to "
+                        + batch.header().location() + ", before or in " + file.name() + ", are missing or unreadable");
+            }
+            replayBatch(batch);
+        }
+        return true;
+    }
+
+    private void replayBatch(Batch batch) throws DamagedLogException {
+        ByteBuffer body = batch.body();
+        while (body.hasRemaining()) {
+            long location = end + BatchHeader.BYTES + body.position();
+            replay.accept(LogRecord.readFrom(body), location);
+        }
+        end = batch.header().end();
+        changes = batch.header().changes();
+        keptFrom = batch.header().keptFrom();
+    }
+
+    private static @Nullable Batch readBatch(SegmentFile file, FileWindow window, long offset) throws IOException {
+        BatchHeader header = BatchHeader.decode(window.read(offset, BatchHeader.BYTES), file.salt());
+        if (header == null) {
+            return null;
+        }
+        ByteBuffer body = window.read(offset + BatchHeader.BYTES, header.bodyBytes());
+        boolean whole =
+                body.limit() == header.bodyBytes() && Checksums.of(body, 0, body.limit()) == header.bodyChecksum();
+        return whole ? new Batch(header, body) : null;
+    }
+
+    /** A later batch proves that the unreadable one at this offset was once whole and acknowledged. */
+    private static void requireNoBatchAfter(SegmentFile file, long badOffset) throws IOException {
+        for (long from = badOffset + 1; from < file.bytes(); from += CHUNK_BYTES) {
+            int length = (int) Math.min(file.bytes() - from, CHUNK_BYTES + BatchHeader.BYTES);
+            ByteBuffer chunk = file.file().read(from, length);
+            for (int at = 0; at + BatchHeader.BYTES <= chunk.limit(); at++) {
+                if (chunk.getLong(at) == file.salt()
+                        && BatchHeader.decode(chunk.slice(at, BatchHeader.BYTES), file.salt()) != null) {
+                    throw new DamagedLogException(
+                            file.name() + " is unreadable at byte " + badOffset + ", and goes on after that");
+                }
+            }
+        }
+    }
+
+    private record Batch(BatchHeader header, ByteBuffer body) {}
+}

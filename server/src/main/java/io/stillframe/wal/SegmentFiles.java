@@ -1,0 +1,79 @@
+package io.stillframe.wal;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Makes, recycles and deletes segment files, on one thread at a time. Files are filled before use, so that syncing a
+ * batch changes no file-system metadata.
+ */
+final class SegmentFiles {
+    private static final Pattern NAME = Pattern.compile("([0-9]{12})\\.log");
+    private static final String SPARE = "spare";
+
+    /** Zeros are synced a little at a time, or they would queue up in front of a batch. */
+    private static final int ZEROING_STEP_BYTES = 1 << 20;
+
+    private final LogDirectory directory;
+    private final RandomGenerator random;
+    private final long recycledBytesMax;
+    private long nextSequence = 1;
+    private boolean hasSpare;
+
+    SegmentFiles(LogDirectory directory, RandomGenerator random, WalOptions options) {
+        this.directory = directory;
+        this.random = random;
+        this.recycledBytesMax = 2 * options.segmentBytesMax();
+    }
+
+    /** The segments that exist, oldest first. */
+    List<SegmentFile> openAll() throws IOException {
+        // If only the process died, names that are not yet on disk are still visible.
+        directory.sync();
+        List<SegmentFile> files = new ArrayList<>();
+        for (String name : directory.list().stream().sorted().toList()) {
+            hasSpare |= name.equals(SPARE);
+            Matcher matcher = NAME.matcher(name);
+            if (matcher.matches()) {
+                long sequence = Long.parseLong(matcher.group(1));
+                files.add(SegmentFile.open(directory, sequence));
+                nextSequence = sequence + 1;
+            }
+        }
+        return files;
+    }
+
+    SegmentFile prepare(long bytesMin) throws IOException {
+        long sequence = nextSequence++;
+        long salt = random.nextLong() | 1;
+        LogDirectory.File file = directory.open(SPARE);
+        for (long size = file.size(); size < bytesMin; size = file.size()) {
+            file.write(size, ByteBuffer.allocate((int) Math.min(ZEROING_STEP_BYTES, bytesMin - size)));
+            file.sync();
+        }
+        file.write(0, SegmentFile.header(sequence, salt));
+        file.sync();
+        directory.rename(SPARE, SegmentFile.name(sequence));
+        directory.sync();
+        hasSpare = false;
+        return new SegmentFile(sequence, salt, file.size(), file);
+    }
+
+    /** Each removal is synced before the next, so that a crash leaves no gap between segments. */
+    void retire(SegmentFile segment) throws IOException {
+        boolean recycle = !hasSpare && segment.file().size() <= recycledBytesMax;
+        segment.file().close();
+        if (recycle) {
+            directory.rename(segment.name(), SPARE);
+            hasSpare = true;
+        } else {
+            directory.delete(segment.name());
+        }
+        directory.sync();
+    }
+}

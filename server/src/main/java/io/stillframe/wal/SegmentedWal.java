@@ -1,0 +1,138 @@
+package io.stillframe.wal;
+
+import io.stillframe.raft.RaftLog;
+import io.stillframe.runtime.Environment;
+import io.stillframe.runtime.Loop;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Recovers the log, and connects its parts. */
+final class SegmentedWal implements Wal, GroupCommit.Listener {
+    private static final int READ_BYTES_MAX = 1 << 20;
+
+    private final Map<Long, RangeLog> logs = new HashMap<>();
+    private final Witnesses witnesses = new Witnesses();
+    private final RecentEntries.Usage cacheUsage = new RecentEntries.Usage();
+    private final long cacheBytesMax;
+    private final long firstLocation;
+    private final LogThreads threads;
+    private final GroupCommit commits;
+    private final OldEntries oldEntries;
+    private final Cleaner cleaner;
+
+    SegmentedWal(Environment environment, Loop loop, LogDirectory directory, WalOptions options) throws IOException {
+        SegmentFiles files = new SegmentFiles(directory, environment.newRandom(), options);
+        Map<Long, LogIndex> indexes = new HashMap<>();
+        Recovery.Result recovered = new Recovery(files, (record, location) -> replay(record, location, indexes)).run();
+        for (LogIndex index : indexes.values()) {
+            index.requireNoGaps();
+        }
+        Recovery.Result found = withNewSegment(recovered, files.prepare(options.segmentBytesMin()));
+
+        cacheBytesMax = options.cacheBytes();
+        firstLocation = found.segments().getFirst().start();
+        threads = new LogThreads(environment, loop, directory);
+        Segments segments = new Segments(found.segments(), files, threads, options);
+        commits = new GroupCommit(loop, threads, segments, found, this);
+        EntryReader reader = new EntryReader(threads, segments, Math.clamp(cacheBytesMax / 16, 1, READ_BYTES_MAX));
+        oldEntries = new OldEntries(reader, commits, cacheBytesMax / 4);
+        cleaner = new Cleaner(logs, witnesses, segments, commits, reader);
+        indexes.forEach((rangeId, index) -> logs.put(rangeId, newLog(index)));
+    }
+
+    @Override
+    public RaftLog log(long rangeId) {
+        return logs.computeIfAbsent(rangeId, id -> newLog(new LogIndex(id)));
+    }
+
+    @Override
+    public Set<Long> rangeIds() {
+        Set<Long> rangeIds = new TreeSet<>();
+        logs.forEach((rangeId, log) -> {
+            if (log.wasWritten()) {
+                rangeIds.add(rangeId);
+            }
+        });
+        return rangeIds;
+    }
+
+    @Override
+    public void sync(Runnable whenDurable) {
+        commits.sync(whenDurable);
+    }
+
+    @Override
+    public long durablePosition() {
+        return commits.durableChanges();
+    }
+
+    @Override
+    public long witnessed(int node) {
+        return witnesses.get(node);
+    }
+
+    @Override
+    public void witness(int node, long position) {
+        witnesses.note(node, position);
+    }
+
+    @Override
+    public long pendingBytes() {
+        return commits.end() - commits.durableEnd();
+    }
+
+    @Override
+    public long writtenBytes() {
+        return commits.end() - firstLocation;
+    }
+
+    @Override
+    public void close() {
+        threads.close();
+    }
+
+    @Override
+    public void beforeBatch() {
+        witnesses.writeChanged(commits);
+    }
+
+    @Override
+    public void afterBatch() {
+        while (cacheUsage.bytes() > cacheBytesMax) {
+            logs.values().forEach(RangeLog::evictOlderHalf);
+        }
+        cleaner.maybeDropOldest();
+    }
+
+    private RangeLog newLog(LogIndex index) {
+        return new RangeLog(index, commits, new RecentEntries(cacheUsage), oldEntries);
+    }
+
+    private void replay(LogRecord record, long location, Map<Long, LogIndex> indexes) {
+        switch (record) {
+            case LogRecord.Stored stored ->
+                indexes.computeIfAbsent(stored.rangeId(), LogIndex::new).apply(stored, location);
+            case LogRecord.State state ->
+                indexes.computeIfAbsent(state.rangeId(), LogIndex::new).apply(state, location);
+            case LogRecord.Witness witness -> witnesses.replay(witness);
+        }
+    }
+
+    /**
+     * Each run writes to a new segment, so the remains of a torn batch are never mixed with new ones. Its first batch,
+     * which is empty, records where the old segment ends.
+     */
+    private static Recovery.Result withNewSegment(Recovery.Result found, SegmentFile file) throws IOException {
+        Segment segment = new Segment(file, found.end());
+        segment.write(ByteBuffer.allocate(BatchHeader.BYTES), found.end(), found.changes(), found.keptFrom());
+        List<Segment> segments = new ArrayList<>(found.segments());
+        segments.add(segment);
+        return new Recovery.Result(segments, found.end() + BatchHeader.BYTES, found.changes(), found.keptFrom());
+    }
+}
