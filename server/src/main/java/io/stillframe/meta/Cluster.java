@@ -30,6 +30,9 @@ public interface Cluster {
     /** A timestamp at or after every write acknowledged before this call. Fails with UNAVAILABLE after 10 s. */
     CompletableFuture<Long> now();
 
+    /** Like {@link #now()}, and tells every store that the next incremental will start here. */
+    CompletableFuture<Long> nowForBackup();
+
     /** Answers a kind of call on this node, for callers with at least this role. */
     <R, C extends Call<R>> void handle(Class<C> type, Role role, Function<C, CompletableFuture<R>> handler);
 

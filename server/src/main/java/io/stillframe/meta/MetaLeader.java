@@ -57,6 +57,9 @@ public interface MetaLeader {
     /** Hints that tile the span, in key order. The first and last may reach beyond it. */
     List<Route> routes(Span span);
 
+    /** The range's last reported size, history included, or 0 if there is none. */
+    long estimateBytes(Route route);
+
     /**
      * Prepares for a bulk load: makes each key's group start a range, unpinned, and gives placement a few seconds to
      * spread those ranges over the nodes while they are empty.

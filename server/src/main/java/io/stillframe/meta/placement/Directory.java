@@ -1,0 +1,138 @@
+package io.stillframe.meta.placement;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Span;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The newest that is known of every range. Of two descriptors that overlap, the higher generation wins. */
+public final class Directory {
+    /** A range with more requests a second than this is not cold, so it is not merged. */
+    static final long COLD_LOAD_MAX = 50;
+
+    private final RangeMap<RangeState> byKey = new RangeMap<>(RangeState::range);
+    private final Map<Long, RangeState> byId = new HashMap<>();
+    private final Map<Integer, Holdings> holdings = new HashMap<>();
+
+    /**
+     * Takes in a route, unless it is out of date.
+     *
+     * @return the ids of the ranges whose descriptors it added, changed or removed
+     */
+    public List<Long> offer(Route route, long nowNanos) {
+        RangeDescriptor range = route.range();
+        RangeState known = byId.get(range.id());
+        if (known != null && known.range().generation() >= range.generation()) {
+            if (route.term() >= known.route().term() && range.hasMember(route.leader())) {
+                offerLeader(known, route);
+            }
+            return List.of();
+        }
+        if (range.holdsKeys() && byKey.hasNewerThan(range)) {
+            return List.of();
+        }
+        RangeState next = known != null && known.span().equals(range.span())
+                ? new RangeState(route, known.figures(), known.settledSinceNanos())
+                : new RangeState(route, RangeFigures.UNKNOWN, nowNanos);
+        return put(next);
+    }
+
+    /** Notes a leaseholder's figures, if they are about the range as it is now. */
+    public void measure(Route route, RangeFigures figures, long nowNanos) {
+        RangeState known = byId.get(route.range().id());
+        if (known != null && known.span().equals(route.range().span()) && known.leader() == route.leader()) {
+            boolean busy = Math.max(figures.load(), known.figures().load()) > COLD_LOAD_MAX;
+            put(new RangeState(known.route(), figures, busy ? nowNanos : known.settledSinceNanos()));
+        }
+    }
+
+    public @Nullable RangeState get(long rangeId) {
+        return byId.get(rangeId);
+    }
+
+    public @Nullable RangeState at(Key key) {
+        return byKey.at(key);
+    }
+
+    public @Nullable RangeState endingAt(Key boundary) {
+        RangeState left = byKey.before(boundary);
+        return left != null && left.span().end().equals(boundary) ? left : null;
+    }
+
+    public RangeState metaGroup() {
+        return Objects.requireNonNull(byId.get(RangeDescriptor.META_ID));
+    }
+
+    /** How many ranges hold keys. */
+    public int size() {
+        return byKey.size();
+    }
+
+    /** A live view of the key's range and all later ones. */
+    public Collection<RangeState> from(Key key) {
+        return byKey.from(key);
+    }
+
+    public Holdings holdings(int node) {
+        return holdings.computeIfAbsent(node, _ -> new Holdings());
+    }
+
+    /** A hint for the key. A gap is the unreported half of a split, so it lies where its neighbour does. */
+    public Route route(Key key) {
+        Route near = Objects.requireNonNull(byKey.nearest(key)).route();
+        RangeDescriptor range = near.range();
+        if (range.span().contains(key)) {
+            return near;
+        }
+        Iterator<RangeState> later = byKey.from(key).iterator();
+        Key start =
+                key.isBefore(range.span().start()) ? Key.EMPTY : range.span().end();
+        Span gap = new Span(start, later.hasNext() ? later.next().span().start() : Key.EMPTY);
+        return new Route(new RangeDescriptor(range.id(), 0, gap, range.voters(), List.of(), false), near.leader(), 0);
+    }
+
+    /** Hints that tile the span. */
+    public List<Route> routes(Span span) {
+        List<Route> routes = new ArrayList<>(List.of(route(span.start())));
+        while (routes.getLast().range().span().endsBefore(span)) {
+            routes.add(route(routes.getLast().range().span().end()));
+        }
+        return routes;
+    }
+
+    private void offerLeader(RangeState known, Route route) {
+        Route next = new Route(known.range(), route.leader(), route.term());
+        if (known.range().hasMember(next.leader()) && !next.equals(known.route())) {
+            put(new RangeState(next, known.figures(), known.settledSinceNanos()));
+        }
+    }
+
+    private List<Long> put(RangeState state) {
+        List<Long> changed = new ArrayList<>(List.of(state.id()));
+        forget(state.id());
+        for (RangeState replaced : state.range().holdsKeys() ? byKey.put(state) : List.<RangeState>of()) {
+            if (replaced.id() != state.id()) {
+                forget(replaced.id());
+                changed.add(replaced.id());
+            }
+        }
+        byId.put(state.id(), state);
+        state.range().members().forEach(node -> holdings(node).add(node, state));
+        return changed;
+    }
+
+    private void forget(long rangeId) {
+        RangeState old = byId.remove(rangeId);
+        if (old != null) {
+            old.range().members().forEach(node -> holdings(node).remove(node, old));
+        }
+    }
+}

@@ -1,0 +1,6 @@
+package io.stillframe.meta.placement;
+
+import java.time.Duration;
+
+/** The settings that placement follows. */
+public record Policy(int replicas, long rangeBytesMax, Duration mergeAfter, boolean balance) {}

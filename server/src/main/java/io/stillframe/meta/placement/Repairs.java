@@ -1,0 +1,106 @@
+package io.stillframe.meta.placement;
+
+import io.stillframe.protocol.RangeDescriptor;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the voters that a range should have when it has too few, too many, or some in the wrong place. */
+final class Repairs {
+    /** From this many nodes on, the metadata group can afford to survive two failures. */
+    private static final int NODES_FOR_FIVE_META_VOTERS = 7;
+
+    private final Topology topology;
+    private final Copysets copysets;
+    private final Tally replicas;
+    private final int dataVoters;
+    private final int metaVoters;
+
+    Repairs(Topology topology, Copysets copysets, Tally replicas, Policy policy) {
+        this.topology = topology;
+        this.copysets = copysets;
+        this.replicas = replicas;
+        this.dataVoters = policy.replicas();
+        this.metaVoters = topology.staying().size() >= NODES_FOR_FIVE_META_VOTERS ? 5 : policy.replicas();
+    }
+
+    /** Null if the range is sound, or if there are no nodes that would make it better. */
+    @Nullable
+    List<Integer> votersFor(RangeState state) {
+        RangeDescriptor range = state.range();
+        int size = range.holdsKeys() ? dataVoters : metaVoters;
+        if (isSound(range, size)) {
+            return null;
+        }
+        List<Integer> target = new ArrayList<>(choose(state, size));
+        // A voter that is leaving is better than none: it may be up, or come back.
+        Tally.without(range.voters(), target).stream()
+                .sorted(Comparator.comparing(id -> !topology.node(id).live()))
+                .limit(size - target.size())
+                .forEach(target::add);
+        boolean same = target.size() == range.voters().size() && target.containsAll(range.voters());
+        return same && range.learners().isEmpty() ? null : target;
+    }
+
+    private boolean isSound(RangeDescriptor range, int size) {
+        for (int voter : range.voters()) {
+            if (topology.node(voter).leaving()) {
+                return false;
+            }
+        }
+        return range.voters().size() == size && range.learners().isEmpty() && topology.isDiverse(range.voters());
+    }
+
+    private List<Integer> choose(RangeState state, int size) {
+        List<Integer> kept = worthKeeping(state);
+        boolean inCopyset = state.range().holdsKeys();
+        List<Integer> listed = inCopyset ? copysetSharing(kept, Math.min(kept.size(), size)) : null;
+        if (listed != null) {
+            return listed;
+        }
+        Comparator<Integer> order = Comparator.<Integer>comparingInt(
+                        id -> kept.contains(id) ? kept.indexOf(id) : kept.size())
+                .thenComparingInt(id -> copysets.of(id).size())
+                .thenComparingLong(replicas::count);
+        List<Integer> candidates =
+                Stream.concat(kept.stream(), topology.receivers().stream()).toList();
+        List<Integer> fresh = topology.spread(List.of(), candidates, size, order);
+        if (!inCopyset) {
+            return fresh;
+        }
+        listed = copysetSharing(kept, shared(fresh, kept));
+        if (listed != null) {
+            return listed;
+        }
+        copysets.add(fresh);
+        return fresh;
+    }
+
+    /** Members that need no copy, best first. */
+    private List<Integer> worthKeeping(RangeState state) {
+        return state.range().members().stream()
+                .filter(id -> !topology.node(id).leaving())
+                .filter(id -> state.voters().contains(id) || topology.node(id).takesReplicas())
+                .sorted(Comparator.<Integer, Boolean>comparing(
+                                id -> !topology.node(id).live())
+                        .thenComparingLong(replicas::count))
+                .toList();
+    }
+
+    private @Nullable List<Integer> copysetSharing(List<Integer> kept, int sharedMin) {
+        return kept.stream()
+                .flatMap(id -> copysets.of(id).stream())
+                .filter(set -> shared(set, kept) >= sharedMin && topology.isDiverse(set))
+                .filter(set -> set.stream()
+                        .allMatch(id -> kept.contains(id) || topology.node(id).takesReplicas()))
+                .min(Comparator.comparingLong(
+                        set -> set.stream().mapToLong(replicas::count).sum()))
+                .orElse(null);
+    }
+
+    private static int shared(List<Integer> set, List<Integer> others) {
+        return set.size() - Tally.without(set, others).size();
+    }
+}

@@ -1,0 +1,193 @@
+package io.stillframe.meta.placement;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One round of the {@link Planner}'s decisions. Each takes account of the moves that the round has been told of. */
+public final class Round {
+    private static final double HOT_LEASES = 1.2;
+
+    /** Higher than for leases, since moving a replica copies data. */
+    private static final double HOT_REPLICAS = 1.5;
+
+    /** A range splits by load only if it carries this share of an average node's: smaller ones balance well enough. */
+    private static final int BUSY_RANGES_PER_NODE = 8;
+
+    private static final int IDLE_NODES_TRIED = 4;
+
+    /** In a smaller cluster every node is a peer of every other anyway. */
+    private static final int NODES_FOR_STRICT_COPYSETS = 16;
+
+    private final Directory directory;
+    private final Topology topology;
+    private final Copysets copysets;
+    private final Policy policy;
+    private final long nowNanos;
+    private final Tally replicas;
+    private final Tally leases;
+    private final Repairs repairs;
+    private final long splitLoadMin;
+    private @Nullable List<Integer> idleNodes;
+
+    Round(Directory directory, Topology topology, Copysets copysets, Policy policy, long nowNanos) {
+        this.directory = directory;
+        this.topology = topology;
+        this.copysets = copysets;
+        this.policy = policy;
+        this.nowNanos = nowNanos;
+        List<Integer> nodes = topology.staying();
+        List<Integer> live =
+                nodes.stream().filter(id -> topology.node(id).live()).toList();
+        replicas = new Tally(nodes, id -> held(id).dataReplicas, id -> held(id).replicaLoad, HOT_REPLICAS);
+        leases = new Tally(live, id -> held(id).leases, id -> held(id).leaseLoad, HOT_LEASES);
+        repairs = new Repairs(topology, copysets, replicas, policy);
+        splitLoadMin = (long) live.stream().mapToLong(leases::load).average().orElse(0) / BUSY_RANGES_PER_NODE;
+    }
+
+    /**
+     * What to do about a range.
+     *
+     * @param resting whether it was moved a short while ago, so that it must not move again only for balance
+     */
+    public @Nullable Move plan(RangeState state, boolean resting) {
+        if (!topology.node(state.leader()).live() || !topology.hasLiveMajority(state.voters())) {
+            return null;
+        }
+        List<Integer> repaired = repairs.votersFor(state);
+        if (repaired != null) {
+            return new Move.Relocate(repaired, true);
+        }
+        if (!state.range().holdsKeys()) {
+            return null;
+        }
+        RangeFigures figures = state.figures();
+        boolean tooBusy = policy.balance() && figures.load() > splitLoadMin;
+        if (figures.splitKey() != null && (figures.bytes() > policy.rangeBytesMax() || tooBusy)) {
+            return new Move.Split(figures.splitKey());
+        }
+        return policy.balance() && !resting ? balance(state) : null;
+    }
+
+    /** Counts a move as done, so that the next decisions do not all pick the same idle node. */
+    public void expect(RangeState state, Move move) {
+        long load = state.figures().load();
+        switch (move) {
+            case Move.MoveLease(int node) -> leases.shift(List.of(state.leader()), List.of(node), load);
+            case Move.Relocate(List<Integer> voters, boolean _) -> expectOn(state, voters);
+            case Move.MergeLeft(List<Integer> voters) -> expectOn(state, voters);
+            case Move.Split _ -> {}
+        }
+    }
+
+    private void expectOn(RangeState state, List<Integer> voters) {
+        replicas.shift(state.range().members(), voters, state.figures().load());
+        idleNodes = null;
+    }
+
+    private @Nullable Move balance(RangeState state) {
+        if (isWhole(state)) {
+            RangeState left = mergePartner(state);
+            if (left != null) {
+                return new Move.MergeLeft(left.voters());
+            }
+            List<Integer> voters = betterCopyset(state);
+            if (voters != null) {
+                return new Move.Relocate(voters, false);
+            }
+        }
+        return betterLeaseholder(state);
+    }
+
+    private boolean isWhole(RangeState state) {
+        for (int voter : state.voters()) {
+            if (!topology.node(voter).live()) {
+                return false;
+            }
+        }
+        return state.figures().lagging().isEmpty() && state.range().learners().isEmpty();
+    }
+
+    private @Nullable RangeState mergePartner(RangeState right) {
+        if (right.range().pinned() || !isSmallAndCold(right)) {
+            return null;
+        }
+        RangeState left = directory.endingAt(right.span().start());
+        return left != null && isSmallAndCold(left) && isWhole(left) && canMove(right, left.voters()) ? left : null;
+    }
+
+    /** Two such ranges make one that is well short of splitting again. */
+    private boolean isSmallAndCold(RangeState state) {
+        return state.figures().measured()
+                && state.figures().bytes() < policy.rangeBytesMax() / 8
+                && state.figures().load() <= Directory.COLD_LOAD_MAX
+                && nowNanos - state.settledSinceNanos() >= policy.mergeAfter().toNanos();
+    }
+
+    private @Nullable List<Integer> betterCopyset(RangeState state) {
+        List<Integer> idle = idleNodes();
+        if (idle.isEmpty()) {
+            return null;
+        }
+        List<Integer> voters = state.voters();
+        boolean stray = topology.receivers().size() >= NODES_FOR_STRICT_COPYSETS
+                && !copysets.contains(voters.stream().sorted().toList());
+        if (!stray && !replicas.mayGain(voters, replicas.count(idle.getFirst()))) {
+            return null;
+        }
+        List<List<Integer>> candidates = Stream.concat(voters.stream(), idle.stream())
+                .flatMap(id -> copysets.of(id).stream())
+                .filter(set -> canMove(state, set))
+                .toList();
+        List<Integer> best = replicas.best(voters, candidates, state.figures().load(), stray);
+        return best != null && topology.isDiverse(best) ? best : null;
+    }
+
+    private boolean canMove(RangeState state, List<Integer> voters) {
+        for (int node : voters) {
+            if (!state.voters().contains(node) && !topology.node(node).takesReplicas()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The receivers with the fewest replicas, emptiest first, and then those with the least load. */
+    private List<Integer> idleNodes() {
+        if (idleNodes == null) {
+            idleNodes = Stream.concat(leastBy(replicas::count), leastBy(replicas::load))
+                    .distinct()
+                    .toList();
+        }
+        return idleNodes;
+    }
+
+    private Stream<Integer> leastBy(ToLongFunction<Integer> measure) {
+        return topology.receivers().stream()
+                .sorted(Comparator.comparingLong(measure))
+                .limit(IDLE_NODES_TRIED);
+    }
+
+    private @Nullable Move betterLeaseholder(RangeState state) {
+        List<List<Integer>> candidates = new ArrayList<>();
+        long leastCount = Long.MAX_VALUE;
+        for (int voter : state.voters()) {
+            if (topology.node(voter).takesLeases() && !state.figures().lagging().contains(voter)) {
+                candidates.add(List.of(voter));
+                leastCount = Math.min(leastCount, leases.count(voter));
+            }
+        }
+        List<Integer> current = List.of(state.leader());
+        List<Integer> best = leases.mayGain(current, leastCount)
+                ? leases.best(current, candidates, state.figures().load(), false)
+                : null;
+        return best == null ? null : new Move.MoveLease(best.getFirst());
+    }
+
+    private Holdings held(int node) {
+        return directory.holdings(node);
+    }
+}

@@ -1,0 +1,86 @@
+package io.stillframe.meta.placement;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The nodes at one moment, as far as placement cares. */
+public final class Topology {
+    private static final Node UNKNOWN = new Node(0, "", false, true, false, false);
+
+    private final Map<Integer, Node> nodes = new HashMap<>();
+    private final List<Node> staying;
+    private final List<Integer> receivers;
+    private final Map<Integer, Integer> leastCrowdingBySize = new HashMap<>();
+
+    /**
+     * One node.
+     *
+     * @param leaving whether its replicas belong elsewhere: it is draining, removed or long dead
+     */
+    public record Node(
+            int id, String zone, boolean live, boolean leaving, boolean takesReplicas, boolean takesLeases) {}
+
+    public Topology(List<Node> all) {
+        all.forEach(node -> nodes.put(node.id(), node));
+        staying = all.stream().filter(node -> !node.leaving()).toList();
+        receivers = staying.stream().filter(Node::takesReplicas).map(Node::id).toList();
+    }
+
+    public Node node(int id) {
+        return nodes.getOrDefault(id, UNKNOWN);
+    }
+
+    public boolean hasLiveMajority(List<Integer> voters) {
+        return 2 * voters.stream().filter(id -> node(id).live()).count() > voters.size();
+    }
+
+    /** The nodes that are not leaving, though some may be down for a moment. */
+    List<Integer> staying() {
+        return staying.stream().map(Node::id).toList();
+    }
+
+    /** The nodes that can be given a replica now. */
+    List<Integer> receivers() {
+        return receivers;
+    }
+
+    /** Whether the nodes are spread over zones as well as the receivers allow. */
+    boolean isDiverse(List<Integer> set) {
+        int least = leastCrowdingBySize.computeIfAbsent(set.size(), size -> {
+            List<Integer> best = spread(List.of(), receivers, size, Comparator.naturalOrder());
+            return best.size() < size ? Integer.MAX_VALUE : crowding(best);
+        });
+        return crowding(set) <= least;
+    }
+
+    /** Grows a set towards a size, each time from the least used zone, and within that by the given order. */
+    List<Integer> spread(List<Integer> start, List<Integer> candidates, int size, Comparator<Integer> order) {
+        List<Integer> chosen = new ArrayList<>(start);
+        Comparator<Integer> best =
+                Comparator.<Integer>comparingInt(id -> inZoneOf(id, chosen)).thenComparing(order);
+        for (int missing = size - chosen.size(); missing > 0; missing--) {
+            candidates.stream().filter(id -> !chosen.contains(id)).min(best).ifPresent(chosen::add);
+        }
+        return chosen.stream().sorted().toList();
+    }
+
+    private int crowding(List<Integer> set) {
+        int crowding = 0;
+        for (int id : set) {
+            crowding += inZoneOf(id, set);
+        }
+        return crowding;
+    }
+
+    private int inZoneOf(int id, List<Integer> set) {
+        String zone = node(id).zone();
+        int count = 0;
+        for (int other : set) {
+            count += node(other).zone().equals(zone) ? 1 : 0;
+        }
+        return count;
+    }
+}
