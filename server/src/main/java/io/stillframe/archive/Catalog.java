@@ -1,0 +1,81 @@
+package io.stillframe.archive;
+
+import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.ByteWriter;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
+import io.stillframe.storage.Cursor;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pieces of a backup that overlap a span, in order. The list is itself a data file, keyed by where each piece
+ * ends, so it is checksummed and encrypted like any other, and a reader fetches only the part that it needs.
+ */
+final class Catalog {
+    /** Stands for the open end. It is longer than any key, so it sorts after them all. */
+    private static final Key LAST = lastKey();
+
+    private final Manifest backup;
+    private final VersionSource entries;
+    private final Span span;
+    private boolean finished;
+
+    Catalog(DataFiles files, Manifest backup, Span span) {
+        this.backup = backup;
+        this.span = span;
+        entries = files.read(owned(backup.catalog()), span.withEnd(Key.EMPTY), 0);
+    }
+
+    static Version entryOf(Piece piece) {
+        ByteWriter value = new ByteWriter(256);
+        value.writeKey(piece.start().key()).writeLong(piece.start().afterTimestamp());
+        value.writeBoolean(piece.file() != null);
+        if (piece.file() != null) {
+            piece.file().writeTo(value);
+        }
+        Cursor end = piece.endsOpen() ? Cursor.at(LAST) : piece.end();
+        return new Version(end.key(), end.afterTimestamp(), value.toBytes());
+    }
+
+    /** Null after the last piece. */
+    @Nullable
+    Piece next() {
+        if (finished) {
+            return null;
+        }
+        if (!entries.hasNext()) {
+            throw ArchiveException.damaged(backup.catalog().name(), "it ends before the keyspace does");
+        }
+        Piece piece = decode(entries.next());
+        finished = piece.endsOpen() || !span.endsAfter(piece.end().key());
+        return piece;
+    }
+
+    private Piece decode(Version entry) {
+        try {
+            ByteReader in = new ByteReader(entry.value() == null ? new byte[0] : entry.value());
+            Cursor start = new Cursor(in.readKey(), in.readLong());
+            Cursor end = entry.key().equals(LAST) ? Positions.EDGE : Positions.justAfter(entry);
+            return new Piece(start, end, in.readBoolean() ? owned(DataFile.readFrom(in)) : null);
+        } catch (StillframeException e) {
+            throw ArchiveException.damaged(backup.catalog().name(), "an entry is malformed");
+        }
+    }
+
+    private DataFile owned(DataFile file) {
+        if (!Layout.belongsTo(backup.id(), file.name())) {
+            throw ArchiveException.damaged("backup " + backup.id(), "it names a file outside its folder");
+        }
+        return file;
+    }
+
+    private static Key lastKey() {
+        byte[] bytes = new byte[Limits.KEY_BYTES_MAX + 2];
+        Arrays.fill(bytes, (byte) 0xff);
+        return Key.of(bytes);
+    }
+}

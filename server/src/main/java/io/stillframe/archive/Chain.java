@@ -1,0 +1,38 @@
+package io.stillframe.archive;
+
+import java.util.List;
+
+/** A full backup and then the incrementals that, together, give the state at {@code asOf}. */
+public final class Chain {
+    private final List<Manifest> backups;
+    private final long asOf;
+    private final long logicalBytes;
+
+    Chain(List<Manifest> backups, long asOf) {
+        this.backups = List.copyOf(backups);
+        this.asOf = asOf;
+        logicalBytes = backups.stream().mapToLong(Manifest::logicalBytes).sum();
+    }
+
+    public List<Manifest> backups() {
+        return backups;
+    }
+
+    /** With {@link #asOf}, all that another node needs to open the same chain. */
+    public List<String> ids() {
+        return backups.stream().map(Manifest::id).toList();
+    }
+
+    public long asOf() {
+        return asOf;
+    }
+
+    /** Key and value bytes of all its versions, overwritten ones included. */
+    public long logicalBytes() {
+        return logicalBytes;
+    }
+
+    double shareOf(Manifest backup) {
+        return (double) backup.logicalBytes() / Math.max(1, logicalBytes);
+    }
+}

@@ -1,0 +1,29 @@
+package io.stillframe.archive;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a collection's files are kept. Names are relative paths with {@code /} between their parts. A file appears
+ * whole or not at all, and is durable when the call that wrote it returns. Any thread may call; every failure is an
+ * {@link ArchiveException}, after which a write or delete may or may not have happened.
+ */
+public interface Destination extends AutoCloseable {
+    /** Stores the parts, joined, as one file. It replaces a file of the same name. */
+    void put(String name, List<byte[]> parts);
+
+    /** Stores a file unless the name is taken, and says whether it did. Of racing calls, at most one succeeds. */
+    boolean putIfAbsent(String name, byte[] content);
+
+    /** Up to {@code length} bytes, fewer only where the file ends; null if there is no such file. */
+    byte @Nullable [] read(String name, long offset, int length);
+
+    /** The names, without the folder, of the files and folders directly in it, in order. An absent folder has none. */
+    List<String> list(String folder);
+
+    /** Deletes those of the files that exist. A folder goes with its last file. */
+    void delete(List<String> names);
+
+    @Override
+    default void close() {}
+}

@@ -1,0 +1,205 @@
+package io.stillframe.archive;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A directory that every node has mounted. Files are written under a temporary name, synced, and then renamed. */
+final class DirectoryDestination implements Destination {
+    /** Another fsync on the same disk, such as the log's, waits behind about this much of each file being written. */
+    private static final int UNSYNCED_BYTES_MAX = 1 << 20;
+
+    /** The JDK keeps a native buffer as large as each thread's largest read. */
+    private static final int READ_BYTES_MAX = 1 << 20;
+
+    private final Path root;
+
+    DirectoryDestination(Path root) {
+        this.root = root;
+    }
+
+    @Override
+    public void put(String name, List<byte[]> parts) {
+        Path target = root.resolve(name);
+        try (Draft draft = new Draft(target)) {
+            draft.write(parts);
+            Files.move(draft.path, target, StandardCopyOption.ATOMIC_MOVE);
+            syncFoldersAbove(target);
+        } catch (IOException e) {
+            throw failure("write", name, e);
+        }
+    }
+
+    @Override
+    public boolean putIfAbsent(String name, byte[] content) {
+        Path target = root.resolve(name);
+        try (Draft draft = new Draft(target)) {
+            draft.write(List.of(content));
+            boolean created = link(target, draft.path);
+            // Also when the name was taken: its writer may have died before syncing.
+            syncFoldersAbove(target);
+            return created;
+        } catch (IOException e) {
+            throw failure("write", name, e);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] read(String name, long offset, int length) {
+        try (FileChannel file = FileChannel.open(root.resolve(name), READ)) {
+            byte[] bytes = new byte[Math.clamp(file.size() - offset, 0, length)];
+            int filled = 0;
+            while (filled < bytes.length) {
+                ByteBuffer rest = ByteBuffer.wrap(bytes, filled, Math.min(READ_BYTES_MAX, bytes.length - filled));
+                int count = file.read(rest, offset + filled);
+                if (count < 0) {
+                    return Arrays.copyOf(bytes, filled);
+                }
+                filled += count;
+            }
+            return bytes;
+        } catch (NoSuchFileException e) {
+            return null;
+        } catch (IOException e) {
+            throw failure("read", name, e);
+        }
+    }
+
+    @Override
+    public List<String> list(String folder) {
+        try (Stream<Path> entries = Files.list(root.resolve(folder))) {
+            return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+        } catch (NoSuchFileException e) {
+            return List.of();
+        } catch (IOException e) {
+            throw failure("list", folder, e);
+        } catch (UncheckedIOException e) {
+            throw failure("list", folder, Objects.requireNonNull(e.getCause()));
+        }
+    }
+
+    @Override
+    public void delete(List<String> names) {
+        for (String name : names) {
+            try {
+                Files.deleteIfExists(root.resolve(name));
+            } catch (IOException e) {
+                throw failure("delete", name, e);
+            }
+        }
+        names.stream().map(name -> parent(root.resolve(name))).distinct().forEach(this::settleDeletes);
+    }
+
+    /** A deleted manifest must not come back after a power cut, when the files it names are gone. */
+    private void settleDeletes(Path folder) {
+        try {
+            sync(folder);
+            Files.delete(folder);
+        } catch (DirectoryNotEmptyException | NoSuchFileException e) {
+            // The folder is still in use, or is gone already.
+        } catch (IOException e) {
+            throw failure("delete in", root.relativize(folder).toString(), e);
+        }
+    }
+
+    /** Unlike a rename, a link never replaces a file, also on NFS. */
+    private static boolean link(Path target, Path existing) throws IOException {
+        try {
+            Files.createLink(target, existing);
+            return true;
+        } catch (FileAlreadyExistsException e) {
+            return false;
+        }
+    }
+
+    /** Every level, since another writer may have made a folder and not yet synced it. A clean one costs little. */
+    private void syncFoldersAbove(Path file) throws IOException {
+        for (Path folder = parent(file); folder != null && folder.startsWith(root); folder = folder.getParent()) {
+            sync(folder);
+        }
+    }
+
+    private static void createFolder(Path folder) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            createFolder(parent(folder));
+            Files.createDirectories(folder);
+            sync(parent(folder));
+        }
+    }
+
+    private static void sync(Path folder) throws IOException {
+        try (FileChannel channel = FileChannel.open(folder, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private static Path parent(Path path) {
+        return Objects.requireNonNull(path.getParent());
+    }
+
+    private ArchiveException failure(String verb, String name, IOException cause) {
+        String what = "cannot " + verb + " " + root.resolve(name) + ": ";
+        return switch (cause) {
+            case AccessDeniedException _ ->
+                new ArchiveException(what + "permission denied. Give this user access to " + root, false, cause);
+            case FileAlreadyExistsException _, NotDirectoryException _ ->
+                new ArchiveException(what + cause.getMessage() + " is not a directory", false, cause);
+            default -> new ArchiveException(what + cause, !Files.isRegularFile(root), cause);
+        };
+    }
+
+    /** A file under a temporary name beside its target. Closing removes that name. */
+    private static final class Draft implements AutoCloseable {
+        private final Path path;
+
+        Draft(Path target) throws IOException {
+            createFolder(parent(target));
+            long unique = ThreadLocalRandom.current().nextLong();
+            path = target.resolveSibling("%s.%016x.tmp".formatted(target.getFileName(), unique));
+        }
+
+        void write(List<byte[]> parts) throws IOException {
+            try (FileChannel file = FileChannel.open(path, CREATE_NEW, WRITE)) {
+                long unsyncedBytes = 0;
+                for (byte[] part : parts) {
+                    ByteBuffer rest = ByteBuffer.wrap(part);
+                    while (rest.hasRemaining()) {
+                        unsyncedBytes += file.write(rest);
+                    }
+                    if (unsyncedBytes >= UNSYNCED_BYTES_MAX) {
+                        file.force(false);
+                        unsyncedBytes = 0;
+                    }
+                }
+                file.force(true);
+                if (file.size() >= PageCache.WORTH_DROPPING_BYTES) {
+                    PageCache.drop(path);
+                }
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            Files.deleteIfExists(path);
+        }
+    }
+}

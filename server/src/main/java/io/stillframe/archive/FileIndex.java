@@ -1,0 +1,88 @@
+package io.stillframe.archive;
+
+import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A file's tail, checked and decoded. */
+record FileIndex(Footer footer, List<Block> blocks) {
+    static FileIndex read(Destination destination, DataFile file, @Nullable EncryptionKey key) {
+        String name = file.name();
+        long offset = file.storedBytes() - file.tailBytes();
+        if (offset < 0 || file.tailBytes() <= Footer.BYTES || file.tailBytes() > Footer.INDEX_BYTES_MAX) {
+            throw ArchiveException.damaged(name, "its recorded size is impossible");
+        }
+        // One byte more than there should be, to notice a file that has grown.
+        byte[] tail = destination.read(name, offset, file.tailBytes() + 1);
+        if (tail == null) {
+            throw ArchiveException.missing(name);
+        }
+        if (tail.length < file.tailBytes()) {
+            throw ArchiveException.truncated(name);
+        }
+        if (!Digests.sha256Hex(tail).equals(file.tailSha256())) {
+            throw ArchiveException.damaged(name, "it was changed, or another file took its place");
+        }
+        Footer footer = Footer.atEndOf(tail, name);
+        if (footer.encrypted() != (key != null)) {
+            throw ArchiveException.damaged(name, "it is not encrypted as its backup is");
+        }
+        byte[] packed = Arrays.copyOf(tail, tail.length - Footer.BYTES);
+        byte[] index = new BlockCodec(name, key, footer.salt()).unpack(packed, offset, footer.indexRawBytes());
+        try {
+            return new FileIndex(footer, decode(new ByteReader(index), offset));
+        } catch (StillframeException e) {
+            throw ArchiveException.damaged(name, "its index is malformed");
+        }
+    }
+
+    private static List<Block> decode(ByteReader index, long blocksEnd) {
+        List<Block> blocks = new ArrayList<>();
+        long offset = 0;
+        Key previous = Key.EMPTY;
+        while (index.hasMore()) {
+            Block block = Block.readFrom(index, offset);
+            if (Math.min(block.rawBytes(), block.storedBytes()) == 0
+                    || Math.max(block.rawBytes(), block.storedBytes()) > Block.BYTES_MAX
+                    || block.firstKey().isBefore(previous)) {
+                throw ByteReader.malformed("an impossible block");
+            }
+            blocks.add(block);
+            offset = block.end();
+            previous = block.firstKey();
+        }
+        if (offset != blocksEnd) {
+            throw ByteReader.malformed("the blocks do not fill the file");
+        }
+        return blocks;
+    }
+
+    /** The blocks that may hold versions of the span's keys. */
+    List<Block> blocksOf(Span span) {
+        int end = span.end().isEmpty() ? blocks.size() : blocksBefore(span.end());
+        return blocks.subList(Math.clamp(blocksBefore(span.start()) - 1, 0, end), end);
+    }
+
+    private int blocksBefore(Key key) {
+        int low = 0;
+        int high = blocks.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (blocks.get(middle).firstKey().isBefore(key)) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    int heapBytes() {
+        return 256 + footer.indexRawBytes() + 96 * blocks.size();
+    }
+}

@@ -1,0 +1,25 @@
+package io.stillframe.archive;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
+import io.stillframe.storage.Cursor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An exported stretch of the keyspace: what a read from {@code start} returns before it would resume at {@code end}.
+ * An end with an empty key is open. A stretch with no versions has no file.
+ */
+public record Piece(Cursor start, Cursor end, @Nullable DataFile file) {
+    boolean endsOpen() {
+        return end.key().isEmpty();
+    }
+
+    /** Whether it may hold versions of this key or of later ones. */
+    boolean reaches(Key key) {
+        return endsOpen() || Positions.compare(end, Cursor.at(key)) > 0;
+    }
+
+    boolean covers(Version version) {
+        return Positions.isAfter(version, start) && (endsOpen() || !Positions.isAfter(version, end));
+    }
+}

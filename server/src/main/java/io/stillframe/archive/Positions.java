@@ -1,0 +1,26 @@
+package io.stillframe.archive;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
+import io.stillframe.storage.Cursor;
+
+/** The order of versions and cursors: by key, then by rising timestamp. */
+final class Positions {
+    /** The start of the keyspace and, as the end of a piece, its end. */
+    static final Cursor EDGE = Cursor.at(Key.EMPTY);
+
+    private Positions() {}
+
+    static Cursor justAfter(Version version) {
+        return new Cursor(version.key(), version.timestamp());
+    }
+
+    static boolean isAfter(Version version, Cursor cursor) {
+        return compare(justAfter(version), cursor) > 0;
+    }
+
+    static int compare(Cursor a, Cursor b) {
+        int byKey = a.key().compareTo(b.key());
+        return byKey != 0 ? byKey : Long.compare(a.afterTimestamp(), b.afterTimestamp());
+    }
+}

@@ -1,0 +1,91 @@
+package io.stillframe.archive;
+
+import io.stillframe.protocol.Span;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Deletes what no restore needs. Stopping at any point leaves every listed backup restorable. */
+final class Pruner {
+    private final Destination destination;
+    private final Manifests manifests;
+    private final DataFiles files;
+
+    Pruner(Destination destination, Manifests manifests, DataFiles files) {
+        this.destination = destination;
+        this.manifests = manifests;
+        this.files = files;
+    }
+
+    /** Everything from the newest usable full backup at or before {@code keepFrom} stays. Backups come oldest first. */
+    List<String> prune(List<Manifest> ofCluster, long keepFrom) {
+        Manifest base = ofCluster.reversed().stream()
+                .filter(backup -> backup.startsChain() && backup.asOf() <= keepFrom)
+                .filter(backup -> !backup.caughtRestoreAt(backup.asOf()))
+                .findFirst()
+                .orElse(null);
+        if (base == null) {
+            return List.of();
+        }
+        List<Manifest> expired = ofCluster.reversed().stream()
+                .filter(backup -> backup.asOf() <= base.asOf() && !backup.equals(base))
+                .toList();
+        if (!expired.isEmpty()) {
+            requireAllFiles(base);
+        }
+        // Newest first, so that no remaining incremental is ever without the backups it follows.
+        for (Manifest backup : expired) {
+            destination.delete(List.of(Layout.manifestOf(backup.id())));
+            destination.delete(namesIn(backup.id()));
+        }
+        return expired.stream().map(Manifest::id).toList();
+    }
+
+    int removeLeftovers(String id) {
+        Set<String> leftovers = new HashSet<>(namesIn(id));
+        Manifest backup = manifests.find(id);
+        if (backup != null) {
+            namesNeededBy(backup).forEach(leftovers::remove);
+        }
+        destination.delete(leftovers.stream().sorted().toList());
+        return leftovers.size();
+    }
+
+    List<String> unfinished() {
+        List<String> folders = destination.list(Layout.DATA);
+        Set<String> complete = new HashSet<>(manifests.ids());
+        return folders.stream()
+                .filter(id -> Layout.isId(id) && !complete.contains(id))
+                .toList();
+    }
+
+    /** Older backups are the only way back if the one that replaces them has lost a file. */
+    private void requireAllFiles(Manifest backup) {
+        Set<String> present = new HashSet<>(namesIn(backup.id()));
+        for (String name : namesNeededBy(backup)) {
+            if (!present.contains(name)) {
+                throw ArchiveException.refused("nothing was pruned, because " + name + " is missing");
+            }
+        }
+    }
+
+    private List<String> namesNeededBy(Manifest backup) {
+        manifests.requireKey(backup);
+        List<String> names = new ArrayList<>(List.of(backup.catalog().name()));
+        Catalog catalog = new Catalog(files, backup, Span.ALL);
+        for (Piece piece = catalog.next(); piece != null; piece = catalog.next()) {
+            if (piece.file() != null) {
+                names.add(piece.file().name());
+            }
+        }
+        return names;
+    }
+
+    private List<String> namesIn(String id) {
+        String folder = Layout.folderOf(id);
+        return destination.list(folder).stream()
+                .map(name -> folder + "/" + name)
+                .toList();
+    }
+}

@@ -1,0 +1,48 @@
+package io.stillframe.archive;
+
+import java.time.Duration;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+
+/** Sets up the SDK so that every call ends in bounded time, and stores other than Amazon's understand it. */
+final class S3Clients {
+    private static final int ATTEMPTS_MAX = 3;
+    private static final int CONNECTIONS_MAX = 64;
+
+    /** {@code silence} bounds a wait for the next byte, and {@code attempt} a whole request. */
+    record Timeouts(Duration silence, Duration attempt) {
+        static final Timeouts DEFAULT = new Timeouts(Duration.ofSeconds(15), Duration.ofSeconds(120));
+    }
+
+    private S3Clients() {}
+
+    static S3Client create(S3Location location, AwsCredentialsProvider credentials, Timeouts timeouts) {
+        S3ClientBuilder builder = S3Client.builder()
+                .credentialsProvider(credentials)
+                .httpClientBuilder(Apache5HttpClient.builder()
+                        .maxConnections(CONNECTIONS_MAX)
+                        .connectionTimeout(timeouts.silence())
+                        .socketTimeout(timeouts.silence()))
+                .overrideConfiguration(configuration -> configuration
+                        .apiCallAttemptTimeout(timeouts.attempt())
+                        .retryStrategy(retries -> retries.maxAttempts(ATTEMPTS_MAX)))
+                // Many stores know only Content-MD5, not the SDK's newer trailing checksums.
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .addPlugin(LegacyMd5Plugin.create())
+                .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false));
+        if (location.endpoint() != null) {
+            builder.endpointOverride(location.endpoint()).forcePathStyle(true).region(Region.US_EAST_1);
+        }
+        if (location.region() != null) {
+            builder.region(Region.of(location.region()));
+        }
+        return builder.build();
+    }
+}

@@ -1,0 +1,185 @@
+package io.stillframe.archive;
+
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** A prefix in a bucket. Each file is one request, so an upload that is cut off leaves nothing behind. */
+final class S3Destination implements Destination {
+    private static final int PRECONDITION_FAILED = 412;
+    private static final int RANGE_NOT_SATISFIABLE = 416;
+    private static final int DELETES_PER_REQUEST_MAX = 1_000;
+
+    private final S3Location location;
+    private final AwsCredentialsProvider credentials;
+    private final S3Clients.Timeouts timeouts;
+    private @Nullable S3Client client;
+
+    S3Destination(S3Location location, AwsCredentialsProvider credentials, S3Clients.Timeouts timeouts) {
+        this.location = location;
+        this.credentials = credentials;
+        this.timeouts = timeouts;
+    }
+
+    /** Returns the interface, so that code which never uses S3 loads none of the SDK. */
+    static Destination open(S3Location location) {
+        return new S3Destination(location, DefaultCredentialsProvider.builder().build(), S3Clients.Timeouts.DEFAULT);
+    }
+
+    @Override
+    public void put(String name, List<byte[]> parts) {
+        call("write", name, s3 -> s3.putObject(putRequest(name, parts).build(), body(parts)));
+    }
+
+    @Override
+    public boolean putIfAbsent(String name, byte[] content) {
+        List<byte[]> parts = List.of(content);
+        return call("write", name, s3 -> {
+            try {
+                s3.putObject(putRequest(name, parts).ifNoneMatch("*").build(), body(parts));
+                return true;
+            } catch (S3Exception e) {
+                if (e.statusCode() == PRECONDITION_FAILED) {
+                    return false;
+                }
+                throw e;
+            }
+        });
+    }
+
+    @Override
+    public byte @Nullable [] read(String name, long offset, int length) {
+        String range = "bytes=" + offset + "-" + (offset + length - 1);
+        return this.<byte @Nullable []>call("read", name, s3 -> {
+            try {
+                return s3.getObjectAsBytes(get ->
+                                get.bucket(location.bucket()).key(keyOf(name)).range(range))
+                        .asByteArrayUnsafe();
+            } catch (NoSuchKeyException e) {
+                return null;
+            } catch (S3Exception e) {
+                if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
+                    return new byte[0];
+                }
+                throw e;
+            }
+        });
+    }
+
+    @Override
+    public List<String> list(String folder) {
+        String prefix = keyOf(folder) + "/";
+        return call("list", folder, s3 -> {
+            List<String> keys = new ArrayList<>();
+            for (ListObjectsV2Response page : s3.listObjectsV2Paginator(
+                    list -> list.bucket(location.bucket()).prefix(prefix).delimiter("/"))) {
+                page.contents().forEach(object -> keys.add(object.key()));
+                page.commonPrefixes().forEach(child -> keys.add(child.prefix()));
+            }
+            return keys.stream()
+                    .map(key -> key.substring(prefix.length()).replace("/", ""))
+                    .filter(name -> !name.isEmpty())
+                    .sorted()
+                    .toList();
+        });
+    }
+
+    @Override
+    public void delete(List<String> names) {
+        names.stream().gather(Gatherers.windowFixed(DELETES_PER_REQUEST_MAX)).forEach(this::deleteBatch);
+    }
+
+    @Override
+    public synchronized void close() {
+        if (client != null) {
+            client.close();
+        }
+    }
+
+    private void deleteBatch(List<String> names) {
+        List<ObjectIdentifier> objects = names.stream()
+                .map(name -> ObjectIdentifier.builder().key(keyOf(name)).build())
+                .toList();
+        DeleteObjectsResponse response = call(
+                "delete",
+                names.getFirst(),
+                s3 -> s3.deleteObjects(request -> request.bucket(location.bucket())
+                        .delete(delete -> delete.objects(objects).quiet(true))));
+        // The request as a whole succeeds even when some of its deletes fail.
+        if (!response.errors().isEmpty()) {
+            S3Error error = response.errors().getFirst();
+            String message = "cannot delete s3://" + location.bucket() + "/" + error.key() + ": " + error.code();
+            throw new ArchiveException(message, !"AccessDenied".equals(error.code()), null);
+        }
+    }
+
+    private PutObjectRequest.Builder putRequest(String name, List<byte[]> parts) {
+        MessageDigest md5 = Digests.md5();
+        parts.forEach(md5::update);
+        return PutObjectRequest.builder()
+                .bucket(location.bucket())
+                .key(keyOf(name))
+                .contentMD5(Base64.getEncoder().encodeToString(md5.digest()));
+    }
+
+    private static RequestBody body(List<byte[]> parts) {
+        long length = parts.stream().mapToLong(part -> part.length).sum();
+        return RequestBody.fromContentProvider(() -> joined(parts), length, "application/octet-stream");
+    }
+
+    private static InputStream joined(List<byte[]> parts) {
+        return new SequenceInputStream(Collections.enumeration(
+                parts.stream().map(ByteArrayInputStream::new).toList()));
+    }
+
+    private String keyOf(String name) {
+        return location.prefix() + name;
+    }
+
+    private <T extends @Nullable Object> T call(String verb, String name, Function<S3Client, T> request) {
+        String what = "cannot " + verb + " s3://" + location.bucket() + "/" + keyOf(name) + ": ";
+        try {
+            return request.apply(client());
+        } catch (S3Exception e) {
+            throw S3Errors.refusal(what, e);
+        } catch (SdkException | UncheckedIOException e) {
+            throw new ArchiveException(what + e.getMessage(), true, e);
+        }
+    }
+
+    /** Made on first use, since finding credentials or a region may block. */
+    private synchronized S3Client client() {
+        if (client == null) {
+            try {
+                credentials.resolveCredentials();
+                client = S3Clients.create(location, credentials, timeouts);
+            } catch (SdkException e) {
+                throw ArchiveException.refused("found no AWS credentials or no region for " + location
+                        + ". Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or a profile or role, for this process,"
+                        + " and AWS_REGION or ?region=NAME");
+            }
+        }
+        return client;
+    }
+}

@@ -1,0 +1,148 @@
+package io.stillframe.archive;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Which times a set of backups can restore, and with which of them. Backups of two clusters never combine. */
+final class Timeline {
+    private static final int WINDOWS_SHOWN_MAX = 5;
+
+    /** Oldest first within each cluster. */
+    private final Map<String, List<Manifest>> byCluster;
+
+    private final List<Manifest> backups;
+
+    Timeline(List<Manifest> backups) {
+        this.backups = backups.stream().sorted(Manifests.OLDEST_FIRST).toList();
+        byCluster = this.backups.stream()
+                .collect(Collectors.groupingBy(Manifest::clusterId, TreeMap::new, Collectors.toList()));
+    }
+
+    /** The chain to the newest backup. If that is cut off, an older state is not offered in its place. */
+    Chain newest() {
+        Manifest newest = newestBackup();
+        return require(chainIn(backupsOf(newest.clusterId()), newest.asOf()), newest.asOf());
+    }
+
+    Chain at(long asOf) {
+        newestBackup();
+        List<Chain> chains = byCluster.values().stream()
+                .map(ofCluster -> chainIn(ofCluster, asOf))
+                .filter(Objects::nonNull)
+                .toList();
+        if (chains.size() > 1) {
+            throw ArchiveException.refused("backups of several clusters cover " + describe(asOf) + ": "
+                    + chains.stream().map(Chain::ids).toList() + ". Move the other clusters' manifests elsewhere");
+        }
+        return require(chains.isEmpty() ? null : chains.getFirst(), asOf);
+    }
+
+    Manifest newestBackup() {
+        if (backups.isEmpty()) {
+            throw ArchiveException.refused(
+                    "the collection has no complete backup. Check its location, or take a full backup first");
+        }
+        return backups.getLast();
+    }
+
+    List<Manifest> backupsOf(String clusterId) {
+        return byCluster.getOrDefault(clusterId, List.of());
+    }
+
+    /** The backups that give the state at this one's time, or null if it follows a gap. */
+    @Nullable
+    Chain chainTo(Manifest backup) {
+        return chainIn(backupsOf(backup.clusterId()), backup.asOf());
+    }
+
+    /** The newest full backup that can serve is enough to try: an older one would have to pass through its time. */
+    private static @Nullable Chain chainIn(List<Manifest> ofCluster, long asOf) {
+        Manifest last = ofCluster.reversed().stream()
+                .filter(backup -> backup.startsChain() && backup.firstRestorable() <= asOf)
+                .findFirst()
+                .orElse(null);
+        List<Manifest> chain = new ArrayList<>();
+        while (last != null) {
+            chain.add(last);
+            if (last.asOf() >= asOf) {
+                return new Chain(chain, asOf);
+            }
+            last = furthestIncrementalFrom(last.asOf(), ofCluster);
+        }
+        return null;
+    }
+
+    private static @Nullable Manifest furthestIncrementalFrom(long reached, List<Manifest> ofCluster) {
+        for (Manifest backup : ofCluster.reversed()) {
+            if (!backup.startsChain() && backup.from() <= reached && reached < backup.asOf()) {
+                return backup;
+            }
+        }
+        return null;
+    }
+
+    private Chain require(@Nullable Chain chain, long asOf) {
+        if (chain == null) {
+            throw ArchiveException.refused("the collection cannot restore " + describe(asOf) + ": no full backup"
+                    + " and unbroken run of the same cluster's incrementals reaches that time. " + coverage());
+        }
+        for (Manifest backup : backupsOf(chain.backups().getFirst().clusterId()).reversed()) {
+            for (Window window : backup.restoresRunning()) {
+                if (window.contains(asOf)) {
+                    throw ArchiveException.refused("at " + describe(asOf) + " the cluster held part of a restore."
+                            + " Choose a time before " + describe(window.first()) + " or after "
+                            + describe(window.last()));
+                }
+            }
+        }
+        return chain;
+    }
+
+    private String coverage() {
+        List<String> windows = byCluster.values().stream()
+                .flatMap(ofCluster -> covered(ofCluster).stream())
+                .sorted(Comparator.comparingLong(Window::last))
+                .map(window -> window.first() == window.last()
+                        ? "exactly " + describe(window.last())
+                        : describe(window.first()) + " to " + describe(window.last()))
+                .toList();
+        if (windows.isEmpty()) {
+            return "It has no full backup";
+        }
+        int hidden = Math.max(0, windows.size() - WINDOWS_SHOWN_MAX);
+        return "It covers " + (hidden == 0 ? "" : hidden + " earlier periods; ")
+                + String.join("; ", windows.subList(hidden, windows.size()));
+    }
+
+    private static List<Window> covered(List<Manifest> ofCluster) {
+        List<Window> windows = new ArrayList<>();
+        List<Manifest> fulls = ofCluster.stream()
+                .filter(Manifest::startsChain)
+                .sorted(Comparator.comparingLong(Manifest::firstRestorable))
+                .toList();
+        for (Manifest full : fulls) {
+            Window window = new Window(full.firstRestorable(), full.asOf());
+            if (!windows.isEmpty() && windows.getLast().contains(window.first())) {
+                Window earlier = windows.removeLast();
+                window = new Window(earlier.first(), Math.max(earlier.last(), window.last()));
+            }
+            Manifest next;
+            while ((next = furthestIncrementalFrom(window.last(), ofCluster)) != null) {
+                window = new Window(window.first(), next.asOf());
+            }
+            windows.add(window);
+        }
+        return windows;
+    }
+
+    static String describe(long timestamp) {
+        return timestamp + " (" + Instant.EPOCH.plusNanos(timestamp) + ")";
+    }
+}
