@@ -1,0 +1,78 @@
+package io.stillframe.sim;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** A file's contents, and what to undo if the power fails before they are synced. */
+public final class SimFile {
+    /** Smaller than any real sector, so that even small writes tear. */
+    private static final int SECTOR_BYTES = 32;
+
+    private final List<Overwritten> unsynced = new ArrayList<>();
+    private byte[] bytes = {};
+    private int size;
+    private int syncedSize;
+
+    private record Overwritten(int offset, byte[] bytes) {}
+
+    public int size() {
+        return size;
+    }
+
+    /** Damages the file, as a failing disk does. */
+    public void flipBit(int offset, int bit) {
+        bytes[offset] ^= (byte) (1 << bit);
+    }
+
+    public void truncate(int newSize) {
+        Arrays.fill(bytes, newSize, size, (byte) 0);
+        size = newSize;
+        sync();
+    }
+
+    public ByteBuffer read(int offset, int length) {
+        int from = Math.min(offset, size);
+        return ByteBuffer.wrap(Arrays.copyOfRange(bytes, from, from + Math.min(length, size - from)));
+    }
+
+    public void write(int offset, ByteBuffer source) {
+        int end = offset + source.remaining();
+        if (end > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(end, 2 * bytes.length));
+        }
+        unsynced.add(new Overwritten(offset, Arrays.copyOfRange(bytes, offset, end)));
+        source.get(source.position(), bytes, offset, source.remaining());
+        size = Math.max(size, end);
+    }
+
+    public void sync() {
+        unsynced.clear();
+        syncedSize = size;
+    }
+
+    /** Each unsynced write survives whole, not at all, or in random sectors. So does a change of size. */
+    void losePower(RandomGenerator random) {
+        for (Overwritten write : unsynced.reversed()) {
+            double lostShare = random.nextBoolean() ? random.nextInt(2) : random.nextDouble();
+            for (int at = 0; at < write.bytes().length; at += SECTOR_BYTES) {
+                if (random.nextDouble() < lostShare) {
+                    int length = Math.min(SECTOR_BYTES, write.bytes().length - at);
+                    System.arraycopy(write.bytes(), at, bytes, write.offset() + at, length);
+                }
+            }
+        }
+        truncate(random.nextBoolean() ? size : random.nextInt(syncedSize, size + 1));
+    }
+
+    SimFile copy() {
+        SimFile copy = new SimFile();
+        copy.bytes = bytes.clone();
+        copy.size = size;
+        copy.syncedSize = syncedSize;
+        copy.unsynced.addAll(unsynced);
+        return copy;
+    }
+}

@@ -1,0 +1,133 @@
+package io.stillframe.sim;
+
+import io.stillframe.net.Connection;
+import io.stillframe.net.Network;
+import io.stillframe.runtime.Invariants;
+import io.stillframe.runtime.Loop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/** The links between machines. As with TCP, a blocked link holds frames back, and loses them only with a connection. */
+public final class SimNetwork {
+    private static final long CONNECT_TIMEOUT_NANOS = 2_000_000_000L;
+    private static final long DEAD_PEER_NOTICED_NANOS_MAX = 5_000_000_000L;
+
+    private final Simulator simulator;
+    private final Map<String, Listener> listeners = new HashMap<>();
+    private final Set<Link> blocked = new HashSet<>();
+    private final Set<SimConnection> open = new LinkedHashSet<>();
+    private long delayNanosMax = 1_000_000;
+
+    private record Link(String from, String to) {}
+
+    private record Listener(SimProcess process, List<Loop> loops, Function<Connection, Network.Receiver> acceptor) {}
+
+    SimNetwork(Simulator simulator) {
+        this.simulator = simulator;
+    }
+
+    /** Frames usually take up to this long, and now and then thirty times as long. */
+    public void setDelay(long nanosMax) {
+        delayNanosMax = nanosMax;
+    }
+
+    /** Blocks one direction. */
+    public void block(SimMachine from, SimMachine to) {
+        blocked.add(new Link(from.name(), to.name()));
+    }
+
+    public void heal() {
+        blocked.clear();
+        List.copyOf(open).forEach(SimConnection::resume);
+    }
+
+    /** Resets each open connection with this probability. Frames on their way are lost. */
+    public void breakConnections(double probability) {
+        for (SimConnection connection : List.copyOf(open)) {
+            if (simulator.chance(probability)) {
+                connection.reset();
+            }
+        }
+    }
+
+    Network attach(SimProcess process) {
+        process.whenEnded(powerLost -> detach(process, powerLost));
+        return new Network() {
+            @Override
+            public Connection connect(String address, Loop loop, Receiver receiver) {
+                SimConnection connection = newConnection(process, loop);
+                connection.setReceiver(receiver);
+                simulator.after(delayNanos(), () -> reach(connection, address));
+                return connection;
+            }
+
+            @Override
+            public AutoCloseable listen(String address, Function<Connection, Receiver> acceptor) {
+                List<Loop> loops = List.of(process.newLoop("network-1"), process.newLoop("network-2"));
+                Listener listener = new Listener(process, loops, acceptor);
+                Invariants.check(listeners.putIfAbsent(address, listener) == null, "an address has one listener");
+                return () -> stopListening(address, listener);
+            }
+        };
+    }
+
+    long delayNanos() {
+        return simulator.random().nextLong(simulator.chance(0.005) ? 30 * delayNanosMax : delayNanosMax);
+    }
+
+    boolean isBlocked(String from, String to) {
+        return !blocked.isEmpty() && blocked.contains(new Link(from, to));
+    }
+
+    void forget(SimConnection connection) {
+        open.remove(connection);
+    }
+
+    private SimConnection newConnection(SimProcess process, Loop loop) {
+        SimConnection connection = new SimConnection(simulator, process, loop);
+        open.add(connection);
+        return connection;
+    }
+
+    private void reach(SimConnection caller, String address) {
+        String host = address.substring(0, address.lastIndexOf(':'));
+        Listener listener = listeners.get(address);
+        if (isBlocked(caller.host(), host) || isBlocked(host, caller.host())) {
+            simulator.after(CONNECT_TIMEOUT_NANOS, () -> caller.end("connecting timed out"));
+        } else if (listener == null) {
+            caller.end("connection refused");
+        } else if (caller.process().isAlive()) {
+            SimConnection accepted = newConnection(listener.process(), simulator.pick(listener.loops()));
+            accepted.accept(caller, listener.acceptor());
+        }
+    }
+
+    private void stopListening(String address, Listener listener) {
+        listeners.remove(address, listener);
+        for (SimConnection connection : List.copyOf(open)) {
+            if (listener.loops().contains(connection.loop())) {
+                connection.close();
+            }
+        }
+    }
+
+    private void detach(SimProcess process, boolean powerLost) {
+        listeners.values().removeIf(listener -> listener.process() == process);
+        for (SimConnection connection : new ArrayList<>(open)) {
+            if (connection.process() != process) {
+                continue;
+            }
+            if (powerLost) {
+                simulator.after(simulator.random().nextLong(DEAD_PEER_NOTICED_NANOS_MAX), connection::reset);
+            } else {
+                connection.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.stillframe.sim;
+
+import io.stillframe.net.Network;
+import io.stillframe.runtime.Environment;
+import io.stillframe.runtime.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** One run of a program on a machine. Once it has ended, none of its tasks or timers run. */
+public final class SimProcess implements Environment {
+    private final Simulator simulator;
+    private final SimMachine machine;
+    private final long clockOriginNanos;
+    private final List<Consumer<Boolean>> whenEnded = new ArrayList<>();
+    private final Network network;
+    private Consumer<Throwable> haltHandler = this::failSimulation;
+    private long pausedUntilNanos;
+    private boolean alive = true;
+
+    SimProcess(Simulator simulator, SimMachine machine) {
+        this.simulator = simulator;
+        this.machine = machine;
+        // As with System.nanoTime, the origin may be anywhere, so code that treats 0 as "never" is caught.
+        clockOriginNanos = simulator.random().nextLong(-1L << 56, 1L << 56);
+        network = simulator.network().attach(this);
+    }
+
+    @Override
+    public Loop newLoop(String name) {
+        return new SimLoop(simulator, this, name);
+    }
+
+    @Override
+    public Executor newWorkers(String name, int threads) {
+        List<SimThread> pool = new ArrayList<>();
+        for (int i = 0; i < threads; i++) {
+            pool.add(new SimThread(simulator, this, name, SimThread.Kind.WORKER));
+        }
+        return task -> simulator.pick(pool).execute(task);
+    }
+
+    @Override
+    public RandomGenerator newRandom() {
+        return simulator.random().split();
+    }
+
+    @Override
+    public long wallNanos() {
+        return machine.wallNanos();
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public void halt(Throwable cause) {
+        if (alive) {
+            kill();
+            // As an event of its own, so that nothing on the caller's stack can swallow the failure.
+            simulator.after(0, () -> haltHandler.accept(cause));
+        }
+    }
+
+    /** Replaces the usual answer to a halt, which is to fail the simulation. */
+    public void onHalt(Consumer<Throwable> handler) {
+        haltHandler = handler;
+    }
+
+    /** The listener learns whether the machine lost its power too. */
+    public void whenEnded(Consumer<Boolean> listener) {
+        whenEnded.add(listener);
+    }
+
+    public SimMachine machine() {
+        return machine;
+    }
+
+    public boolean isAlive() {
+        return alive;
+    }
+
+    /** Freezes every thread, as a long garbage collection does. The clocks go on. */
+    public void pause(long nanos) {
+        pausedUntilNanos = simulator.nowNanos() + nanos;
+    }
+
+    /** Ends the process. The system closes its connections, and keeps what it wrote. */
+    public void kill() {
+        end(false);
+    }
+
+    /** Ends the process without a word to its peers. */
+    public void cutPower() {
+        end(true);
+    }
+
+    public long nanoTime() {
+        return clockOriginNanos + machine.elapsedNanos();
+    }
+
+    long pausedUntilNanos() {
+        return pausedUntilNanos;
+    }
+
+    private void end(boolean powerLost) {
+        if (alive) {
+            alive = false;
+            whenEnded.forEach(listener -> listener.accept(powerLost));
+        }
+    }
+
+    private void failSimulation(Throwable cause) {
+        throw new AssertionError(machine.name() + " halted: " + cause, cause);
+    }
+}

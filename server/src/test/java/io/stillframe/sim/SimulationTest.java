@@ -1,0 +1,42 @@
+package io.stillframe.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A quick, fixed set of seeds. {@code bench/simulate} runs many. */
+class SimulationTest {
+    @ParameterizedTest
+    @EnumSource
+    void aSeedAlwaysGivesTheSameRun(Scenario scenario) {
+        for (long seed = 1; seed <= 3; seed++) {
+            long hash = scenario.run(seed).traceHash();
+            assertThat(scenario.run(seed).traceHash()).isEqualTo(hash);
+            assertThat(scenario.run(seed + 1).traceHash()).isNotEqualTo(hash);
+        }
+    }
+
+    @Test
+    void theLogKeepsWhatItAcknowledgedAndReportsDamage() {
+        assertThat(eventsOf(Scenario.LOG, 300))
+                .contains(
+                        "recoveries that lost unsynced changes",
+                        "crashes during recovery",
+                        "checks after entries were dropped",
+                        "loads from disk",
+                        "damage reported");
+    }
+
+    /** Runs the first seeds, each of which checks its scenario's invariants, and returns what happened in them. */
+    private static Set<String> eventsOf(Scenario scenario, int seeds) {
+        Set<String> events = new TreeSet<>();
+        for (long seed = 1; seed <= seeds; seed++) {
+            events.addAll(scenario.run(seed).counts().keySet());
+        }
+        return events;
+    }
+}

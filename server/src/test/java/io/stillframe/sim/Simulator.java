@@ -1,0 +1,129 @@
+package io.stillframe.sim;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** Virtual time, the events that wait for it, and the source of all randomness. */
+public final class Simulator {
+    private static final boolean VERBOSE = Boolean.getBoolean("sim.verbose");
+
+    /** Turns a livelock into a failure. */
+    private static final long EVENTS_MAX = 50_000_000;
+
+    private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private final Map<String, Long> counts = new TreeMap<>();
+    private final SplittableRandom random;
+    private final SimNetwork network;
+    private long nowNanos;
+    private long scheduled;
+    private long traceHash;
+
+    private record Event(long atNanos, long order, Runnable action) implements Comparable<Event> {
+        @Override
+        public int compareTo(Event other) {
+            return atNanos == other.atNanos ? Long.compare(order, other.order) : Long.compare(atNanos, other.atNanos);
+        }
+    }
+
+    public Simulator(long seed) {
+        random = new SplittableRandom(seed);
+        network = new SimNetwork(this);
+    }
+
+    /** A machine whose addresses are {@code name:port}. */
+    public SimMachine newMachine(String name) {
+        return new SimMachine(this, name);
+    }
+
+    public SimNetwork network() {
+        return network;
+    }
+
+    /** True time, which no simulated code can see. */
+    public long nowNanos() {
+        return nowNanos;
+    }
+
+    public SplittableRandom random() {
+        return random;
+    }
+
+    public boolean chance(double probability) {
+        return random.nextDouble() < probability;
+    }
+
+    public <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+
+    /** A number of nanoseconds in which each order of magnitude is equally likely. */
+    public long between(Duration min, Duration max) {
+        double ratio = (double) max.toNanos() / min.toNanos();
+        return (long) (min.toNanos() * StrictMath.pow(ratio, random.nextDouble()));
+    }
+
+    public void after(long delayNanos, Runnable action) {
+        events.add(new Event(nowNanos + delayNanos, scheduled++, action));
+    }
+
+    public void runFor(Duration duration) {
+        runUntil(() -> false, duration);
+    }
+
+    /** Returns whether the condition came true in time. */
+    public boolean runUntil(BooleanSupplier condition, Duration limit) {
+        long deadline = nowNanos + limit.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (events.isEmpty() || events.peek().atNanos() > deadline) {
+                nowNanos = deadline;
+                return false;
+            }
+            if (scheduled > EVENTS_MAX) {
+                throw new AssertionError("Livelock: more than " + EVENTS_MAX + " events");
+            }
+            Event event = events.remove();
+            nowNanos = event.atNanos();
+            trace(event.atNanos() ^ event.order());
+            event.action().run();
+        }
+        return true;
+    }
+
+    /** Runs until the condition is true, and fails if that takes too long. */
+    public void await(String what, Duration limit, BooleanSupplier condition) {
+        if (!runUntil(condition, limit)) {
+            throw new AssertionError("No progress: waited " + limit.toSeconds() + " s for " + what);
+        }
+    }
+
+    /** Mixes a value into the hash that two runs of one seed must agree on. */
+    public void trace(long value) {
+        traceHash = Long.rotateLeft(traceHash ^ value, 27) * 0x9e3779b97f4a7c15L;
+    }
+
+    public long traceHash() {
+        return traceHash;
+    }
+
+    /** Records that something happened, so that a campaign can show which paths it reached. */
+    public void count(String event) {
+        counts.merge(event, 1L, Long::sum);
+    }
+
+    public Map<String, Long> counts() {
+        return counts;
+    }
+
+    /** Tells the story of a run, when one seed is replayed. */
+    public void log(Supplier<String> message) {
+        if (VERBOSE) {
+            System.out.printf("%11.6f %s%n", nowNanos / 1e9, message.get());
+        }
+    }
+}

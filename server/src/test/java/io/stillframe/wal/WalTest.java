@@ -1,0 +1,205 @@
+package io.stillframe.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.raft.Entry;
+import io.stillframe.raft.RaftLog;
+import io.stillframe.sim.SimFile;
+import io.stillframe.sim.SimFolder;
+import io.stillframe.sim.SimProcess;
+import io.stillframe.sim.Simulator;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Single promises of the log. Crashes at random moments are the business of {@code LogScenario}. */
+class WalTest {
+    private static final WalOptions SMALL = new WalOptions(16_384, 1024, 2048, 4096);
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    private final Simulator simulator = new Simulator(1);
+    private final SimFolder folder = new SimFolder();
+    private SimProcess process;
+    private Wal wal;
+
+    @Test
+    void neitherAnIdleRangeNorAStuckOnePinsOldSegments() throws IOException {
+        open(folder.mount(), SMALL);
+        wal.log(1).reset(7, 3, 70);
+        wal.log(1).saveVote(4, 2);
+        wal.witness(9, 99);
+        append(2, 100);
+        for (int i = 0; i < 2000; i++) {
+            append(3, 100);
+            wal.log(3).releaseThrough(i + 1);
+        }
+        assertThat(folder.files().values().stream().mapToInt(SimFile::size).sum())
+                .isLessThan(24_000);
+
+        reopen();
+        RaftLog idle = wal.log(1);
+        assertThat(List.of(idle.baseIndex(), idle.termAt(7), idle.lastTimestamp(), idle.term(), idle.savedCommit()))
+                .containsExactly(7L, 3L, 70L, 4L, 7L);
+        assertThat(idle.votedFor()).isEqualTo(2);
+        assertThat(wal.witnessed(9)).isEqualTo(99);
+        assertThat(read(2, 1).payload()).isEqualTo(payload(1, 100));
+        assertThat(wal.log(3).baseIndex())
+                .as("released entries are kept within the budget")
+                .isBetween(1800L, 1960L);
+    }
+
+    @Test
+    void unreleasedEntriesOutliveTheBudgetWithoutBeingCopiedForever() throws IOException {
+        open(folder.mount(), SMALL);
+        for (int i = 0; i < 1000; i++) {
+            append(1, 100);
+        }
+        simulator.runFor(Duration.ofMinutes(1));
+
+        assertThat(wal.writtenBytes()).isLessThan(2 * 1000 * (100 + 42 + BatchHeader.BYTES));
+        assertThat(read(1, 1).payload()).isEqualTo(payload(1, 100));
+    }
+
+    @Test
+    void changesMadeTogetherShareOneBatch() throws IOException {
+        open(folder.mount(), SMALL);
+        List<Long> positions = new ArrayList<>();
+        for (int range = 1; range <= 3; range++) {
+            wal.log(range).saveVote(1, 1);
+            wal.sync(() -> positions.add(wal.durablePosition()));
+        }
+        assertThat(positions).isEmpty();
+        assertThat(wal.pendingBytes()).isPositive();
+
+        simulator.runFor(PATIENCE);
+        assertThat(positions).containsExactly(3L, 3L, 3L);
+        assertThat(wal.pendingBytes()).isZero();
+    }
+
+    @Test
+    void realFilesKeepAnEntryMuchLargerThanASegment(@TempDir Path directory) throws IOException {
+        open(LogDirectory.at(directory), WalOptions.DEFAULT);
+        append(1, 10);
+        append(1, 24 << 20);
+        append(1, 10);
+        wal.close();
+
+        open(LogDirectory.at(directory), WalOptions.DEFAULT);
+        assertThat(Arrays.equals(read(1, 2).payload(), payload(2, 24 << 20))).isTrue();
+        assertThat(read(1, 3).payload()).isEqualTo(payload(3, 10));
+        wal.close();
+    }
+
+    @Test
+    void aMissingSegmentIsDamage() throws IOException {
+        open(folder.mount(), SMALL);
+        for (int i = 0; i < 60; i++) {
+            append(1, 100);
+        }
+        for (long sequence = 1; sequence <= 2; sequence++) {
+            SimFolder copy = folder.copy();
+            copy.files().remove(SegmentFile.name(sequence));
+            assertThatThrownBy(() -> open(copy.mount(), SMALL)).isInstanceOf(DamagedLogException.class);
+        }
+    }
+
+    @Test
+    void everyFlippedBitInAnIdleLogsLastEntryIsDamageAndNotATornWrite() throws IOException {
+        open(folder.mount(), SMALL);
+        append(1, 100);
+        long end = SegmentFile.HEADER_BYTES + wal.writtenBytes();
+        simulator.runFor(PATIENCE);
+
+        for (int offset = 0; offset < end; offset++) {
+            SimFolder copy = folder.copy();
+            copy.files().firstEntry().getValue().flipBit(offset, offset % 8);
+            assertThatThrownBy(() -> open(copy.mount(), SMALL)).isInstanceOf(DamagedLogException.class);
+        }
+    }
+
+    @Test
+    void damageFoundWhileReadingBackHaltsTheNode() throws IOException {
+        open(folder.mount(), SMALL);
+        append(1, 100);
+        wal.log(1).evictThrough(1);
+        folder.files().firstEntry().getValue().flipBit(200, 0);
+
+        wal.log(1).entries(1, 1, 1000, () -> {});
+        assertThat(awaitHalt()).isInstanceOf(DamagedLogException.class);
+    }
+
+    @Test
+    void aNewerFormatIsRefusedAndNotCalledDamage() throws IOException {
+        open(folder.mount(), SMALL);
+        ByteBuffer header = SegmentFile.header(1, 1).putInt(4, SegmentFile.FORMAT_VERSION + 1);
+        Checksums.putTrailer(header.position(SegmentFile.HEADER_BYTES - Integer.BYTES));
+        folder.files().firstEntry().getValue().write(0, header.flip());
+
+        assertThatThrownBy(this::reopen)
+                .isNotInstanceOf(DamagedLogException.class)
+                .hasMessageContaining("format 2");
+    }
+
+    @Test
+    void aFullDiskHaltsTheNodeAndAcknowledgesNothingMore() throws IOException {
+        open(folder.mount(), SMALL);
+        append(1, 10);
+        folder.setFull(true);
+        List<String> acknowledged = new ArrayList<>();
+        wal.log(1).append(new Entry(2, 1, 2, Entry.Kind.DATA, new byte[5000]));
+        wal.sync(() -> acknowledged.add("2"));
+
+        assertThat(awaitHalt()).hasMessageContaining("No space left").hasMessageContaining("Free space");
+        assertThat(acknowledged).isEmpty();
+        folder.setFull(false);
+        reopen();
+        assertThat(wal.log(1).lastIndex()).isEqualTo(1);
+    }
+
+    private void open(LogDirectory directory, WalOptions options) throws IOException {
+        process = simulator.newMachine("node").start();
+        wal = Wal.open(process, process.newLoop("range"), directory, options);
+    }
+
+    private void reopen() throws IOException {
+        process.kill();
+        open(folder.mount(), SMALL);
+    }
+
+    private Throwable awaitHalt() {
+        List<Throwable> causes = new ArrayList<>();
+        process.onHalt(causes::add);
+        simulator.await("a halt", PATIENCE, () -> !causes.isEmpty());
+        return causes.getFirst();
+    }
+
+    private void append(long range, int bytes) {
+        long index = wal.log(range).lastIndex() + 1;
+        wal.log(range).append(new Entry(index, 1, index, Entry.Kind.DATA, payload(index, bytes)));
+        boolean[] durable = {false};
+        wal.sync(() -> durable[0] = true);
+        simulator.await("a sync", PATIENCE, () -> durable[0]);
+    }
+
+    private Entry read(long range, long index) {
+        RaftLog log = wal.log(range);
+        simulator.await(
+                "a load",
+                PATIENCE,
+                () -> !log.entries(index, index, 1, () -> {}).isEmpty());
+        return log.entries(index, index, 1, () -> {}).getFirst();
+    }
+
+    private static byte[] payload(long index, int bytes) {
+        byte[] payload = new byte[bytes];
+        Arrays.fill(payload, (byte) index);
+        return payload;
+    }
+}
