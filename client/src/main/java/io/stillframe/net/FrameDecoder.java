@@ -1,0 +1,118 @@
+package io.stillframe.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
+import io.stillframe.protocol.Limits;
+import io.stillframe.runtime.ByteBudget;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a byte stream into frames. Memory follows the bytes received, never the length that a header claims, and a
+ * sender that stalls before its first frame or in the middle of any frame is cut off.
+ */
+final class FrameDecoder extends ByteToMessageDecoder {
+    /** Small enough for any connection to hold whatever the budget says, so that ordinary traffic is never cut off. */
+    private static final int UNBUDGETED_BYTES = 64 << 10;
+
+    /** As the first byte of a length this would mean at least 320 MiB. It is how TLS records start. */
+    private static final int TLS_RECORD_MIN = 20;
+
+    private static final int TLS_RECORD_MAX = 23;
+
+    private final ByteBudget budget;
+    private final Duration stallMax;
+    private final Consumer<byte[]> receiver;
+    private int budgetedBytes;
+    private boolean sawFrame;
+    private boolean progressed;
+    private @Nullable Future<?> stallCheck;
+
+    FrameDecoder(ByteBudget budget, Duration stallMax, Consumer<byte[]> receiver) {
+        this.budget = budget;
+        this.stallMax = stallMax;
+        this.receiver = receiver;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        watchForStall(context);
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+        while (in.readableBytes() >= Integer.BYTES) {
+            int length = in.getInt(in.readerIndex());
+            if (length < 0 || length > Limits.FRAME_BYTES_MAX) {
+                in.skipBytes(in.readableBytes());
+                throw new DecoderException(describeBadLength(context, length));
+            }
+            if (in.readableBytes() - Integer.BYTES < length) {
+                break;
+            }
+            byte[] frame = new byte[length];
+            in.skipBytes(Integer.BYTES).readBytes(frame);
+            sawFrame = true;
+            receiver.accept(frame);
+        }
+        progressed = sawFrame;
+        hold(in.readableBytes());
+        if (in.isReadable()) {
+            watchForStall(context);
+        }
+    }
+
+    @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+        hold(0);
+        if (stallCheck != null) {
+            stallCheck.cancel(false);
+        }
+    }
+
+    private void hold(int bytes) {
+        int wanted = bytes > UNBUDGETED_BYTES ? bytes : 0;
+        if (wanted < budgetedBytes) {
+            budget.release(budgetedBytes - wanted);
+        } else if (wanted > budgetedBytes && !budget.tryTake(wanted - budgetedBytes)) {
+            throw new DecoderException("too many large frames are arriving at once");
+        }
+        budgetedBytes = wanted;
+    }
+
+    private void watchForStall(ChannelHandlerContext context) {
+        if (stallCheck == null) {
+            progressed = false;
+            stallCheck =
+                    context.executor().schedule(() -> checkStall(context), stallMax.toNanos(), TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void checkStall(ChannelHandlerContext context) {
+        stallCheck = null;
+        if (sawFrame && actualReadableBytes() == 0) {
+            return;
+        }
+        if (progressed) {
+            watchForStall(context);
+        } else {
+            context.fireExceptionCaught(
+                    new DecoderException("no whole frame arrived in " + stallMax.toSeconds() + " s"));
+        }
+    }
+
+    private static String describeBadLength(ChannelHandlerContext context, int length) {
+        int firstByte = length >>> 24;
+        boolean plain = context.pipeline().get(SslHandler.class) == null;
+        return plain && firstByte >= TLS_RECORD_MIN && firstByte <= TLS_RECORD_MAX
+                ? "the other end uses TLS; connect with certificates"
+                : "a frame is over the size limit, or this is not Stillframe's native protocol";
+    }
+}

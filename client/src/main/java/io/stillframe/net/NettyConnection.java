@@ -1,0 +1,197 @@
+package io.stillframe.net;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.stillframe.runtime.ByteBudget;
+import java.net.ConnectException;
+import java.nio.channels.ClosedChannelException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** A connection over a Netty channel. Frames flow once the other end's role is known. */
+final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+    private final NettyLoop loop;
+    private final SendQueue queue;
+    private final @Nullable Function<Connection, Network.Receiver> acceptor;
+    private final AtomicBoolean flushPending = new AtomicBoolean();
+    private final Runnable flush = this::flush;
+    private volatile boolean closing;
+    private volatile Role peerRole = Role.READ;
+
+    // The rest belongs to the loop.
+    private Network.@Nullable Receiver receiver;
+    private @Nullable Channel channel;
+    private boolean established;
+    private boolean heard;
+    private boolean ended;
+
+    private NettyConnection(
+            NettyLoop loop,
+            ByteBudget unsent,
+            Network.@Nullable Receiver receiver,
+            @Nullable Function<Connection, Network.Receiver> acceptor) {
+        this.loop = loop;
+        this.queue = new SendQueue(unsent);
+        this.receiver = receiver;
+        this.acceptor = acceptor;
+    }
+
+    static NettyConnection dialled(NettyLoop loop, ByteBudget unsent, Network.Receiver receiver) {
+        return new NettyConnection(loop, unsent, receiver, null);
+    }
+
+    static NettyConnection accepted(
+            NettyLoop loop, ByteBudget unsent, Function<Connection, Network.Receiver> acceptor) {
+        return new NettyConnection(loop, unsent, null, acceptor);
+    }
+
+    @Override
+    public boolean send(byte[] frame) {
+        if (closing || !queue.offer(frame)) {
+            return false;
+        }
+        requestFlush();
+        return true;
+    }
+
+    @Override
+    public Role peerRole() {
+        return peerRole;
+    }
+
+    @Override
+    public void close() {
+        close("closed by this end");
+    }
+
+    void close(String reason) {
+        closing = true;
+        loop.execute(() -> {
+            flush();
+            end(reason);
+        });
+    }
+
+    void fail(Throwable cause) {
+        close(describe(cause));
+    }
+
+    void deliver(byte[] frame) {
+        if (receiver == null || !established || closing) {
+            return;
+        }
+        heard = true;
+        try {
+            receiver.onFrame(frame);
+        } catch (Throwable failure) {
+            loop.onFailure().accept(failure);
+            fail(failure);
+        }
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        channel = context.channel();
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        if (closing) {
+            context.close();
+        } else if (context.pipeline().get(SslHandler.class) == null) {
+            establish(Role.NODE);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (!(event instanceof SslHandshakeCompletionEvent handshake)) {
+            return;
+        }
+        if (!handshake.isSuccess()) {
+            fail(handshake.cause());
+            return;
+        }
+        Role role = Tls.roleOf(context.pipeline().get(SslHandler.class).engine().getSession());
+        if (acceptor == null && role != Role.NODE) {
+            close("its certificate is not a node's");
+        } else if (!established) {
+            establish(role);
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (context.channel().isWritable()) {
+            requestFlush();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        close(heard ? "it closed the connection" : "it closed the connection without a word; does it require TLS?");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail(cause);
+    }
+
+    private void establish(Role role) {
+        peerRole = role;
+        established = true;
+        if (acceptor != null) {
+            receiver = acceptor.apply(this);
+        }
+        requestFlush();
+    }
+
+    /** Even on the loop the flush is a separate task, so that everything sent meanwhile shares one system call. */
+    private void requestFlush() {
+        if (!flushPending.get() && flushPending.compareAndSet(false, true)) {
+            loop.execute(flush);
+        }
+    }
+
+    private void flush() {
+        flushPending.set(false);
+        if (ended) {
+            queue.discard();
+        } else if (established && channel != null && queue.writeTo(channel) && channel.isWritable()) {
+            requestFlush();
+        }
+    }
+
+    private void end(String reason) {
+        if (ended) {
+            return;
+        }
+        ended = true;
+        queue.discard();
+        if (channel != null) {
+            channel.close();
+        }
+        if (receiver != null) {
+            receiver.onClosed(reason);
+        }
+    }
+
+    private static String describe(Throwable failure) {
+        Throwable cause =
+                failure instanceof DecoderException && failure.getCause() != null ? failure.getCause() : failure;
+        return switch (cause) {
+            case NotSslRecordException _, ClosedChannelException _ ->
+                "the TLS handshake was cut short; does it use TLS?";
+            case SSLException _ -> "TLS failed; both ends need certificates from one CA: " + cause.getMessage();
+            case ConnectException _, DecoderException _ -> String.valueOf(cause.getMessage());
+            default -> cause.toString();
+        };
+    }
+}

@@ -1,0 +1,160 @@
+package io.stillframe.net;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.stillframe.runtime.Environment;
+import io.stillframe.runtime.Loop;
+import io.stillframe.runtime.LoopThread;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The real machine. Threads start when first used, and are daemons. */
+public final class NettyEnvironment implements Environment, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyEnvironment.class);
+    private static final int HALT_EXIT_STATUS = 1;
+    private static final long CLOSE_SECONDS_MAX = 5;
+    private static final long WORKER_IDLE_SECONDS = 60;
+    private static final int RESOLVER_THREADS = 4;
+
+    private final Consumer<Throwable> onFailure;
+    private final @Nullable Tls tls;
+    private final List<EventLoopGroup> loopGroups = new CopyOnWriteArrayList<>();
+    private final List<ExecutorService> workerPools = new CopyOnWriteArrayList<>();
+    private final List<Loop> networkLoops = new ArrayList<>();
+    private final NettyNetwork network;
+
+    /**
+     * Makes an environment whose owner decides what a failure does.
+     *
+     * @param networkThreads how many loops serve accepted connections
+     * @param onFailure hears of {@link #halt}, and of anything that a task or a receiver throws
+     */
+    public NettyEnvironment(int networkThreads, @Nullable Tls tls, Consumer<Throwable> onFailure) {
+        this.onFailure = onFailure;
+        this.tls = tls;
+        EventLoopGroup group = newLoopGroup("network", networkThreads);
+        group.forEach(loop -> networkLoops.add(new NettyLoop((EventLoop) loop, onFailure)));
+        network = new NettyNetwork(group, newWorkers("resolver", RESOLVER_THREADS), tls, onFailure);
+    }
+
+    /** An environment in which an uncaught exception ends the process, since the node's state can't be trusted. */
+    public static NettyEnvironment forNode(int networkThreads, @Nullable Tls tls) {
+        return new NettyEnvironment(networkThreads, tls, cause -> {
+            try {
+                LOG.error("Stopping the node at once", cause);
+            } finally {
+                Runtime.getRuntime().halt(HALT_EXIT_STATUS);
+            }
+        });
+    }
+
+    /** An environment inside someone else's process, in which an uncaught exception is only logged. */
+    public static NettyEnvironment forClient(@Nullable Tls tls) {
+        return new NettyEnvironment(1, tls, cause -> LOG.error("A task failed", cause));
+    }
+
+    @Override
+    public Loop newLoop(String name) {
+        return new NettyLoop(newLoopGroup(name, 1).next(), onFailure);
+    }
+
+    @Override
+    public Executor newWorkers(String name, int threads) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threads,
+                threads,
+                WORKER_IDLE_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name(name + "-", 1).daemon().factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
+        pool.allowCoreThreadTimeOut(true);
+        workerPools.add(pool);
+        return task -> pool.execute(NettyLoop.guarded(task, onFailure));
+    }
+
+    @Override
+    public RandomGenerator newRandom() {
+        return new SplittableRandom(new SecureRandom().nextLong());
+    }
+
+    @Override
+    public long wallNanos() {
+        return ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public void halt(Throwable cause) {
+        onFailure.accept(cause);
+    }
+
+    public @Nullable Tls tls() {
+        return tls;
+    }
+
+    /** A bootstrap for serving another protocol on the network's loops. The caller adds a child handler and binds. */
+    public ServerBootstrap serverBootstrap() {
+        return network.serverBootstrap();
+    }
+
+    /** The loops that serve accepted connections. */
+    public List<Loop> networkLoops() {
+        return List.copyOf(networkLoops);
+    }
+
+    /** The one of {@link #networkLoops()} that serves an accepted channel. */
+    public Loop loopOf(Channel channel) {
+        return networkLoops.get(networkLoops.indexOf(new NettyLoop(channel.eventLoop(), onFailure)));
+    }
+
+    /** Closes every connection and ends every thread, after the tasks already queued. It waits a few seconds at most. */
+    @Override
+    public void close() {
+        List<ExecutorService> all = new ArrayList<>(loopGroups);
+        all.addAll(workerPools);
+        loopGroups.forEach(group -> group.shutdownGracefully(0, CLOSE_SECONDS_MAX, TimeUnit.SECONDS));
+        workerPools.forEach(ExecutorService::shutdown);
+        if (!LoopThread.isCurrent()) {
+            awaitTermination(all);
+        }
+    }
+
+    private EventLoopGroup newLoopGroup(String name, int threads) {
+        EventLoopGroup group = Transport.newLoops(name, threads);
+        loopGroups.add(group);
+        return group;
+    }
+
+    private static void awaitTermination(List<ExecutorService> executors) {
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(CLOSE_SECONDS_MAX);
+        try {
+            for (ExecutorService executor : executors) {
+                executor.awaitTermination(Math.max(0, deadlineNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

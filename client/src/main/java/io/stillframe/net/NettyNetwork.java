@@ -1,0 +1,138 @@
+package io.stillframe.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.ByteBudget;
+import io.stillframe.runtime.Loop;
+import io.stillframe.runtime.LoopThread;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** TCP, with mutual TLS if there are certificates. A frame is a four-byte length and then its bytes. */
+final class NettyNetwork implements Network {
+    private static final int CONNECT_MILLIS_MAX = 2_000;
+    private static final Duration STALL_MAX = Duration.ofSeconds(10);
+
+    private final EventLoopGroup serverLoops;
+    private final Executor resolver;
+    private final @Nullable Tls tls;
+    private final Consumer<Throwable> onFailure;
+    private final ByteBudget unsent = newBudget();
+    private final ByteBudget halfReceived = newBudget();
+
+    NettyNetwork(EventLoopGroup serverLoops, Executor resolver, @Nullable Tls tls, Consumer<Throwable> onFailure) {
+        this.serverLoops = serverLoops;
+        this.resolver = resolver;
+        this.tls = tls;
+        this.onFailure = onFailure;
+    }
+
+    @Override
+    public Connection connect(String address, Loop loop, Receiver receiver) {
+        NettyLoop nettyLoop = (NettyLoop) loop;
+        NettyConnection connection = NettyConnection.dialled(nettyLoop, unsent, receiver);
+        resolver.execute(() -> {
+            try {
+                InetSocketAddress resolved = Addresses.resolve(address);
+                loop.execute(() -> dial(resolved, nettyLoop, connection));
+            } catch (StillframeException e) {
+                connection.close(e.getMessage());
+            }
+        });
+        return connection;
+    }
+
+    @Override
+    public AutoCloseable listen(String address, Function<Connection, Receiver> acceptor) {
+        ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
+        ChannelFuture bound = serverBootstrap()
+                .childHandler(initializer(channel -> {
+                    channels.add(channel);
+                    if (tls != null) {
+                        channel.pipeline().addLast(tls.newServerHandler(channel.alloc(), ClientAuth.REQUIRE));
+                    }
+                    NettyLoop loop = new NettyLoop(channel.eventLoop(), onFailure);
+                    addFraming(channel, NettyConnection.accepted(loop, unsent, acceptor));
+                }))
+                .bind(Addresses.resolve(address))
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "cannot listen on " + address + ": " + bound.cause().getMessage());
+        }
+        return () -> {
+            ChannelFuture closed = bound.channel().close();
+            channels.close();
+            if (!LoopThread.isCurrent()) {
+                closed.awaitUninterruptibly(STALL_MAX.toMillis());
+            }
+        };
+    }
+
+    ServerBootstrap serverBootstrap() {
+        ChannelFactory<ServerChannel> factory = Transport::newServerChannel;
+        return new ServerBootstrap()
+                .group(serverLoops)
+                .channelFactory(factory)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true);
+    }
+
+    private void dial(InetSocketAddress address, NettyLoop loop, NettyConnection connection) {
+        ChannelFactory<Channel> factory = Transport::newChannel;
+        new Bootstrap()
+                .group(loop.eventLoop())
+                .channelFactory(factory)
+                .disableResolver()
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS_MAX)
+                .handler(initializer(channel -> {
+                    if (tls != null) {
+                        channel.pipeline().addLast(tls.newClientHandler(channel.alloc()));
+                    }
+                    addFraming(channel, connection);
+                }))
+                .connect(address)
+                .addListener(connected -> {
+                    if (!connected.isSuccess()) {
+                        connection.fail(connected.cause());
+                    }
+                });
+    }
+
+    private void addFraming(Channel channel, NettyConnection connection) {
+        channel.pipeline().addLast(new FrameDecoder(halfReceived, STALL_MAX, connection::deliver), connection);
+    }
+
+    private static ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                setUp.accept(channel);
+            }
+        };
+    }
+
+    private static ByteBudget newBudget() {
+        return new ByteBudget(
+                Math.max(2L * Limits.FRAME_BYTES_MAX, Runtime.getRuntime().maxMemory() / 4));
+    }
+}

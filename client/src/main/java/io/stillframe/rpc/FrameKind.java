@@ -1,0 +1,30 @@
+package io.stillframe.rpc;
+
+import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.ByteWriter;
+
+/** A frame's first byte. The order is part of the protocol: add new kinds last. */
+enum FrameKind {
+    /** See {@link Hello}. */
+    HELLO,
+    /** A reason, in place of a hello. The connection then closes. */
+    REFUSAL,
+    /** An id and a data request. */
+    REQUEST,
+    /** An id, the node's clock and a response. A call that fails is answered this way too. */
+    RESPONSE,
+    /** An id, a call's name and its JSON. */
+    CALL,
+    /** An id and the JSON of a call's reply. */
+    REPLY;
+
+    private static final FrameKind[] ALL = values();
+
+    static FrameKind read(ByteReader in) {
+        return in.readEnum(ALL);
+    }
+
+    ByteWriter start(int expectedBytes) {
+        return new ByteWriter(expectedBytes).writeByte(ordinal());
+    }
+}

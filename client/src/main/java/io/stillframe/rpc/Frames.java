@@ -1,0 +1,56 @@
+package io.stillframe.rpc;
+
+import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Codec;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Json;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.StillframeException;
+
+/** Builds the frames that {@link FrameKind} lists. */
+final class Frames {
+    /** An empty frame, which a node echoes. Having no kind, it also fits among a link's opaque frames. */
+    static final byte[] PING = {};
+
+    private static final int HEADER_BYTES = 96;
+
+    private Frames() {}
+
+    static byte[] refusal(String reason) {
+        return FrameKind.REFUSAL.start(HEADER_BYTES).writeString(reason).toBytes();
+    }
+
+    static StillframeException readRefusal(ByteReader in) {
+        return new StillframeException(ErrorCode.UNAVAILABLE, "refused: " + in.readString());
+    }
+
+    static byte[] request(long id, Request request) {
+        return Codec.writeRequest(FrameKind.REQUEST.start(HEADER_BYTES).writeVarint(id), request)
+                .toBytes();
+    }
+
+    static byte[] response(long id, long clock, Response response) {
+        return Codec.writeResponse(
+                        FrameKind.RESPONSE.start(HEADER_BYTES).writeVarint(id).writeLong(clock), response)
+                .toBytes();
+    }
+
+    static byte[] call(long id, Call<?> call) {
+        return FrameKind.CALL
+                .start(HEADER_BYTES)
+                .writeVarint(id)
+                .writeString(call.getClass().getSimpleName())
+                .writeBytes(Json.toBytes(call))
+                .toBytes();
+    }
+
+    static byte[] reply(long id, Object reply) {
+        return FrameKind.REPLY
+                .start(HEADER_BYTES)
+                .writeVarint(id)
+                .writeBytes(Json.toBytes(reply))
+                .toBytes();
+    }
+}

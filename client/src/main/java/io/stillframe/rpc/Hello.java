@@ -1,0 +1,92 @@
+package io.stillframe.rpc;
+
+import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.RangeDescriptor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first frame in each direction. Later versions may only add fields at the end, so any two can read each other's.
+ *
+ * @param protocol the version of the frames and messages
+ * @param format the version of what nodes replicate to each other: log entries and replica data
+ * @param linkTo the node that a peer link is meant for, or {@link RangeDescriptor#NO_NODE} on other connections
+ */
+record Hello(Support protocol, Support format, String clusterId, int nodeId, int linkTo, long clock) {
+    static final Support PROTOCOL = new Support(1, 1);
+    static final Support FORMAT = new Support(1, 1);
+
+    /** The version that a build uses, and the oldest that it can still work with. */
+    record Support(int version, int oldest) {
+        boolean worksWith(Support other) {
+            return other.version >= oldest && version >= other.oldest;
+        }
+
+        @Override
+        public String toString() {
+            return oldest + " to " + version;
+        }
+    }
+
+    static Hello of(Self self, int linkTo) {
+        return new Hello(PROTOCOL, FORMAT, self.clusterId(), self.nodeId(), linkTo, self.now());
+    }
+
+    /** Reads the other end's first frame. Throws, with that end's reason, if it is a refusal. */
+    static Hello read(byte[] frame) {
+        ByteReader in = new ByteReader(frame);
+        return switch (FrameKind.read(in)) {
+            case HELLO ->
+                new Hello(readSupport(in), readSupport(in), in.readString(), in.readInt(), in.readInt(), in.readLong());
+            case REFUSAL -> throw Frames.readRefusal(in);
+            default -> throw ByteReader.malformed("the first frame is not a hello");
+        };
+    }
+
+    byte[] toFrame() {
+        return FrameKind.HELLO
+                .start(64)
+                .writeVarint(protocol.version)
+                .writeVarint(protocol.oldest)
+                .writeVarint(format.version)
+                .writeVarint(format.oldest)
+                .writeString(clusterId)
+                .writeVarint(nodeId)
+                .writeVarint(linkTo)
+                .writeLong(clock)
+                .toBytes();
+    }
+
+    boolean opensLink() {
+        return linkTo != RangeDescriptor.NO_NODE;
+    }
+
+    /** Why the node that says this hello will not talk to the caller, or null if it will. */
+    @Nullable
+    String objectionTo(Hello caller) {
+        if (!protocol.worksWith(caller.protocol)) {
+            return mismatch("protocol", protocol, caller.protocol);
+        }
+        boolean callerJoined = !caller.clusterId.equals(Self.NO_CLUSTER);
+        boolean bothJoined = callerJoined && !clusterId.equals(Self.NO_CLUSTER);
+        if (bothJoined && !clusterId.equals(caller.clusterId)) {
+            return "the node belongs to cluster %s and the caller to %s; check the addresses given to --join"
+                    .formatted(clusterId, caller.clusterId);
+        }
+        if (callerJoined && !format.worksWith(caller.format)) {
+            return mismatch("data format", format, caller.format);
+        }
+        if (caller.opensLink() && !(bothJoined && caller.linkTo == nodeId)) {
+            return "this is not node " + caller.linkTo + " of the caller's cluster";
+        }
+        return null;
+    }
+
+    private static String mismatch(String what, Support node, Support caller) {
+        return "the node supports %s versions %s and the caller %s; upgrade the older one"
+                .formatted(what, node, caller);
+    }
+
+    private static Support readSupport(ByteReader in) {
+        return new Support(in.readInt(), in.readInt());
+    }
+}

@@ -1,0 +1,64 @@
+package io.stillframe.rpc;
+
+import io.stillframe.net.Network;
+import io.stillframe.protocol.Call;
+import io.stillframe.runtime.Environment;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Makes control calls over connections that it opens when first needed, one to an address. Any thread may call, and
+ * futures complete on the loop. Besides a handler's own refusal, a call fails with UNAVAILABLE if it was never sent and
+ * with UNKNOWN if it was sent but not answered. It is never sent twice.
+ */
+public final class RpcCaller implements AutoCloseable {
+    private static final String CLOSED = "the caller is closed";
+
+    private final Network network;
+    private final Loop loop;
+    private final Self self;
+    private final Map<String, RpcConnection> connections = new LinkedHashMap<>();
+    private boolean closed;
+
+    public RpcCaller(Environment environment, Loop loop, Self self) {
+        this.network = environment.network();
+        this.loop = loop;
+        this.self = self;
+    }
+
+    public <R> CompletableFuture<R> call(String address, Call<R> call, Duration timeout) {
+        return callAny(List.of(address), call, timeout);
+    }
+
+    /** Calls the first of the nodes that can be reached. A slow one gets a short head start over the next. */
+    public <R> CompletableFuture<R> callAny(List<String> addresses, Call<R> call, Duration timeout) {
+        PendingCall<R> pending = new PendingCall<>(this, loop, List.copyOf(addresses), call);
+        loop.execute(() -> pending.start(timeout));
+        return pending.result;
+    }
+
+    /** The connection to an address, in whatever state. Only for use on the loop. */
+    public RpcConnection connection(String address) {
+        RpcConnection connection = connections.get(address);
+        if (connection == null || (connection.isWorthReplacing() && !closed)) {
+            connection = new RpcConnection(network, loop, self, address);
+            connections.put(address, connection);
+            if (closed) {
+                connection.close(CLOSED);
+            }
+        }
+        return connection;
+    }
+
+    @Override
+    public void close() {
+        loop.execute(() -> {
+            closed = true;
+            List.copyOf(connections.values()).forEach(connection -> connection.close(CLOSED));
+        });
+    }
+}

@@ -1,0 +1,124 @@
+package io.stillframe.rpc;
+
+import io.stillframe.net.Connection;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.net.Network;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Json;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.ByteBudget;
+import io.stillframe.runtime.Environment;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's native port. Handlers may be set or replaced at any time. They run on the network's loops, so they must not
+ * block, and they may answer from any thread.
+ */
+public final class RpcServer implements AutoCloseable {
+    private static final long REQUEST_BYTES_IN_FLIGHT_MAX = 128 << 20;
+    private static final long CALL_BYTES_IN_FLIGHT_MAX = 64 << 20;
+
+    final Self self;
+    final ByteBudget requestBudget = new ByteBudget(REQUEST_BYTES_IN_FLIGHT_MAX);
+
+    /** Apart from the requests' budget, so that an overloaded cluster can still be run. */
+    final ByteBudget callBudget = new ByteBudget(CALL_BYTES_IN_FLIGHT_MAX);
+
+    private final Network network;
+    private final Map<String, CallHandler> callHandlers = new ConcurrentHashMap<>();
+    private volatile BiConsumer<Request, Consumer<Response>> requestHandler =
+            (_, reply) -> reply.accept(new Response.Failure(ErrorCode.UNAVAILABLE, "the node is not serving data yet"));
+    private volatile Consumer<byte[]> peerHandler = _ -> {};
+    private volatile @Nullable AutoCloseable listener;
+
+    private record CallHandler(Class<?> type, Role least, Function<byte[], CompletableFuture<?>> answer) {}
+
+    public RpcServer(Environment environment, Self self) {
+        this.network = environment.network();
+        this.self = self;
+    }
+
+    /** The handler gets only valid requests that the caller's role allows, and answers each exactly once. */
+    public RpcServer onRequest(BiConsumer<Request, Consumer<Response>> handler) {
+        requestHandler = handler;
+        return this;
+    }
+
+    /** The handler gets only frames that a node of this cluster meant for this node. */
+    public RpcServer onPeerFrame(Consumer<byte[]> handler) {
+        peerHandler = handler;
+        return this;
+    }
+
+    /** A {@link StillframeException} from the handler, thrown or in its future, reaches the caller as it is. */
+    public <R, C extends Call<R>> RpcServer onCall(
+            Class<C> type, Role least, Function<C, CompletableFuture<R>> handler) {
+        CallHandler added = new CallHandler(type, least, json -> handler.apply(Json.fromBytes(json, type)));
+        callHandlers.merge(type.getSimpleName(), added, (old, _) -> {
+            if (old.type != type) {
+                throw new IllegalArgumentException(type + " has the same name on the wire as " + old.type);
+            }
+            return added;
+        });
+        return this;
+    }
+
+    public RpcServer listen(String address) {
+        listener = network.listen(address, this::accept);
+        return this;
+    }
+
+    /** Serves one connection, for an owner that does its own listening. */
+    public Network.Receiver accept(Connection connection) {
+        return new ServerConnection(this, connection);
+    }
+
+    @Override
+    public void close() {
+        AutoCloseable open = listener;
+        try {
+            if (open != null) {
+                open.close();
+            }
+        } catch (Exception e) {
+            throw new IllegalStateException("Could not stop listening", e);
+        }
+    }
+
+    void serve(Request request, Consumer<Response> reply) {
+        requestHandler.accept(request, reply);
+    }
+
+    void receive(byte[] peerFrame) {
+        peerHandler.accept(peerFrame);
+    }
+
+    CompletableFuture<?> answer(Role caller, String name, byte[] json) {
+        CallHandler handler = callHandlers.get(name);
+        if (handler == null) {
+            throw new StillframeException(
+                    ErrorCode.UNAVAILABLE,
+                    "the node does not serve " + name + ": it is starting, or of an older version");
+        }
+        requireRole(caller, handler.least);
+        return handler.answer.apply(json);
+    }
+
+    static void requireRole(Role caller, Role least) {
+        if (caller.compareTo(least) < 0) {
+            String reason =
+                    "this needs the %s role, and the certificate in use has the %s role".formatted(least, caller);
+            throw new StillframeException(ErrorCode.NOPERM, reason.toLowerCase(Locale.ROOT));
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package io.stillframe.rpc;
+
+import io.stillframe.protocol.RangeDescriptor;
+
+/** Who this end of a connection is. The answers change when a node joins a cluster. Any thread may ask. */
+public interface Self {
+    String NO_CLUSTER = "";
+
+    /** A client, which belongs to no cluster and has no clock that matters. */
+    Self CLIENT = new Self() {
+        @Override
+        public String clusterId() {
+            return NO_CLUSTER;
+        }
+
+        @Override
+        public int nodeId() {
+            return RangeDescriptor.NO_NODE;
+        }
+
+        @Override
+        public long now() {
+            return 0;
+        }
+    };
+
+    String clusterId();
+
+    int nodeId();
+
+    /** Cluster time on this node. */
+    long now();
+}

@@ -1,0 +1,8 @@
+/**
+ * The native protocol: data requests, control calls and peer frames on one port. Every request is answered or reported
+ * lost, exactly once. Time and the network come only from {@code Environment}, so this also runs in the simulator.
+ */
+@NullMarked
+package io.stillframe.rpc;
+
+import org.jspecify.annotations.NullMarked;
