@@ -6,13 +6,13 @@ import io.stillframe.protocol.Version;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One backup's versions within a span, with one file open at a time. */
+/** One backup's versions within a span, with one section open at a time. */
 final class BackupReader implements VersionSource {
     private final DataFiles files;
     private final Catalog catalog;
     private final Span span;
     private final int readAheadBytes;
-    private @Nullable VersionSource file;
+    private @Nullable VersionSource section;
 
     BackupReader(DataFiles files, Manifest backup, Span span, int readAheadBytes) {
         this.files = files;
@@ -23,16 +23,16 @@ final class BackupReader implements VersionSource {
 
     @Override
     public @Nullable Key peekKey() {
-        Key key = file == null ? null : file.peekKey();
+        Key key = section == null ? null : section.peekKey();
         while (key == null) {
-            file = null;
+            section = null;
             Piece piece = catalog.next();
             if (piece == null) {
                 return null;
             }
-            if (piece.file() != null && piece.reaches(span.start())) {
-                file = files.read(piece.file(), span, readAheadBytes);
-                key = file.peekKey();
+            if (piece.section() != null && piece.reaches(span.start())) {
+                section = files.read(piece.section(), span, readAheadBytes);
+                key = section.peekKey();
             }
         }
         return key;
@@ -41,6 +41,6 @@ final class BackupReader implements VersionSource {
     @Override
     public Version next() {
         requireNext();
-        return Objects.requireNonNull(file).next();
+        return Objects.requireNonNull(section).next();
     }
 }

@@ -5,7 +5,7 @@ import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 
-/** A block's entry in its file's index. The offset is not stored, since blocks follow each other without gaps. */
+/** A block's entry in its section's index. The offset is not stored, since blocks follow each other without gaps. */
 record Block(long offset, int storedBytes, int rawBytes, long crc32c, Key firstKey) {
     /** Only a block with a single version is larger, so a merge holds little for each file that it is not using. */
     static final int SHARED_BYTES_MAX = 64 << 10;

@@ -4,16 +4,16 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import org.jspecify.annotations.Nullable;
 
-/** Compresses and, given a key, encrypts the blocks and the index of one file. */
+/** Compresses and, given a key, encrypts the blocks and the index of one section. */
 final class BlockCodec {
     private static final int ZSTD_LEVEL = 1;
 
     private final String name;
-    private final @Nullable FileCipher cipher;
+    private final @Nullable SectionCipher cipher;
 
     BlockCodec(String name, @Nullable EncryptionKey key, byte[] salt) {
         this.name = name;
-        cipher = key == null ? null : new FileCipher(key, name, salt);
+        cipher = key == null ? null : new SectionCipher(key, name, salt);
     }
 
     byte[] pack(byte[] raw, long fileOffset) {

@@ -33,9 +33,9 @@ final class Catalog {
     static Version entryOf(Piece piece) {
         ByteWriter value = new ByteWriter(256);
         value.writeKey(piece.start().key()).writeLong(piece.start().afterTimestamp());
-        value.writeBoolean(piece.file() != null);
-        if (piece.file() != null) {
-            piece.file().writeTo(value);
+        value.writeBoolean(piece.section() != null);
+        if (piece.section() != null) {
+            piece.section().writeTo(value);
         }
         Cursor end = piece.endsOpen() ? Cursor.at(LAST) : piece.end();
         return new Version(end.key(), end.afterTimestamp(), value.toBytes());
@@ -48,7 +48,7 @@ final class Catalog {
             return null;
         }
         if (!entries.hasNext()) {
-            throw ArchiveException.damaged(backup.catalog().name(), "it ends before the keyspace does");
+            throw ArchiveException.damaged(backup.catalog().file(), "it ends before the keyspace does");
         }
         Piece piece = decode(entries.next());
         finished = piece.endsOpen() || !span.endsAfter(piece.end().key());
@@ -60,17 +60,17 @@ final class Catalog {
             ByteReader in = new ByteReader(entry.value() == null ? new byte[0] : entry.value());
             Cursor start = new Cursor(in.readKey(), in.readLong());
             Cursor end = entry.key().equals(LAST) ? Positions.EDGE : Positions.justAfter(entry);
-            return new Piece(start, end, in.readBoolean() ? owned(DataFile.readFrom(in)) : null);
+            return new Piece(start, end, in.readBoolean() ? owned(Section.readFrom(in)) : null);
         } catch (StillframeException e) {
-            throw ArchiveException.damaged(backup.catalog().name(), "an entry is malformed");
+            throw ArchiveException.damaged(backup.catalog().file(), "an entry is malformed");
         }
     }
 
-    private DataFile owned(DataFile file) {
-        if (!Layout.belongsTo(backup.id(), file.name())) {
+    private Section owned(Section section) {
+        if (!Layout.belongsTo(backup.id(), section.file())) {
             throw ArchiveException.damaged("backup " + backup.id(), "it names a file outside its folder");
         }
-        return file;
+        return section;
     }
 
     private static Key lastKey() {

@@ -2,6 +2,9 @@ package io.stillframe.archive;
 
 import static io.stillframe.runtime.Invariants.check;
 
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a backup's pieces, given in order, into its catalog and its manifest. */
@@ -10,7 +13,7 @@ final class CatalogWriter {
     private final DataFileWriter catalog;
     private final Tiling tiling;
     private @Nullable Piece emptyStretch;
-    private long files;
+    private final Set<String> files = new HashSet<>();
     private long versions;
     private long logicalBytes;
     private long storedBytes;
@@ -23,26 +26,27 @@ final class CatalogWriter {
 
     void add(Piece piece) {
         tiling.add(piece);
-        DataFile file = piece.file();
-        if (file == null || file.versions() == 0) {
+        Section section = piece.section();
+        if (section == null) {
             // Neighbouring empty stretches become one, so an incremental's catalog costs what changed.
             emptyStretch = new Piece(emptyStretch == null ? piece.start() : emptyStretch.start(), piece.end(), null);
             return;
         }
-        check(Layout.belongsTo(spec.id(), file.name()), "a backup holds only its own files");
+        check(Layout.belongsTo(spec.id(), section.file()), "a backup holds only its own files");
         endEmptyStretch();
         catalog.add(Catalog.entryOf(piece));
-        files++;
-        versions += file.versions();
-        logicalBytes += file.logicalBytes();
-        storedBytes += file.storedBytes();
+        files.add(section.file());
+        versions += section.versions();
+        logicalBytes += section.logicalBytes();
+        storedBytes += section.storedBytes();
     }
 
     /** Stores the catalog. The manifest is not yet published. */
     Manifest finish(@Nullable String keyId) {
         tiling.requireComplete();
         endEmptyStretch();
-        DataFile stored = catalog.upload();
+        catalog.endPiece(Positions.EDGE, Positions.EDGE);
+        Section stored = Objects.requireNonNull(catalog.upload().getFirst().section());
         return new Manifest(
                 Manifest.FORMAT,
                 spec.id(),
@@ -51,7 +55,7 @@ final class CatalogWriter {
                 spec.from(),
                 spec.asOf(),
                 spec.restoresRunning(),
-                files,
+                files.size(),
                 versions,
                 logicalBytes,
                 storedBytes + stored.storedBytes(),

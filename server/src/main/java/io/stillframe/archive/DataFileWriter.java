@@ -2,114 +2,77 @@ package io.stillframe.archive;
 
 import static io.stillframe.runtime.Invariants.check;
 
-import io.stillframe.protocol.ByteWriter;
-import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.Cursor;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Builds one file in memory and stores it with one call, so a failed upload can simply be repeated and an abandoned
- * writer leaves nothing behind. One thread at a time may use it.
+ * writer leaves nothing behind. Only {@link #upload} touches the destination. One thread at a time may use it.
  */
 public final class DataFileWriter {
     private static final int STORED_BYTES_FULL = 8 << 20;
-    private static final int LOGICAL_BYTES_FULL = 128 << 20;
-    private static final int INDEX_BYTES_FULL = 128 << 10;
-    private static final int VERSION_OVERHEAD_BYTES_MAX = 16;
 
     private final Destination destination;
     private final String name;
-    private final boolean encrypted;
-    private final byte[] salt = new byte[Footer.SALT_BYTES];
-    private final BlockCodec codec;
+    private final @Nullable EncryptionKey key;
     private final List<byte[]> parts = new ArrayList<>();
-    private final ByteWriter index = new ByteWriter(256);
-    private ByteWriter block = new ByteWriter(1024);
-    private Key blockFirstKey = Key.EMPTY;
-    private Cursor position = Positions.EDGE;
+    private final List<Piece> pieces = new ArrayList<>();
+    private @Nullable SectionWriter section;
+    private Cursor firstAdded = Positions.EDGE;
+    private Cursor lastAdded = Positions.EDGE;
     private long storedBytes;
-    private long logicalBytes;
-    private long versions;
-    private @Nullable DataFile finished;
+    private boolean uploading;
 
     DataFileWriter(Destination destination, String name, @Nullable EncryptionKey key) {
         this.destination = destination;
         this.name = name;
-        encrypted = key != null;
-        if (encrypted) {
-            // Not the caller's generator: a repeated seed would repeat a key and its nonces.
-            new SecureRandom().nextBytes(salt);
-        }
-        codec = new BlockCodec(name, key, salt);
+        this.key = key;
     }
 
-    /** Versions must come by key and then by rising timestamp. It never touches the destination. */
+    /** Within a piece, versions must come by key and then by rising timestamp. */
     public void add(Version version) {
-        check(finished == null, "nothing is added to a file after its upload began");
-        check(Positions.isAfter(version, position), "a file's versions are in order");
-        if (block.size() + version.logicalBytes() + VERSION_OVERHEAD_BYTES_MAX > Block.SHARED_BYTES_MAX) {
-            endBlock();
+        lastAdded = Positions.justAfter(version);
+        if (section == null) {
+            check(!uploading, "nothing is added to a file after its upload began");
+            section = new SectionWriter(name, storedBytes, key, this::append);
+            firstAdded = lastAdded;
         }
-        if (block.size() == 0) {
-            blockFirstKey = version.key();
-        }
-        block.writeVersion(version);
-        position = Positions.justAfter(version);
-        logicalBytes += version.logicalBytes();
-        versions++;
-        if (block.size() > Block.SHARED_BYTES_MAX) {
-            endBlock();
-            block = new ByteWriter(Block.SHARED_BYTES_MAX);
-        }
+        section.add(version);
     }
 
-    public boolean isEmpty() {
-        return versions == 0;
+    /** Says that the versions added since the last piece are all that lie between the cursors. */
+    public void endPiece(Cursor start, Cursor end) {
+        Piece piece = new Piece(start, end, section == null ? null : section.finish());
+        check(section == null || (piece.covers(firstAdded) && piece.covers(lastAdded)), "a piece holds its versions");
+        pieces.add(piece);
+        section = null;
     }
 
     /** Whether it is time to upload. More may still be added, such as the rest of a page. */
     public boolean isFull() {
-        return storedBytes >= STORED_BYTES_FULL
-                || logicalBytes >= LOGICAL_BYTES_FULL
-                || index.size() >= INDEX_BYTES_FULL;
+        return storedBytes >= STORED_BYTES_FULL || (section != null && section.isFull());
     }
 
-    /** Key and value bytes added so far. */
-    public long logicalBytes() {
-        return logicalBytes;
-    }
-
-    /** Ends the file and makes it durable. After a failure it may be called again. */
-    public DataFile upload() {
-        if (finished == null) {
-            finished = finish();
+    /** Makes the pieces durable, and returns them in the order given. After a failure it may be called again. */
+    public List<Piece> upload() {
+        check(section == null, "every version belongs to a piece");
+        uploading = true;
+        if (storedBytes > 0) {
+            destination.put(name, parts);
         }
-        destination.put(name, parts);
-        return finished;
+        return pieces.stream().map(this::withFileSize).toList();
     }
 
-    private DataFile finish() {
-        endBlock();
-        check(index.size() <= Footer.INDEX_BYTES_MAX, "a file's index can be read back");
-        byte[] tail = new Footer(salt, index.size(), encrypted).appendTo(codec.pack(index.toBytes(), storedBytes));
-        parts.add(tail);
-        return new DataFile(
-                name, storedBytes + tail.length, tail.length, Digests.sha256Hex(tail), versions, logicalBytes);
+    private Piece withFileSize(Piece piece) {
+        Section stored = piece.section();
+        return stored == null ? piece : new Piece(piece.start(), piece.end(), stored.inFileOf(storedBytes));
     }
 
-    private void endBlock() {
-        if (block.size() == 0) {
-            return;
-        }
-        byte[] stored = codec.pack(block.toBytes(), storedBytes);
-        check(Math.max(block.size(), stored.length) <= Block.BYTES_MAX, "a block can be read back");
-        new Block(storedBytes, stored.length, block.size(), Digests.crc32c(stored), blockFirstKey).writeTo(index);
-        parts.add(stored);
-        storedBytes += stored.length;
-        block.clear();
+    private void append(byte[] part) {
+        parts.add(part);
+        storedBytes += part.length;
     }
 }

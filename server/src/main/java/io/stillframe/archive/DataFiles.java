@@ -13,10 +13,10 @@ final class DataFiles {
 
     private final Destination destination;
     private final @Nullable EncryptionKey key;
-    private final Cache<DataFile, FileIndex> indexes = Caffeine.newBuilder()
+    private final Cache<Section, SectionIndex> indexes = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(CACHE_BYTES_MAX)
-            .weigher((DataFile file, FileIndex index) -> index.heapBytes())
+            .weigher((Section section, SectionIndex index) -> index.heapBytes())
             .build();
 
     DataFiles(Destination destination, @Nullable EncryptionKey key) {
@@ -31,19 +31,19 @@ final class DataFiles {
         return new DataFileWriter(destination, name, key);
     }
 
-    FileIndex index(DataFile file) {
-        FileIndex index = indexes.getIfPresent(file);
+    SectionIndex index(Section section) {
+        SectionIndex index = indexes.getIfPresent(section);
         if (index == null) {
             // Not through the cache's loader, where a read that hangs would hold a lock.
-            index = FileIndex.read(destination, file, key);
-            indexes.put(file, index);
+            index = SectionIndex.read(destination, section, key);
+            indexes.put(section, index);
         }
         return index;
     }
 
-    VersionSource read(DataFile file, Span span, int readAheadBytes) {
-        FileIndex index = index(file);
-        BlockCodec codec = new BlockCodec(file.name(), key, index.footer().salt());
-        return new DataFileReader(destination, file.name(), codec, index, span, readAheadBytes);
+    VersionSource read(Section section, Span span, int readAheadBytes) {
+        SectionIndex index = index(section);
+        BlockCodec codec = new BlockCodec(section.file(), key, index.footer().salt());
+        return new SectionReader(destination, section.file(), codec, index, span, readAheadBytes);
     }
 }

@@ -12,7 +12,7 @@ import java.util.HexFormat;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
-/** The secret from which each file's key is derived. It never appears in a message. */
+/** The secret from which each section's key is derived. It never appears in a message. */
 public final class EncryptionKey {
     private static final int KEY_FILE_BYTES_MAX = 4096;
     private static final String HMAC = "HmacSHA256";

@@ -2,7 +2,7 @@ package io.stillframe.archive;
 
 import java.nio.ByteBuffer;
 
-/** The last bytes of a data file. The salt is all zeros unless the file is encrypted. */
+/** The last bytes of a section. The salt is all zeros unless the section is encrypted. */
 record Footer(byte[] salt, int indexRawBytes, boolean encrypted) {
     static final int SALT_BYTES = 16;
     static final int BYTES = SALT_BYTES + Integer.BYTES + 2 + Integer.BYTES;

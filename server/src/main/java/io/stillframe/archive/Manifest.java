@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A complete backup: its {@link BackupSpec}, its totals, and its catalog, the file that lists its data files. Only an
+ * A complete backup: its {@link BackupSpec}, its totals, and its catalog, which lists its pieces. Only an
  * encrypted backup has a {@code keyId}.
  */
 public record Manifest(
@@ -21,7 +21,7 @@ public record Manifest(
         long logicalBytes,
         long storedBytes,
         @Nullable String keyId,
-        DataFile catalog) {
+        Section catalog) {
     static final int FORMAT = 1;
 
     /** The earliest time that this backup gives the state at; for an incremental, with the help of others. */

@@ -117,7 +117,7 @@ final class Manifests {
                 throw ArchiveException.refused(
                         name + " has format " + tree.get("format") + ". Read it with a newer Stillframe");
             }
-            if (Stream.of("/cluster_id", "/kind", "/restores_running", "/catalog", "/catalog/name")
+            if (Stream.of("/cluster_id", "/kind", "/restores_running", "/catalog", "/catalog/file")
                     .anyMatch(field -> tree.at(field).isNull())) {
                 throw damaged(name, "a field has no value");
             }

@@ -1,15 +1,14 @@
 package io.stillframe.archive;
 
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Version;
 import io.stillframe.storage.Cursor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An exported stretch of the keyspace: what a read from {@code start} returns before it would resume at {@code end}.
- * An end with an empty key is open. A stretch with no versions has no file.
+ * An end with an empty key is open. A stretch with no versions has no section.
  */
-public record Piece(Cursor start, Cursor end, @Nullable DataFile file) {
+public record Piece(Cursor start, Cursor end, @Nullable Section section) {
     boolean endsOpen() {
         return end.key().isEmpty();
     }
@@ -19,7 +18,8 @@ public record Piece(Cursor start, Cursor end, @Nullable DataFile file) {
         return endsOpen() || Positions.compare(end, Cursor.at(key)) > 0;
     }
 
-    boolean covers(Version version) {
-        return Positions.isAfter(version, start) && (endsOpen() || !Positions.isAfter(version, end));
+    /** Whether it covers the version that the cursor is just after. */
+    boolean covers(Cursor version) {
+        return Positions.compare(version, start) > 0 && (endsOpen() || Positions.compare(version, end) <= 0);
     }
 }

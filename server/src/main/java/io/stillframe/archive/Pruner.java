@@ -72,11 +72,11 @@ final class Pruner {
 
     private List<String> namesNeededBy(Manifest backup) {
         manifests.requireKey(backup);
-        List<String> names = new ArrayList<>(List.of(backup.catalog().name()));
+        List<String> names = new ArrayList<>(List.of(backup.catalog().file()));
         Catalog catalog = new Catalog(files, backup, Span.ALL);
         for (Piece piece = catalog.next(); piece != null; piece = catalog.next()) {
-            if (piece.file() != null) {
-                names.add(piece.file().name());
+            if (piece.section() != null) {
+                names.add(piece.section().file());
             }
         }
         return names;

@@ -10,7 +10,7 @@ import java.util.PriorityQueue;
 
 /** Cuts a span into slices of about equal size, from catalogs and indexes alone. No cut falls inside a group. */
 final class Slicer {
-    /** In a chain with more files than this, the files' own bounds are fine enough, and indexes take too long. */
+    /** In a chain with more files than this, the pieces' own bounds are fine enough, and indexes take too long. */
     private static final int FILES_TO_OPEN_MAX = 5_000;
 
     /** About this many bytes start at this key. */
@@ -46,7 +46,7 @@ final class Slicer {
         return slices;
     }
 
-    /** One backup's weights in key order: one for each small file, and one for each block of a larger one. */
+    /** One backup's weights in key order: one for each small section, and one for each block of a larger one. */
     private static final class Weights {
         private final ArrayDeque<Weight> pending = new ArrayDeque<>();
         private final DataFiles files;
@@ -67,20 +67,20 @@ final class Slicer {
                 if (piece == null) {
                     return;
                 }
-                if (piece.file() != null && piece.reaches(span.start())) {
-                    weigh(piece.start().key(), piece.file());
+                if (piece.section() != null && piece.reaches(span.start())) {
+                    weigh(piece.start().key(), piece.section());
                 }
             }
             queue.add(this);
         }
 
-        private void weigh(Key start, DataFile file) {
-            if (file.logicalBytes() <= grainBytes) {
-                pending.add(new Weight(start, file.logicalBytes()));
+        private void weigh(Key start, Section section) {
+            if (section.logicalBytes() <= grainBytes) {
+                pending.add(new Weight(start, section.logicalBytes()));
                 return;
             }
-            FileIndex index = files.index(file);
-            double logicalShare = (double) file.logicalBytes()
+            SectionIndex index = files.index(section);
+            double logicalShare = (double) section.logicalBytes()
                     / index.blocks().stream().mapToLong(Block::rawBytes).sum();
             for (Block block : index.blocksOf(span)) {
                 pending.add(new Weight(block.firstKey(), Math.round(block.rawBytes() * logicalShare)));

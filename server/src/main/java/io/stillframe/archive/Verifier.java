@@ -5,7 +5,10 @@ import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -13,13 +16,13 @@ import org.jspecify.annotations.Nullable;
 final class Verifier {
     private static final int PROBLEMS_MAX = 1_000;
 
-    private record Checked(DataFile file, @Nullable ArchiveException failure) {}
+    private record Checked(Section section, @Nullable ArchiveException failure) {}
 
     private final Manifests manifests;
     private final DataFiles files;
     private final Executor executor;
-    private final List<String> problems = new ArrayList<>();
-    private long goodFiles;
+    private final Set<String> problems = new LinkedHashSet<>();
+    private long fileCount;
     private long versions;
     private long storedBytes;
 
@@ -70,64 +73,65 @@ final class Verifier {
         }
         checks.awaitAll();
         return new Verification(
-                backups.stream().map(Manifest::id).toList(), goodFiles, versions, storedBytes, problems);
+                backups.stream().map(Manifest::id).toList(), fileCount, versions, storedBytes, List.copyOf(problems));
     }
 
     private void checkBackup(Manifest backup, Parallel<Checked> checks) {
         manifests.requireKey(backup);
         Catalog catalog = new Catalog(files, backup, Span.ALL);
         Tiling tiling = new Tiling(backup.id());
-        long listedFiles = 0;
+        Set<String> listedFiles = new HashSet<>();
         long listedVersions = 0;
         for (Piece piece = catalog.next(); piece != null; piece = catalog.next()) {
             tiling.add(piece);
-            if (piece.file() != null) {
-                submit(checks, backup, piece, piece.file());
-                listedFiles++;
-                listedVersions += piece.file().versions();
+            if (piece.section() != null) {
+                submit(checks, backup, piece, piece.section());
+                listedFiles.add(piece.section().file());
+                listedVersions += piece.section().versions();
             }
         }
         tiling.requireComplete();
-        if (listedFiles != backup.files() || listedVersions != backup.versions()) {
-            throw ArchiveException.damaged(backup.catalog().name(), "it does not add up to its manifest's totals");
+        if (listedFiles.size() != backup.files() || listedVersions != backup.versions()) {
+            throw ArchiveException.damaged(backup.catalog().file(), "it does not add up to its manifest's totals");
         }
         storedBytes += backup.catalog().storedBytes();
+        fileCount += backup.files();
     }
 
-    private void submit(Parallel<Checked> checks, Manifest backup, Piece piece, DataFile file) {
+    private void submit(Parallel<Checked> checks, Manifest backup, Piece piece, Section section) {
         checks.submit(() -> {
             try {
-                checkFile(backup, piece, file);
-                return new Checked(file, null);
+                checkSection(backup, piece, section);
+                return new Checked(section, null);
             } catch (ArchiveException e) {
-                return new Checked(file, e);
+                return new Checked(section, e);
             }
         });
     }
 
-    private void checkFile(Manifest backup, Piece piece, DataFile file) {
-        VersionSource source = files.read(file, Span.ALL, DataFiles.READ_AHEAD_BYTES_MAX);
+    private void checkSection(Manifest backup, Piece piece, Section section) {
+        VersionSource source = files.read(section, Span.ALL, DataFiles.READ_AHEAD_BYTES_MAX);
         Key previous = piece.start().afterTimestamp() > 0 ? piece.start().key() : Key.EMPTY;
         long count = 0;
         long logicalBytes = 0;
         while (source.hasNext()) {
             Version version = source.next();
-            if (!piece.covers(version)
+            if (!piece.covers(Positions.justAfter(version))
                     || version.key().isEmpty()
                     || version.key().length() > Limits.KEY_BYTES_MAX) {
-                throw ArchiveException.damaged(file.name(), "key '" + version.key() + "' is outside its bounds");
+                throw ArchiveException.damaged(section.file(), "key '" + version.key() + "' is outside its bounds");
             }
             if (!belongsIn(backup, version, !version.key().equals(previous))) {
                 throw ArchiveException.damaged(
-                        file.name(),
+                        section.file(),
                         "key '" + version.key() + "' at " + version.timestamp() + " does not belong in this backup");
             }
             previous = version.key();
             count++;
             logicalBytes += version.logicalBytes();
         }
-        if (count != file.versions() || logicalBytes != file.logicalBytes()) {
-            throw ArchiveException.damaged(file.name(), "it does not hold as many versions as were written");
+        if (count != section.versions() || logicalBytes != section.logicalBytes()) {
+            throw ArchiveException.damaged(section.file(), "it does not hold as many versions as were written");
         }
     }
 
@@ -144,9 +148,9 @@ final class Verifier {
             report(checked.failure());
             return;
         }
-        goodFiles++;
-        versions += checked.file().versions();
-        storedBytes += checked.file().storedBytes();
+
+        versions += checked.section().versions();
+        storedBytes += checked.section().storedBytes();
     }
 
     private void collectProblem(Runnable check) {

@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A file's versions within a span. It fetches only the blocks that the span needs, and checks each before use. */
-final class DataFileReader implements VersionSource {
+/** A section's versions within a span. It fetches only the blocks that the span needs, and checks each before use. */
+final class SectionReader implements VersionSource {
     private final Destination destination;
     private final String name;
     private final BlockCodec codec;
@@ -26,8 +26,8 @@ final class DataFileReader implements VersionSource {
     private @Nullable Version head;
     private Cursor position = Positions.EDGE;
 
-    DataFileReader(
-            Destination destination, String name, BlockCodec codec, FileIndex index, Span span, int readAheadBytes) {
+    SectionReader(
+            Destination destination, String name, BlockCodec codec, SectionIndex index, Span span, int readAheadBytes) {
         this.destination = destination;
         this.name = name;
         this.codec = codec;

@@ -9,23 +9,27 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A file's tail, checked and decoded. */
-record FileIndex(Footer footer, List<Block> blocks) {
-    static FileIndex read(Destination destination, DataFile file, @Nullable EncryptionKey key) {
-        String name = file.name();
-        long offset = file.storedBytes() - file.tailBytes();
-        if (offset < 0 || file.tailBytes() <= Footer.BYTES || file.tailBytes() > Footer.INDEX_BYTES_MAX) {
+/** A section's tail, checked and decoded. */
+record SectionIndex(Footer footer, List<Block> blocks) {
+    static SectionIndex read(Destination destination, Section section, @Nullable EncryptionKey key) {
+        String name = section.file();
+        long offset = section.end() - section.tailBytes();
+        if (section.offset() < 0
+                || offset < section.offset()
+                || section.tailBytes() <= Footer.BYTES
+                || section.tailBytes() > Footer.INDEX_BYTES_MAX) {
             throw ArchiveException.damaged(name, "its recorded size is impossible");
         }
-        // One byte more than there should be, to notice a file that has grown.
-        byte[] tail = destination.read(name, offset, file.tailBytes() + 1);
+        // At the end of the file, one byte more than there should be, to notice that it has grown.
+        int extraBytes = section.end() == section.fileBytes() ? 1 : 0;
+        byte[] tail = destination.read(name, offset, section.tailBytes() + extraBytes);
         if (tail == null) {
             throw ArchiveException.missing(name);
         }
-        if (tail.length < file.tailBytes()) {
+        if (tail.length < section.tailBytes()) {
             throw ArchiveException.truncated(name);
         }
-        if (!Digests.sha256Hex(tail).equals(file.tailSha256())) {
+        if (!Digests.sha256Hex(tail).equals(section.tailSha256())) {
             throw ArchiveException.damaged(name, "it was changed, or another file took its place");
         }
         Footer footer = Footer.atEndOf(tail, name);
@@ -35,15 +39,15 @@ record FileIndex(Footer footer, List<Block> blocks) {
         byte[] packed = Arrays.copyOf(tail, tail.length - Footer.BYTES);
         byte[] index = new BlockCodec(name, key, footer.salt()).unpack(packed, offset, footer.indexRawBytes());
         try {
-            return new FileIndex(footer, decode(new ByteReader(index), offset));
+            return new SectionIndex(footer, decode(new ByteReader(index), section.offset(), offset));
         } catch (StillframeException e) {
             throw ArchiveException.damaged(name, "its index is malformed");
         }
     }
 
-    private static List<Block> decode(ByteReader index, long blocksEnd) {
+    private static List<Block> decode(ByteReader index, long blocksStart, long blocksEnd) {
         List<Block> blocks = new ArrayList<>();
-        long offset = 0;
+        long offset = blocksStart;
         Key previous = Key.EMPTY;
         while (index.hasMore()) {
             Block block = Block.readFrom(index, offset);
@@ -57,7 +61,7 @@ record FileIndex(Footer footer, List<Block> blocks) {
             previous = block.firstKey();
         }
         if (offset != blocksEnd) {
-            throw ByteReader.malformed("the blocks do not fill the file");
+            throw ByteReader.malformed("the blocks do not fill the section");
         }
         return blocks;
     }

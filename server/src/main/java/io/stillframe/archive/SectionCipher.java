@@ -8,10 +8,10 @@ import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * AES-256-GCM for one file. Its key depends on the file's name, which holds the backup's id, and each nonce is a
+ * AES-256-GCM for one section. Its key depends on the file's name, which holds the backup's id, and each nonce is a
  * position in the file, so bytes that were moved anywhere else do not decrypt. One thread at a time may use it.
  */
-final class FileCipher {
+final class SectionCipher {
     /** Small, because the JVM uses the processor's AES instructions only after many calls. */
     private static final int CHUNK_BYTES = 16 << 10;
 
@@ -19,12 +19,12 @@ final class FileCipher {
     private static final int NONCE_BYTES = 12;
 
     private final String name;
-    private final SecretKeySpec fileKey;
+    private final SecretKeySpec sectionKey;
     private final Cipher cipher;
 
-    FileCipher(EncryptionKey key, String name, byte[] salt) {
+    SectionCipher(EncryptionKey key, String name, byte[] salt) {
         this.name = name;
-        fileKey = new SecretKeySpec(key.derive("file " + name, salt), "AES");
+        sectionKey = new SecretKeySpec(key.derive("file " + name, salt), "AES");
         try {
             cipher = Cipher.getInstance("AES/GCM/NoPadding");
         } catch (GeneralSecurityException e) {
@@ -60,7 +60,7 @@ final class FileCipher {
         byte[] nonce =
                 ByteBuffer.allocate(NONCE_BYTES).putInt(0).putLong(chunkOffset).array();
         try {
-            cipher.init(mode, fileKey, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce));
+            cipher.init(mode, sectionKey, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce));
             return cipher.doFinal(input, from, length, output, to);
         } catch (AEADBadTagException e) {
             throw ArchiveException.damaged(name, "it does not decrypt with the backup's key");
