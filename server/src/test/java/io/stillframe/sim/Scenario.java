@@ -1,13 +1,16 @@
 package io.stillframe.sim;
 
 import io.stillframe.sim.log.LogScenario;
+import io.stillframe.sim.raft.RaftScenario;
 import java.util.Locale;
 import java.util.function.Consumer;
 
 /** The simulations that a seed can be run against. */
 public enum Scenario {
     /** One write-ahead log, against a model. */
-    LOG(simulator -> new LogScenario(simulator).run());
+    LOG(simulator -> new LogScenario(simulator).run()),
+    /** One Raft group on the real log, over a network that loses, repeats and reorders messages. */
+    RAFT(simulator -> new RaftScenario(simulator).run());
 
     private final Consumer<Simulator> story;
 

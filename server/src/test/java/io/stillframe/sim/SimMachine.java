@@ -42,6 +42,11 @@ public final class SimMachine {
         diskStuckUntilNanos = simulator.nowNanos() + nanos;
     }
 
+    @Override
+    public String toString() {
+        return name;
+    }
+
     long diskStuckUntilNanos() {
         return diskStuckUntilNanos;
     }

@@ -81,7 +81,7 @@ public final class SimNetwork {
         return simulator.random().nextLong(simulator.chance(0.005) ? 30 * delayNanosMax : delayNanosMax);
     }
 
-    boolean isBlocked(String from, String to) {
+    public boolean isBlocked(String from, String to) {
         return !blocked.isEmpty() && blocked.contains(new Link(from, to));
     }
 

@@ -31,6 +31,12 @@ class SimulationTest {
                         "damage reported");
     }
 
+    @Test
+    void raftStaysSafeThroughFaultsAndMovesOnAfterThem() {
+        assertThat(eventsOf(Scenario.RAFT, 300))
+                .contains("elections", "handovers", "membership changes", "copies installed", "entries replaced");
+    }
+
     /** Runs the first seeds, each of which checks its scenario's invariants, and returns what happened in them. */
     private static Set<String> eventsOf(Scenario scenario, int seeds) {
         Set<String> events = new TreeSet<>();
