@@ -133,6 +133,6 @@ final class NettyNetwork implements Network {
 
     private static ByteBudget newBudget() {
         return new ByteBudget(
-                Math.max(2L * Limits.FRAME_BYTES_MAX, Runtime.getRuntime().maxMemory() / 4));
+                Math.max(3L * Limits.FRAME_BYTES_MAX, Runtime.getRuntime().maxMemory() / 4));
     }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection's unsent frames. Any thread adds; the connection's loop packs them into few, large writes. */
 final class SendQueue {
-    private static final long BYTES_MAX = 32 << 20;
+    private static final long BYTES_MAX = 48 << 20;
 
     /** Small frames get extra room, so that a refusal can still be sent when a large reply cannot. */
     private static final long BYTES_MAX_FOR_SMALL_FRAMES = BYTES_MAX + (8 << 20);

@@ -1,0 +1,212 @@
+package io.stillframe.client;
+
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Validation;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import io.stillframe.rpc.RpcCaller;
+import io.stillframe.rpc.Self;
+import io.stillframe.runtime.Environment;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The asynchronous client. Each method means what the {@link StillframeClient} method of the same name does.
+ *
+ * <p>Any thread may call it, and no method blocks or throws: a failure is a {@link StillframeException} in the future.
+ * Futures complete on the client's loop, so what is chained to them must not block. Arrays and lists are not copied,
+ * and must not change until the future completes.
+ *
+ * <p>Writes to one key that one thread makes take effect in that order, even when all are in flight at once. A read is
+ * not ordered with a write that has not completed.
+ */
+public final class AsyncClient implements AutoCloseable {
+    private final Loop loop;
+    private final List<String> addresses;
+    private final RpcCaller caller;
+    private final Dispatcher dispatcher;
+    private final SnapshotClock clock;
+
+    /** A client that runs on the given loop. It connects when first used. */
+    public AsyncClient(Environment environment, Loop loop, ClientOptions options) {
+        this(environment, loop, options, Self.CLIENT);
+    }
+
+    /** A client inside a node. It says which cluster it belongs to, so nodes of any other refuse it. */
+    public AsyncClient(Environment environment, Loop loop, ClientOptions options, Self self) {
+        this.loop = loop;
+        addresses = options.addresses();
+        caller = new RpcCaller(environment, loop, self);
+        dispatcher = new Dispatcher(loop, caller, environment.newRandom().nextLong(), options);
+        clock = new SnapshotClock(dispatcher);
+    }
+
+    /** See {@link StillframeClient#get}. */
+    public CompletableFuture<Version> get(Key key) {
+        return getAsOf(key, Request.LATEST);
+    }
+
+    /** See {@link StillframeClient#getAsOf}. */
+    public CompletableFuture<Version> getAsOf(Key key, long asOf) {
+        return repeatable(new Request.Get(List.of(key), asOf), asOf, AsyncClient::onlyVersion);
+    }
+
+    /** See {@link StillframeClient#multiGet(List)}. */
+    public CompletableFuture<List<Version>> multiGet(List<Key> keys) {
+        return multiGet(keys, Request.LATEST);
+    }
+
+    /** See {@link StillframeClient#multiGet(List, long)}. */
+    public CompletableFuture<List<Version>> multiGet(List<Key> keys, long asOf) {
+        return onLoop(() -> {
+            Validation.check(new Request.Get(keys, asOf));
+            return new MultiGet(dispatcher, clock, keys).read(asOf);
+        });
+    }
+
+    /** See {@link StillframeClient#scan(Span, int)}. */
+    public CompletableFuture<ScanPage> scan(Span span, int limit) {
+        return scan(span, Request.LATEST, limit);
+    }
+
+    /** See {@link StillframeClient#scan(Span, long, int)}. */
+    public CompletableFuture<ScanPage> scan(Span span, long asOf, int limit) {
+        return onLoop(() -> {
+            Validation.check(new Request.Scan(span, asOf, limit, Request.NO_JOB));
+            CompletableFuture<Long> snapshot =
+                    asOf == Request.LATEST ? clock.now(span) : CompletableFuture.completedFuture(asOf);
+            return snapshot.thenCompose(timestamp -> new PageScan(dispatcher, timestamp, limit).read(span));
+        });
+    }
+
+    /** See {@link StillframeClient#put}. */
+    public CompletableFuture<Long> put(Key key, byte[] value) {
+        return write(List.of(), Step.put(key, Objects.requireNonNull(value)), AsyncClient::timestamp);
+    }
+
+    /** See {@link StillframeClient#delete}. */
+    public CompletableFuture<Long> delete(Key key) {
+        return write(List.of(), Step.delete(key), AsyncClient::timestamp);
+    }
+
+    /** See {@link StillframeClient#putIfVersion}. */
+    public CompletableFuture<OptionalLong> putIfVersion(Key key, byte[] value, long version) {
+        return writeIfVersion(Step.put(key, Objects.requireNonNull(value)), version);
+    }
+
+    /** See {@link StillframeClient#deleteIfVersion}. */
+    public CompletableFuture<OptionalLong> deleteIfVersion(Key key, long version) {
+        return writeIfVersion(Step.delete(key), version);
+    }
+
+    /** See {@link StillframeClient#increment}. */
+    public CompletableFuture<Long> increment(Key key, long delta) {
+        return write(List.of(), new Step.Increment(key, delta), AsyncClient::newNumber);
+    }
+
+    /** See {@link StillframeClient#write}. */
+    public CompletableFuture<Response.Written> write(Write write) {
+        return write(write, Response.Written.class::cast);
+    }
+
+    /** See {@link StillframeClient#now}. */
+    public CompletableFuture<Long> now() {
+        return now(Span.ALL);
+    }
+
+    /** A timestamp at or after every write acknowledged so far in the span. A narrow span asks fewer nodes. */
+    public CompletableFuture<Long> now(Span span) {
+        return onLoop(() -> {
+            Validation.checkSpan(span);
+            return clock.now(span);
+        });
+    }
+
+    /**
+     * Sends a request as it is to the leader of its routing key's range, with retries, so it must be safe to repeat. A
+     * refusal fails the future. A get whose keys lie in several ranges is answered with the first range's redirect.
+     */
+    public CompletableFuture<Response> send(Request request) {
+        return repeatable(request, 0, Function.identity());
+    }
+
+    /** Makes a control call, once, to the first of the configured nodes that can be reached. */
+    public <R> CompletableFuture<R> call(Call<R> call, Duration timeout) {
+        return onLoop(() -> caller.callAny(addresses, call, timeout));
+    }
+
+    /** Makes a control call, once, to one node. */
+    public <R> CompletableFuture<R> call(String address, Call<R> call, Duration timeout) {
+        return onLoop(() -> caller.call(address, call, timeout));
+    }
+
+    /** Closes the connections, and fails what is outstanding. The loop is left running. */
+    @Override
+    public void close() {
+        dispatcher.close();
+        loop.execute(clock::close);
+        caller.close();
+    }
+
+    private CompletableFuture<OptionalLong> writeIfVersion(Step step, long version) {
+        return write(List.of(new Condition.HasVersion(step.key(), version)), step, AsyncClient::timestampIfApplied);
+    }
+
+    private <T> CompletableFuture<T> write(List<Condition> conditions, Step step, Function<Response, T> toResult) {
+        return write(new Write(conditions, List.of(step), false), toResult);
+    }
+
+    private <T> CompletableFuture<T> write(Write write, Function<Response, T> toResult) {
+        return Futures.attempt(() -> dispatcher.submit(new WriteOperation<>(dispatcher, write, toResult)));
+    }
+
+    private <T> CompletableFuture<T> repeatable(Request request, long usersTimestamp, Function<Response, T> toResult) {
+        return Futures.attempt(
+                () -> dispatcher.submit(new RepeatableOperation<>(dispatcher, request, usersTimestamp, toResult)));
+    }
+
+    private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> action) {
+        if (dispatcher.isClosed()) {
+            return Futures.failed(ErrorCode.UNAVAILABLE, Dispatcher.CLOSED);
+        }
+        if (loop.inLoop()) {
+            return Futures.attempt(action);
+        }
+        CompletableFuture<T> result = new CompletableFuture<>();
+        dispatcher.handOver(() -> onLoop(action).whenComplete(Futures.into(result)), result);
+        return result;
+    }
+
+    private static Version onlyVersion(Response response) {
+        return ((Response.Values) response).versions().getFirst();
+    }
+
+    private static long timestamp(Response response) {
+        return ((Response.Written) response).timestamp();
+    }
+
+    private static OptionalLong timestampIfApplied(Response response) {
+        return ((Response.Written) response).applied() ? OptionalLong.of(timestamp(response)) : OptionalLong.empty();
+    }
+
+    private static long newNumber(Response response) {
+        byte[] digits = ((Response.Written) response).results().getFirst().value();
+        return Long.parseLong(new String(Objects.requireNonNull(digits), StandardCharsets.US_ASCII));
+    }
+}

@@ -1,0 +1,232 @@
+package io.stillframe.client;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
+import io.stillframe.rpc.RpcCaller;
+import io.stillframe.rpc.RpcConnection;
+import io.stillframe.runtime.ByteBudget;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/** Takes each operation to its range's leader, or to whatever it must wait for, until it ends or its time is up. */
+final class Dispatcher {
+    static final String CLOSED = "the client is closed";
+
+    private static final Duration SWEEP_PERIOD = Duration.ofMillis(100);
+
+    /** An answer this late may mean that the range has a new leader, even if the old one still answers pings. */
+    private static final long OVERDUE_NANOS = Duration.ofMillis(400).toNanos();
+
+    final Loop loop;
+    final Nodes nodes;
+    final RouteCache routes = new RouteCache();
+    final Locator locator;
+    final Session session;
+    final Duration timeout;
+
+    private final ByteBudget budget;
+    private final Map<Long, Operation<?>> oldestFirst = new LinkedHashMap<>();
+    private final Queue<Operation<?>> woken = new ArrayDeque<>();
+    private long lastSerial;
+    private long highestSeen;
+    private boolean dispatching;
+    private boolean sweeping;
+    private volatile boolean closed;
+
+    Dispatcher(Loop loop, RpcCaller caller, long sessionId, ClientOptions options) {
+        this.loop = loop;
+        nodes = new Nodes(loop, caller, options.addresses());
+        locator = new Locator(loop, nodes, routes);
+        session = new Session(sessionId);
+        timeout = options.timeout();
+        budget = new ByteBudget(options.outstandingBytesMax());
+    }
+
+    /** Any thread may call this. */
+    <T> CompletableFuture<T> submit(Operation<T> operation) {
+        if (!budget.tryTake(operation.bytes)) {
+            return Futures.failed(ErrorCode.OVERLOADED, "the client has too much outstanding; wait for some answers");
+        }
+        if (loop.inLoop()) {
+            start(operation);
+        } else {
+            handOver(() -> start(operation), operation.result);
+        }
+        return operation.result;
+    }
+
+    /** Runs a task on the loop. A closed client's loop may be gone, and then nothing else would fail the result. */
+    void handOver(Runnable task, CompletableFuture<?> result) {
+        boolean wasClosed = closed;
+        loop.execute(task);
+        if (closed) {
+            result.completeExceptionally(
+                    new StillframeException(wasClosed ? ErrorCode.UNAVAILABLE : ErrorCode.UNKNOWN, CLOSED));
+        }
+    }
+
+    /** Any thread may call this. */
+    void close() {
+        closed = true;
+        loop.execute(() -> List.copyOf(oldestFirst.values()).forEach(operation -> giveUp(operation, CLOSED)));
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** The highest timestamp in any result so far. Every later write is stamped above it. */
+    long highestSeen() {
+        return highestSeen;
+    }
+
+    void observe(long timestamp) {
+        highestSeen = Math.max(highestSeen, timestamp);
+    }
+
+    void observe(Response response) {
+        switch (response) {
+            case Response.Values values -> observe(values.versions());
+            case Response.Written written -> observe(written.timestamp());
+            case Response.Rows rows -> observe(rows.versions());
+            case Response.Done done -> observe(done.timestamp());
+            case Response.Redirect _, Response.Failure _ -> {}
+        }
+    }
+
+    /** One operation may wake the next, thousands deep on a hot key, so they take turns and do not recurse. */
+    void wake(Operation<?> operation) {
+        woken.add(operation);
+        if (!dispatching) {
+            dispatchWoken();
+        }
+    }
+
+    void remove(Operation<?> operation) {
+        oldestFirst.remove(operation.serial);
+        budget.release(operation.bytes);
+    }
+
+    private void observe(List<Version> versions) {
+        for (Version version : versions) {
+            observe(version.timestamp());
+        }
+    }
+
+    private void start(Operation<?> operation) {
+        if (closed) {
+            operation.result.completeExceptionally(new StillframeException(ErrorCode.UNAVAILABLE, CLOSED));
+            return;
+        }
+        operation.serial = ++lastSerial;
+        operation.startNanos = loop.nanoTime();
+        operation.trustedNanos = operation.startNanos;
+        oldestFirst.put(operation.serial, operation);
+        operation.onStarted();
+        scheduleSweep();
+        wake(operation);
+    }
+
+    private void dispatchWoken() {
+        dispatching = true;
+        try {
+            for (Operation<?> next = woken.poll(); next != null; next = woken.poll()) {
+                dispatch(next);
+            }
+        } finally {
+            dispatching = false;
+        }
+    }
+
+    private void dispatch(Operation<?> operation) {
+        if (closed || operation.isFinished()) {
+            return;
+        }
+        CachedRange range = routes.find(operation.key);
+        if (operation.isInFlight()) {
+            if (range == null || range.leader == RangeDescriptor.NO_NODE || operation.isInFlightTo(range.leader)) {
+                operation.trustedNanos = loop.nanoTime();
+                return;
+            }
+            operation.abandonAttempt();
+        }
+        if (operation.isHeldBack()) {
+            return;
+        }
+        if (range == null) {
+            locator.await(operation);
+        } else if (operation.fitsIn(range)) {
+            sendToLeader(operation, range);
+        } else {
+            operation.succeed(new Response.Redirect(range.toRoute()));
+        }
+    }
+
+    private void sendToLeader(Operation<?> operation, CachedRange range) {
+        RpcConnection connection = range.leader == RangeDescriptor.NO_NODE ? null : nodes.connection(range.leader);
+        if (connection == null) {
+            LeaderSearch.join(this, range, operation);
+            return;
+        }
+        switch (connection.state()) {
+            case READY -> operation.send(range.leader, connection);
+            case CONNECTING -> connection.onNextChange(operation::wake);
+            case SILENT, CLOSED -> {
+                operation.problem = connection.problem();
+                LeaderSearch.join(this, range, operation);
+            }
+        }
+    }
+
+    private void scheduleSweep() {
+        if (!sweeping && !oldestFirst.isEmpty()) {
+            sweeping = true;
+            loop.schedule(SWEEP_PERIOD, this::sweep);
+        }
+    }
+
+    /** One timer stands in for every deadline. All timeouts are equal, so it looks only at the oldest operations. */
+    private void sweep() {
+        long nowNanos = loop.nanoTime();
+        long oldNanos = Math.min(OVERDUE_NANOS, timeout.toNanos());
+        List<Operation<?>> old = oldestFirst.values().stream()
+                .takeWhile(operation -> nowNanos - operation.startNanos >= oldNanos)
+                .toList();
+        String why = "no answer in " + timeout.toMillis() + " ms";
+        // Held back meanwhile, or each expiry would release the next write of its key just before that expires too.
+        dispatching = true;
+        for (Operation<?> operation : old) {
+            if (nowNanos - operation.startNanos >= timeout.toNanos()) {
+                giveUp(operation, why);
+            } else if (operation.isInFlight() && nowNanos - operation.trustedNanos >= OVERDUE_NANOS) {
+                checkLeader(operation);
+            }
+        }
+        dispatchWoken();
+        sweeping = false;
+        scheduleSweep();
+    }
+
+    private void checkLeader(Operation<?> operation) {
+        CachedRange range = routes.find(operation.key);
+        if (range != null) {
+            LeaderSearch.join(this, range, operation);
+        }
+    }
+
+    private static void giveUp(Operation<?> operation, String why) {
+        if (!operation.isFinished()) {
+            operation.giveUp(why);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package io.stillframe.client;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.rpc.RpcConnection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Finds a range's leader for all the operations that wait for it. It asks every member for the time, which only a
+ * leaseholder answers. So the cost of a failover does not grow with the backlog, and a leader that is merely slow is
+ * never sent anything twice.
+ */
+final class LeaderSearch {
+    private static final long PAUSE_MILLIS_MAX = 50;
+
+    /** After about three seconds this is an outage, not a failover, and is polled less often. */
+    private static final int FAILOVER_ROUNDS = 60;
+
+    private static final Duration OUTAGE_PAUSE = Duration.ofMillis(200);
+
+    /** The members or their addresses may have changed, so the directory is asked too, once in this many rounds. */
+    private static final int ROUNDS_PER_REFRESH = 6;
+
+    private final Dispatcher dispatcher;
+    private final CachedRange range;
+    private final Key key;
+    private final List<Operation<?>> waiting = new ArrayList<>();
+    private final Set<Integer> unanswered = new HashSet<>();
+    private int rounds;
+
+    private LeaderSearch(Dispatcher dispatcher, CachedRange range, Key key) {
+        this.dispatcher = dispatcher;
+        this.range = range;
+        this.key = key;
+    }
+
+    /** Wakes the operation once the range's leader is known, or the range has a newer route. */
+    static void join(Dispatcher dispatcher, CachedRange range, Operation<?> operation) {
+        LeaderSearch search = range.search;
+        if (search == null) {
+            search = new LeaderSearch(dispatcher, range, operation.key);
+            range.search = search;
+            dispatcher.loop.execute(search::round);
+        }
+        if (operation.search != search) {
+            operation.search = search;
+            search.waiting.add(operation);
+        }
+    }
+
+    private void round() {
+        waiting.removeIf(Operation::isFinished);
+        if (waiting.isEmpty() || isObsolete()) {
+            end();
+            return;
+        }
+        range.descriptor.members().forEach(this::probe);
+        if (++rounds % ROUNDS_PER_REFRESH == 0) {
+            dispatcher.locator.refresh(key);
+        }
+        Duration pause = rounds < FAILOVER_ROUNDS ? Operation.backoff(rounds, PAUSE_MILLIS_MAX) : OUTAGE_PAUSE;
+        dispatcher.loop.schedule(pause, this::round);
+    }
+
+    private void probe(int node) {
+        RpcConnection connection = unanswered.contains(node) ? null : dispatcher.nodes.connection(node);
+        if (connection != null
+                && connection.send(new Request.Time(key), response -> onAnswer(node, response))
+                        != RpcConnection.NOT_SENT) {
+            unanswered.add(node);
+        }
+    }
+
+    private void onAnswer(int node, Response response) {
+        unanswered.remove(node);
+        if (range.search != this) {
+            return;
+        }
+        if (response instanceof Response.Redirect(var route) && route != null) {
+            dispatcher.routes.learn(route);
+        }
+        if (isObsolete()) {
+            end();
+        } else if (provesLease(response)) {
+            range.leader = node;
+            end();
+        }
+    }
+
+    /** An overloaded node refuses before it looks at the range, so its refusal proves nothing. */
+    private static boolean provesLease(Response response) {
+        return switch (response) {
+            case Response.Done _ -> true;
+            case Response.Failure failure -> failure.code() == ErrorCode.RESTORING;
+            default -> false;
+        };
+    }
+
+    private boolean isObsolete() {
+        return dispatcher.routes.find(key) != range;
+    }
+
+    private void end() {
+        if (range.search == this) {
+            range.search = null;
+        }
+        List<Operation<?>> woken = List.copyOf(waiting);
+        waiting.clear();
+        woken.forEach(Operation::wake);
+    }
+}

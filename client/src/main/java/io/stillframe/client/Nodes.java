@@ -1,0 +1,102 @@
+package io.stillframe.client;
+
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.FindNodes;
+import io.stillframe.rpc.RpcCaller;
+import io.stillframe.rpc.RpcConnection;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes that the client knows of: their connections by id, and one of them to put questions to. */
+final class Nodes {
+    private static final int CANDIDATES_PER_CALL = 8;
+    private static final Duration CALL_TIMEOUT_STEP = Duration.ofMillis(700);
+    private static final int CALL_TIMEOUT_STEPS_MAX = 8;
+    private static final Duration LOOKUP_PAUSE = Duration.ofMillis(50);
+
+    private final Loop loop;
+    private final RpcCaller caller;
+    private final List<String> seeds;
+    private final Map<Integer, String> addresses = new HashMap<>();
+    private final List<Integer> ids = new ArrayList<>();
+    private final Set<Integer> unknown = new TreeSet<>();
+    private boolean lookingUp;
+    private int preferred;
+    private int failuresInARow;
+
+    Nodes(Loop loop, RpcCaller caller, List<String> seeds) {
+        this.loop = loop;
+        this.caller = caller;
+        this.seeds = seeds;
+    }
+
+    /** The node's connection, or null while its address is being looked up. */
+    @Nullable
+    RpcConnection connection(int node) {
+        String address = addresses.get(node);
+        if (address == null) {
+            unknown.add(node);
+            lookUp();
+            return null;
+        }
+        return caller.connection(address);
+    }
+
+    void learn(Map<Integer, String> found) {
+        new TreeMap<>(found).forEach((id, address) -> {
+            if (addresses.put(id, address) == null) {
+                ids.add(id);
+            }
+        });
+    }
+
+    /**
+     * Makes one try at a call that any node can answer. After a failure the next try goes to another node, and waits
+     * longer: a frozen node is left quickly, and a slow cluster still gets to answer.
+     */
+    <R> CompletableFuture<R> ask(Call<R> call) {
+        int asked = preferred;
+        Duration timeout = CALL_TIMEOUT_STEP.multipliedBy(Math.min(failuresInARow + 1, CALL_TIMEOUT_STEPS_MAX));
+        return caller.callAny(candidates(), call, timeout).whenComplete((_, failure) -> {
+            failuresInARow = failure == null ? 0 : failuresInARow + 1;
+            if (failure != null && preferred == asked) {
+                preferred = (preferred + 1) % (seeds.size() + ids.size());
+            }
+        });
+    }
+
+    private List<String> candidates() {
+        int count = seeds.size() + ids.size();
+        return IntStream.range(preferred, preferred + Math.min(count, CANDIDATES_PER_CALL))
+                .map(i -> i % count)
+                .mapToObj(i -> i < seeds.size() ? seeds.get(i) : addresses.get(ids.get(i - seeds.size())))
+                .distinct()
+                .toList();
+    }
+
+    /** Whoever needs an address keeps asking for it, so a lookup that fails needs no retry of its own. */
+    private void lookUp() {
+        if (lookingUp) {
+            return;
+        }
+        lookingUp = true;
+        FindNodes call = new FindNodes(List.copyOf(unknown));
+        unknown.clear();
+        ask(call).whenComplete((reply, failure) -> {
+            if (failure == null) {
+                learn(reply.addresses());
+            }
+            loop.schedule(LOOKUP_PAUSE, () -> lookingUp = false);
+        });
+    }
+}

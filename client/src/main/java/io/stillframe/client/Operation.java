@@ -1,0 +1,218 @@
+package io.stillframe.client;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.rpc.RpcConnection;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request to one range, through all its attempts. At most one attempt is awaited at a time. Waking an operation is
+ * always harmless: it looks at what is known now, and either goes ahead or waits again.
+ */
+abstract class Operation<T> implements RpcConnection.Listener {
+    private static final long PAUSE_MILLIS_MAX = 100;
+
+    /** A burst is ridden out, but lasting overload is reported long before the timeout. */
+    private static final long OVERLOAD_NANOS_MAX = Duration.ofSeconds(2).toNanos();
+
+    /** Roughly what an operation costs in memory beyond its keys and values. */
+    private static final int OVERHEAD_BYTES = 512;
+
+    final Dispatcher dispatcher;
+    final Key key;
+    final int bytes;
+    final CompletableFuture<T> result = new CompletableFuture<>();
+    long serial;
+    long startNanos;
+
+    /** When the operation began, or the node that has its attempt was last found to be the leader. */
+    long trustedNanos;
+
+    /** The latest reason for the delay, for the error message if the deadline passes. */
+    String problem = "the range has no leader that answers; check `stillframe status`";
+
+    @Nullable
+    LeaderSearch search;
+
+    private final Function<Response, T> toResult;
+    private @Nullable RpcConnection sentOn;
+    private int sentTo;
+    private long attemptId;
+    private int retries;
+    private boolean unsettled;
+    private boolean finished;
+
+    Operation(Dispatcher dispatcher, Key key, int requestBytes, Function<Response, T> toResult) {
+        this.dispatcher = dispatcher;
+        this.key = key;
+        this.bytes = requestBytes + OVERHEAD_BYTES;
+        this.toResult = toResult;
+    }
+
+    static Duration backoff(int tries, long millisMax) {
+        return Duration.ofMillis(Math.min(1L << Math.min(tries, 10), millisMax));
+    }
+
+    abstract Request nextAttempt(RpcConnection connection);
+
+    /** Whether an attempt that goes unanswered may have changed something. */
+    abstract boolean mayWrite();
+
+    /** Handles a refusal that means different things to different requests. */
+    abstract void onRefused(Response.Failure failure);
+
+    /** Whether the operation must stay put for now. Whatever holds it will wake it. */
+    boolean isHeldBack() {
+        return false;
+    }
+
+    boolean fitsIn(CachedRange range) {
+        return true;
+    }
+
+    void onStarted() {}
+
+    void onSent() {}
+
+    void onRetry() {}
+
+    void onFinished() {}
+
+    final void wake() {
+        dispatcher.wake(this);
+    }
+
+    final boolean isFinished() {
+        return finished;
+    }
+
+    final boolean isInFlight() {
+        return sentOn != null;
+    }
+
+    final boolean isInFlightTo(int node) {
+        return sentOn != null && sentTo == node;
+    }
+
+    /** Whether some attempt may have been applied, or may yet be, without the client knowing. */
+    final boolean isUnsettled() {
+        return unsettled;
+    }
+
+    final void send(int node, RpcConnection connection) {
+        attemptId = connection.send(nextAttempt(connection), this);
+        if (attemptId == RpcConnection.NOT_SENT) {
+            onOverloaded("requests are being made faster than the network carries them");
+            return;
+        }
+        sentOn = connection;
+        sentTo = node;
+        onSent();
+    }
+
+    /** Stops waiting for the attempt in flight, if there is one. */
+    final void abandonAttempt() {
+        if (sentOn != null) {
+            sentOn.forget(attemptId);
+            sentOn = null;
+            unsettled |= mayWrite();
+            problem = "node " + sentTo + " did not answer";
+            onRetry();
+        }
+    }
+
+    @Override
+    public final void onResponse(Response response) {
+        sentOn = null;
+        switch (response) {
+            case Response.Redirect(var route) -> {
+                if (route != null) {
+                    dispatcher.routes.learn(route);
+                }
+                if (route == null || route.leader() != sentTo) {
+                    doubtLeader();
+                }
+                retry();
+            }
+            case Response.Failure failure -> onFailure(failure);
+            default -> succeed(response);
+        }
+    }
+
+    /** The first retry is immediate, since it usually follows a redirect. */
+    final void retry() {
+        onRetry();
+        if (retries++ == 0) {
+            wake();
+        } else if (!isHeldBack()) {
+            dispatcher.loop.schedule(backoff(retries - 2, PAUSE_MILLIS_MAX), this::wake);
+        }
+    }
+
+    final void succeed(Response response) {
+        dispatcher.observe(response);
+        finish();
+        try {
+            result.complete(toResult.apply(response));
+        } catch (RuntimeException e) {
+            result.completeExceptionally(new StillframeException(ErrorCode.UNKNOWN, "the answer makes no sense: " + e));
+        }
+    }
+
+    final void fail(ErrorCode code, String reason) {
+        finish();
+        result.completeExceptionally(new StillframeException(code, reason));
+    }
+
+    /** Ends the operation without an answer. It says that nothing was written only if that is certain. */
+    final void giveUp(String why) {
+        abandonAttempt();
+        if (unsettled) {
+            fail(ErrorCode.UNKNOWN, "the write happened once or not at all; " + why + ": " + problem);
+        } else {
+            fail(ErrorCode.UNAVAILABLE, why + ": " + problem);
+        }
+    }
+
+    private void onFailure(Response.Failure failure) {
+        problem = failure.message();
+        switch (failure.code()) {
+            case UNKNOWN, UNAVAILABLE, NOT_HERE -> {
+                unsettled |= failure.code() == ErrorCode.UNKNOWN && mayWrite();
+                doubtLeader();
+                retry();
+            }
+            case OVERLOADED -> onOverloaded(failure.message());
+            default -> onRefused(failure);
+        }
+    }
+
+    private void onOverloaded(String reason) {
+        problem = reason;
+        if (unsettled || dispatcher.loop.nanoTime() - startNanos < OVERLOAD_NANOS_MAX) {
+            retries = Math.max(retries, 1);
+            retry();
+        } else {
+            fail(ErrorCode.OVERLOADED, reason);
+        }
+    }
+
+    private void doubtLeader() {
+        CachedRange range = dispatcher.routes.find(key);
+        if (range != null) {
+            range.doubt(sentTo);
+        }
+    }
+
+    private void finish() {
+        finished = true;
+        dispatcher.remove(this);
+        onFinished();
+    }
+}

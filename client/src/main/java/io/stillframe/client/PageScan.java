@@ -1,0 +1,60 @@
+package io.stillframe.client;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Fills one page of a scan, from as many ranges as that takes, within limits on its size and time. */
+final class PageScan {
+    private static final long BYTES_MAX = 4 << 20;
+    private static final long NANOS_MAX = Duration.ofSeconds(2).toNanos();
+
+    private final Dispatcher dispatcher;
+    private final long asOf;
+    private final int limit;
+    private final long startNanos;
+    private final List<Version> rows = new ArrayList<>();
+    private final CompletableFuture<ScanPage> page = new CompletableFuture<>();
+    private long bytes;
+
+    PageScan(Dispatcher dispatcher, long asOf, int limit) {
+        this.dispatcher = dispatcher;
+        this.asOf = asOf;
+        this.limit = limit;
+        startNanos = dispatcher.loop.nanoTime();
+    }
+
+    CompletableFuture<ScanPage> read(Span span) {
+        Request scan = new Request.Scan(span, asOf, limit - rows.size(), Request.NO_JOB);
+        dispatcher
+                .submit(new RepeatableOperation<>(dispatcher, scan, asOf, Response.Rows.class::cast))
+                .thenAccept(found -> add(span, found))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        page.completeExceptionally(failure);
+                    }
+                });
+        return page;
+    }
+
+    private void add(Span span, Response.Rows found) {
+        for (Version row : found.versions()) {
+            rows.add(row);
+            bytes += row.logicalBytes();
+        }
+        Key resume = found.resume();
+        if (resume == null || !span.endsAfter(resume)) {
+            page.complete(new ScanPage(asOf, rows, null));
+        } else if (rows.size() >= limit || bytes >= BYTES_MAX || dispatcher.loop.nanoTime() - startNanos >= NANOS_MAX) {
+            page.complete(new ScanPage(asOf, rows, resume));
+        } else {
+            read(span.withStart(resume));
+        }
+    }
+}

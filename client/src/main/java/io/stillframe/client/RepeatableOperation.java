@@ -1,0 +1,55 @@
+package io.stillframe.client;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Validation;
+import io.stillframe.rpc.RpcConnection;
+import java.util.function.Function;
+
+/** A request that is safe to send any number of times just as it is: a read, or a step of a restore. */
+final class RepeatableOperation<T> extends Operation<T> {
+    private final Request request;
+    private final long usersTimestamp;
+
+    /** {@code usersTimestamp} is the request's read timestamp if it came from outside the cluster, and otherwise 0. */
+    RepeatableOperation(Dispatcher dispatcher, Request request, long usersTimestamp, Function<Response, T> toResult) {
+        int requestBytes = Validation.check(request);
+        super(dispatcher, request.routingKey(), requestBytes, toResult);
+        this.request = request;
+        this.usersTimestamp = usersTimestamp;
+    }
+
+    @Override
+    Request nextAttempt(RpcConnection connection) {
+        return request;
+    }
+
+    @Override
+    boolean mayWrite() {
+        return !(request instanceof Request.Get || request instanceof Request.Scan || request instanceof Request.Time);
+    }
+
+    @Override
+    boolean fitsIn(CachedRange range) {
+        if (request instanceof Request.Get get && get.keys().size() > 1) {
+            for (Key other : get.keys()) {
+                if (!range.span.contains(other)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** A timestamp that some node has already given out is not in the future: this node's clock will catch up. */
+    @Override
+    void onRefused(Response.Failure failure) {
+        if (failure.code() == ErrorCode.FUTURE && usersTimestamp <= dispatcher.highestSeen()) {
+            retry();
+        } else {
+            fail(failure.code(), failure.message());
+        }
+    }
+}

@@ -1,0 +1,151 @@
+package io.stillframe.client;
+
+import static io.stillframe.runtime.Futures.await;
+
+import io.stillframe.net.NettyEnvironment;
+import io.stillframe.net.Tls;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to a Stillframe cluster. Share one among threads, and close it when done.
+ *
+ * {@snippet :
+ * try (StillframeClient client = StillframeClient.connect("127.0.0.1:7400")) {
+ *     client.put(Key.of("greeting"), "hello".getBytes(UTF_8));
+ *     byte[] value = client.get(Key.of("greeting")).value();
+ * }
+ * }
+ *
+ * <p>Reads are linearizable. A write is applied at most once however often it is retried, and is stamped above every
+ * timestamp that this client has seen. Methods block, and throw {@link StillframeException}. Its code is {@link
+ * ErrorCode#UNKNOWN} if a write may have happened; every other code means that nothing was written.
+ */
+public final class StillframeClient implements AutoCloseable {
+    private final NettyEnvironment environment;
+    private final AsyncClient async;
+
+    private StillframeClient(ClientOptions options, @Nullable Tls tls) {
+        environment = NettyEnvironment.forClient(tls);
+        async = new AsyncClient(environment, environment.newLoop("stillframe-client"), options);
+    }
+
+    /** A client with the default options, given the {@code host:port} of some nodes. It connects when first used. */
+    public static StillframeClient connect(String... addresses) {
+        return connect(ClientOptions.of(addresses));
+    }
+
+    /** A client without TLS. It connects when first used. */
+    public static StillframeClient connect(ClientOptions options) {
+        return connect(options, null);
+    }
+
+    /** A client that uses TLS, unless {@code tls} is null. It connects when first used. */
+    public static StillframeClient connect(ClientOptions options, @Nullable Tls tls) {
+        return new StillframeClient(options, tls);
+    }
+
+    /** The same client, with methods that return futures. */
+    public AsyncClient async() {
+        return async;
+    }
+
+    /** The key's newest version. Its value is null if the key is absent or deleted. */
+    public Version get(Key key) {
+        return await(async.get(key));
+    }
+
+    /** The key's newest version at or before a timestamp. Fails with TOOOLD or FUTURE outside the retained history. */
+    public Version getAsOf(Key key, long asOf) {
+        return await(async.getAsOf(key, asOf));
+    }
+
+    /** The newest version of each key, in the order given, from one snapshot. The keys may lie anywhere. */
+    public List<Version> multiGet(List<Key> keys) {
+        return await(async.multiGet(keys));
+    }
+
+    /** Each key's newest version at or before a timestamp, in the order given. */
+    public List<Version> multiGet(List<Key> keys, long asOf) {
+        return await(async.multiGet(keys, asOf));
+    }
+
+    /** The span's first live keys, from a snapshot that holds every write acknowledged in the span so far. */
+    public ScanPage scan(Span span, int limit) {
+        return await(async.scan(span, limit));
+    }
+
+    /**
+     * The span's first live keys as of a timestamp, or of now if that is {@link Request#LATEST}. For the next page,
+     * pass {@code span.withStart(page.resume())} and {@code page.timestamp()}.
+     */
+    public ScanPage scan(Span span, long asOf, int limit) {
+        return await(async.scan(span, asOf, limit));
+    }
+
+    /** Sets a value, and returns the new version's timestamp. */
+    public long put(Key key, byte[] value) {
+        return await(async.put(key, value));
+    }
+
+    /** Deletes a key, and returns the delete's timestamp. */
+    public long delete(Key key) {
+        return await(async.delete(key));
+    }
+
+    /**
+     * Sets a value if the key's live version has this timestamp, where 0 means absent or deleted. Returns the new
+     * version's timestamp, or nothing if the condition failed.
+     */
+    public OptionalLong putIfVersion(Key key, byte[] value, long version) {
+        return await(async.putIfVersion(key, value, version));
+    }
+
+    /** Deletes a key if its live version has this timestamp. Returns the delete's timestamp, or nothing. */
+    public OptionalLong deleteIfVersion(Key key, long version) {
+        return await(async.deleteIfVersion(key, version));
+    }
+
+    /** Adds to a decimal integer, taking an absent key as 0, and returns the sum. Fails with ERR on any other value. */
+    public long increment(Key key, long delta) {
+        return await(async.increment(key, delta));
+    }
+
+    /** Applies all the steps atomically if all the conditions hold. Several keys must start with the same {tag}. */
+    public Response.Written write(Write write) {
+        return await(async.write(write));
+    }
+
+    /** A timestamp at or after every write that the cluster has acknowledged so far. */
+    public long now() {
+        return await(async.now());
+    }
+
+    /** Makes a control call, once, to the first of the configured nodes that can be reached. */
+    public <R> R call(Call<R> call, Duration timeout) {
+        return await(async.call(call, timeout));
+    }
+
+    /** Makes a control call, once, to one node. */
+    public <R> R call(String address, Call<R> call, Duration timeout) {
+        return await(async.call(address, call, timeout));
+    }
+
+    /** Fails what is outstanding, closes the connections and ends the client's threads. */
+    @Override
+    public void close() {
+        async.close();
+        environment.close();
+    }
+}
