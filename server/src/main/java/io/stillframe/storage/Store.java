@@ -9,13 +9,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's versions, and beside them unversioned system rows. One thread, the writer, commits batches; any thread
  * reads. A crash loses some newest whole batches, but none committed before a {@link #flush()} began. Methods may
- * wait for the disk unless they say otherwise.
+ * wait for the disk unless they say otherwise, and fail with {@link DamagedStoreException} or
+ * {@link DiskFailureException} if it lets them down.
  */
 public interface Store extends AutoCloseable {
     /** Starts the writer's next batch. Only one is open at a time. */
     Batch batch();
 
-    /** The newest version, which may be a delete or {@link Version#absent}. */
+    /** The newest version, which may be a delete. Once GC has collected a delete, it is {@link Version#absent}. */
     Version latest(Key key);
 
     /** Like {@link #latest}, but never waits: null if the answer is not in memory. */
@@ -37,6 +38,12 @@ public interface Store extends AutoCloseable {
     /** Says how long history is kept, which sets the width of new time buckets. Never waits. */
     void setRetentionNanos(long retentionNanos);
 
+    /**
+     * Says that a backup's timestamp is about to be chosen, at or above every version here. The open time bucket ends,
+     * so that the incremental which follows scans nothing older. Only a hint. Never waits.
+     */
+    void expectBackup();
+
     /** Versions that GC has deleted since the store was opened. */
     long collectedVersions();
 
@@ -50,7 +57,7 @@ public interface Store extends AutoCloseable {
     @Override
     void close();
 
-    /** Changes that become visible together. */
+    /** Changes that become visible together. Nothing happens before the commit. */
     interface Batch {
         /** Adds a version. Each key's versions arrive in rising order, but may be below the GC threshold. */
         void put(Version version);

@@ -1,0 +1,67 @@
+package io.stillframe.storage;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A small piece of a fold, with all its reading done, so that the writer can apply it without waiting for the disk.
+ *
+ * @param survivors the newest version of each key in the piece
+ * @param dropped how many versions it does away with, in the log and in the base
+ * @param next the log row after the piece, or null at the bucket's end
+ */
+record FoldStep(List<Survivor> survivors, long dropped, byte @Nullable [] next) {
+    /** These keep the writer's share of a step under a millisecond. */
+    private static final int KEYS_MAX = 256;
+
+    private static final int BYTES_MAX = 256 << 10;
+    private static final int VERSIONS_MAX = 4096;
+
+    /** {@code wasHead} holds for as long as the cache's ticket for the key stays the same. */
+    record Survivor(Version version, byte[] keyRow, boolean inBase, boolean wasHead, long ticket) {}
+
+    static FoldStep read(Engine.View view, LatestCache cache, Buckets.Fold fold) {
+        List<Version> newest = new ArrayList<>();
+        int versions = 0;
+        long bytes = 0;
+        byte[] row;
+        try (Engine.Scanner log = view.scan(Table.LOG, Buckets.rowsOf(fold.bucket()), Engine.Caching.BYPASS)) {
+            row = log.seekAtOrAfter(fold.position());
+            for (;
+                    row != null && newest.size() < KEYS_MAX && versions < VERSIONS_MAX && bytes < BYTES_MAX;
+                    row = log.next()) {
+                Key key = Rows.key(row);
+                if (!newest.isEmpty() && newest.getLast().key().equals(key)) {
+                    newest.removeLast();
+                }
+                newest.add(Rows.fromLog(key, Rows.timestamp(row), log.value()));
+                bytes += newest.getLast().logicalBytes();
+                versions++;
+            }
+        }
+        List<Survivor> survivors = lookUp(view, cache, newest);
+        long kept = newest.stream().filter(Version::isLive).count();
+        long replaced = survivors.stream().filter(Survivor::inBase).count();
+        return new FoldStep(survivors, versions - kept + replaced, row);
+    }
+
+    private static List<Survivor> lookUp(Engine.View view, LatestCache cache, List<Version> newest) {
+        List<byte[]> rows =
+                newest.stream().map(version -> Rows.of(version.key())).toList();
+        List<byte @Nullable []> bases = view.getAll(Table.BASE, rows);
+        long[] tickets = newest.stream()
+                .mapToLong(version -> cache.ticket(version.key()))
+                .toArray();
+        List<byte @Nullable []> heads = view.getAll(Table.HEAD, rows);
+        List<Survivor> survivors = new ArrayList<>(newest.size());
+        for (int i = 0; i < newest.size(); i++) {
+            Version version = newest.get(i);
+            boolean wasHead = Head.pointsAt(heads.get(i), version.timestamp());
+            survivors.add(new Survivor(version, rows.get(i), bases.get(i) != null, wasHead, tickets[i]));
+        }
+        return survivors;
+    }
+}

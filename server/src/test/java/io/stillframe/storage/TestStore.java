@@ -1,0 +1,114 @@
+package io.stillframe.storage;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** A store on either engine, whose background work runs only when the test says so. */
+final class TestStore implements AutoCloseable {
+    static final PageLimits EXPORT_PAGE = new PageLimits(1 << 20, Integer.MAX_VALUE);
+
+    final ManualRuntime runtime = new ManualRuntime();
+    final Path directory;
+    Store store;
+
+    private final MemoryDisk disk = new MemoryDisk();
+
+    enum Kind {
+        MEMORY,
+        ROCKS
+    }
+
+    TestStore(Kind kind) {
+        try {
+            directory = kind == Kind.ROCKS ? Files.createTempDirectory("store") : null;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        open();
+    }
+
+    static List<Page> pages(Store.Snapshot snapshot, Span span, Selection selection, PageLimits limits) {
+        List<Page> pages = new ArrayList<>();
+        for (Cursor cursor = Cursor.at(span.start());
+                cursor != null;
+                cursor = pages.getLast().resume()) {
+            pages.add(snapshot.read(cursor, span.end(), selection, limits));
+        }
+        return pages;
+    }
+
+    static List<Version> versions(List<Page> pages) {
+        return pages.stream().flatMap(page -> page.versions().stream()).toList();
+    }
+
+    static Key key(int number) {
+        return Key.of("key-%08d".formatted(number));
+    }
+
+    void open() {
+        store = directory == null
+                ? disk.open(runtime, runtime, runtime)
+                : Stores.open(directory, 32 << 20, runtime, runtime, runtime);
+    }
+
+    /** Only the engine in memory can lose writes here. {@link RocksFailureTest} kills the other's process. */
+    void crashAndReopen(RandomGenerator random) {
+        disk.crash(random);
+        store.close();
+        open();
+    }
+
+    void put(List<Version> versions) {
+        Store.Batch batch = store.batch();
+        versions.forEach(batch::put);
+        batch.commit();
+    }
+
+    void put(Version version) {
+        put(List.of(version));
+    }
+
+    void collectThrough(long threshold) {
+        store.raiseGcThreshold(threshold);
+        runtime.runFor(Duration.ofSeconds(1));
+    }
+
+    List<Page> pages(Selection selection, PageLimits limits) {
+        try (Store.Snapshot snapshot = store.snapshot()) {
+            return pages(snapshot, Span.ALL, selection, limits);
+        }
+    }
+
+    List<Version> read(Selection selection) {
+        return versions(pages(selection, EXPORT_PAGE));
+    }
+
+    int buckets() {
+        return ((MvccStore) store).bucketCount();
+    }
+
+    @Override
+    public void close() {
+        store.close();
+        if (directory != null) {
+            try (Stream<Path> files = Files.walk(directory)) {
+                for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(file);
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}
