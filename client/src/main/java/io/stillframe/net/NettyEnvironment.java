@@ -1,5 +1,6 @@
 package io.stillframe.net;
 
+import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -117,6 +118,11 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     /** A bootstrap for serving another protocol on the network's loops. The caller adds a child handler and binds. */
     public ServerBootstrap serverBootstrap() {
         return network.serverBootstrap();
+    }
+
+    /** A bootstrap for speaking another protocol on one of this environment's loops. */
+    public Bootstrap bootstrap(Loop loop) {
+        return NettyNetwork.bootstrap((NettyLoop) loop);
     }
 
     /** The loops that serve accepted connections. */

@@ -97,11 +97,13 @@ final class NettyNetwork implements Network {
                 .childOption(ChannelOption.SO_KEEPALIVE, true);
     }
 
-    private void dial(InetSocketAddress address, NettyLoop loop, NettyConnection connection) {
+    static Bootstrap bootstrap(NettyLoop loop) {
         ChannelFactory<Channel> factory = Transport::newChannel;
-        new Bootstrap()
-                .group(loop.eventLoop())
-                .channelFactory(factory)
+        return new Bootstrap().group(loop.eventLoop()).channelFactory(factory);
+    }
+
+    private void dial(InetSocketAddress address, NettyLoop loop, NettyConnection connection) {
+        bootstrap(loop)
                 .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS_MAX)
                 .handler(initializer(channel -> {

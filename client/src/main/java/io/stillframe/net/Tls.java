@@ -107,7 +107,8 @@ public final class Tls {
         return handler;
     }
 
-    SslHandler newClientHandler(ByteBufAllocator allocator) {
+    /** A handler for a dialled channel. */
+    public SslHandler newClientHandler(ByteBufAllocator allocator) {
         return client.newHandler(allocator);
     }
 

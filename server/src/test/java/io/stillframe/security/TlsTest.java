@@ -1,0 +1,152 @@
+package io.stillframe.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.client.ClientOptions;
+import io.stillframe.client.StillframeClient;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.net.NettyEnvironment;
+import io.stillframe.net.Tls;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.rpc.RpcServer;
+import io.stillframe.rpc.Self;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TlsTest {
+    record AdminEcho(byte[] bytes) implements Call<AdminEcho> {}
+
+    @TempDir
+    Path certs;
+
+    @TempDir
+    Path otherCerts;
+
+    private final List<NettyEnvironment> nodes = new ArrayList<>();
+    private final List<Throwable> halts = new CopyOnWriteArrayList<>();
+
+    @BeforeEach
+    void makeCertificates() {
+        Certificates.create(certs, List.of("node1.example", "192.0.2.1"));
+    }
+
+    @AfterEach
+    void noNodeHalted() {
+        nodes.forEach(NettyEnvironment::close);
+        assertThat(halts).isEmpty();
+    }
+
+    @Test
+    void theCertificateDecidesWhatACallerMayDo() throws IOException {
+        String node = serve(Tls.load(certs, Role.NODE));
+
+        assertThat(echo(node, Tls.load(certs, Role.ADMIN))).hasSize(1 << 20);
+        assertThat(echo(node, Tls.load(certs, Role.NODE))).hasSize(1 << 20);
+        for (Role role : List.of(Role.READ, Role.WRITE)) {
+            assertThatThrownBy(() -> echo(node, Tls.load(certs, role)))
+                    .isInstanceOfSatisfying(
+                            StillframeException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.NOPERM))
+                    .hasMessageContaining("admin role");
+        }
+    }
+
+    @Test
+    void aNodeRefusesACertificateFromAnotherAuthority() throws IOException {
+        String node = serve(Tls.load(certs, Role.NODE));
+        Certificates.create(otherCerts, List.of());
+        Files.copy(certs.resolve("ca.crt"), otherCerts.resolve("ca.crt"), StandardCopyOption.REPLACE_EXISTING);
+
+        assertThatThrownBy(() -> echo(node, Tls.load(otherCerts, Role.ADMIN))).hasMessageContaining("TLS");
+    }
+
+    @Test
+    void aClientRefusesANodeFromAnotherAuthority() throws IOException {
+        Certificates.create(otherCerts, List.of());
+        String node = serve(Tls.load(otherCerts, Role.NODE));
+
+        assertThatThrownBy(() -> echo(node, Tls.load(certs, Role.ADMIN))).hasMessageContaining("one CA");
+    }
+
+    @Test
+    void aClientsCertificateCannotServe() throws IOException {
+        String node = serve(Tls.load(certs, Role.ADMIN));
+
+        assertThatThrownBy(() -> echo(node, Tls.load(certs, Role.ADMIN))).hasMessageContaining("TLS");
+    }
+
+    @Test
+    void tlsOnOnlyOneEndIsNamedAsTheCause() throws IOException {
+        String secure = serve(Tls.load(certs, Role.NODE));
+        String plain = serve(null);
+
+        assertThatThrownBy(() -> echo(secure, null)).hasMessageContaining("TLS");
+        assertThatThrownBy(() -> echo(plain, Tls.load(certs, Role.ADMIN))).hasMessageContaining("TLS");
+    }
+
+    @Test
+    void aSecondRunReplacesOnlyWhatIsMissing() throws IOException {
+        String node = serve(Tls.load(certs, Role.NODE));
+        assertThat(Certificates.create(certs, List.of())).isEmpty();
+        Files.delete(certs.resolve("admin.crt"));
+        Files.delete(certs.resolve("admin.key"));
+
+        assertThat(Certificates.create(certs, List.of()))
+                .containsExactly(certs.resolve("admin.key"), certs.resolve("admin.crt"));
+        assertThat(echo(node, Tls.load(certs))).isNotEmpty();
+    }
+
+    @Test
+    void aLostAuthorityIsNotSilentlyReplaced() throws IOException {
+        for (String file : List.of("ca.crt", "ca.key", "read.crt", "read.key")) {
+            Files.delete(certs.resolve(file));
+        }
+
+        assertThatThrownBy(() -> Certificates.create(certs, List.of())).hasMessageContaining("ca.crt is missing");
+        assertThatThrownBy(() -> Tls.load(certs, Role.NODE)).hasMessageContaining("cannot read");
+    }
+
+    @Test
+    void onlyTheOwnerCanReadPrivateKeys() throws IOException {
+        for (String name : List.of("ca", "node", "admin", "write", "read")) {
+            assertThat(Files.getPosixFilePermissions(Tls.keyFile(certs, name)))
+                    .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        }
+    }
+
+    private String serve(Tls tls) throws IOException {
+        String address;
+        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            address = "127.0.0.1:" + free.getLocalPort();
+        }
+        NettyEnvironment environment = new NettyEnvironment(1, tls, halts::add);
+        nodes.add(environment);
+        new RpcServer(environment, Self.CLIENT)
+                .onCall(AdminEcho.class, Role.ADMIN, CompletableFuture::completedFuture)
+                .listen(address);
+        return address;
+    }
+
+    private static byte[] echo(String address, Tls tls) {
+        try (StillframeClient client = StillframeClient.connect(ClientOptions.of(address), tls)) {
+            return client.call(new AdminEcho(new byte[1 << 20]), Duration.ofSeconds(30))
+                    .bytes();
+        }
+    }
+}
