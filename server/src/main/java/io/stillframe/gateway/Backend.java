@@ -1,0 +1,25 @@
+package io.stillframe.gateway;
+
+import io.stillframe.client.ScanPage;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The store, as one network loop sees it. Calls are made on that loop, and complete on it. */
+interface Backend {
+    /** The newest version of each key, deletes included, from one snapshot. */
+    CompletableFuture<List<Version>> get(List<Key> keys, long asOf);
+
+    CompletableFuture<ScanPage> scan(Span span, long asOf, int limit);
+
+    /** Writes that name a common key take effect in the order of their calls, above every timestamp returned so far. */
+    CompletableFuture<Response.Written> write(Write write);
+
+    CompletableFuture<Long> now();
+
+    void close();
+}

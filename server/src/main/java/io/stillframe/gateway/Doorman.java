@@ -1,0 +1,78 @@
+package io.stillframe.gateway;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
+import io.netty.util.ReferenceCountUtil;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.net.Tls;
+import io.stillframe.protocol.StillframeException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Lets a new connection in, once there is room for it and its role is known. */
+final class Doorman extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(Doorman.class);
+
+    private final GatewayState gateway;
+    private final Backend backend;
+
+    Doorman(GatewayState gateway, Backend backend) {
+        this.gateway = gateway;
+        this.backend = backend;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        context.channel().closeFuture().addListener(_ -> gateway.removeConnection());
+        SslHandler tls = context.pipeline().get(SslHandler.class);
+        if (!gateway.addConnection()) {
+            refuse(context, "ERR max number of clients reached");
+        } else if (tls == null) {
+            admit(context, Role.NODE);
+        } else {
+            tls.handshakeFuture().addListener(handshake -> {
+                if (handshake.isSuccess()) {
+                    admitByCertificate(context, tls);
+                }
+            });
+        }
+    }
+
+    /** Only a connection that was refused gets here. */
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ReferenceCountUtil.release(message);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOG.debug("Refusing the Redis connection from {}", context.channel().remoteAddress(), cause);
+        context.close();
+    }
+
+    private void admitByCertificate(ChannelHandlerContext context, SslHandler tls) {
+        try {
+            admit(context, Tls.roleOf(tls.engine().getSession()));
+        } catch (StillframeException e) {
+            refuse(context, "NOPERM " + e.getMessage());
+        }
+    }
+
+    private void admit(ChannelHandlerContext context, Role role) {
+        String peer = NetUtil.toSocketAddressString(
+                (InetSocketAddress) context.channel().remoteAddress());
+        Session session = new Session(gateway, role, peer);
+        context.pipeline().replace(this, "redis", new RedisConnection(context.channel(), gateway, session, backend));
+    }
+
+    private static void refuse(ChannelHandlerContext context, String error) {
+        context.writeAndFlush(Unpooled.copiedBuffer("-" + error + "\r\n", StandardCharsets.US_ASCII))
+                .addListener(ChannelFutureListener.CLOSE);
+    }
+}

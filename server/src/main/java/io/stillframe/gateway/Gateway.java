@@ -1,0 +1,108 @@
+package io.stillframe.gateway;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.stillframe.client.AsyncClient;
+import io.stillframe.client.ClientOptions;
+import io.stillframe.net.Addresses;
+import io.stillframe.net.NettyEnvironment;
+import io.stillframe.net.Tls;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.rpc.Self;
+import io.stillframe.runtime.Loop;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the Redis protocol on a node's network loops. Each loop has one client, which all its connections share. */
+public final class Gateway implements AutoCloseable {
+    private final GatewayState state;
+    private final Map<EventLoop, Backend> backends = new ConcurrentHashMap<>();
+    private final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
+    private final Channel listener;
+
+    Gateway(
+            NettyEnvironment environment,
+            String address,
+            @Nullable Tls tls,
+            GatewayLimits limits,
+            Function<Loop, Backend> newBackend) {
+        state = new GatewayState(limits);
+        ChannelFuture bound = environment
+                .serverBootstrap()
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        accept(channel, tls, () -> newBackend.apply(environment.loopOf(channel)));
+                    }
+                })
+                .bind(Addresses.resolve(address))
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new StillframeException(
+                    ErrorCode.ERR, "cannot listen for the Redis protocol on " + address + ": " + bound.cause());
+        }
+        listener = bound.channel();
+        channels.add(listener);
+    }
+
+    /**
+     * Returns once the address is bound, so call it off the loops.
+     *
+     * @param tls if given, a connection needs a client certificate, which decides its role
+     * @param cluster how the gateway reaches the cluster: this node's own address is enough
+     * @param self the node, so that nodes of another cluster refuse its requests
+     */
+    public static Gateway start(
+            NettyEnvironment environment, String address, @Nullable Tls tls, ClientOptions cluster, Self self) {
+        return new Gateway(
+                environment,
+                address,
+                tls,
+                GatewayLimits.defaults(),
+                loop -> new ClientBackend(new AsyncClient(environment, loop, cluster, self)));
+    }
+
+    public int port() {
+        return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    public int connections() {
+        return state.connections();
+    }
+
+    /** The memory held or set aside for requests and replies. */
+    public long bufferBytes() {
+        return state.heldBytes();
+    }
+
+    /** Call it off the loops. */
+    @Override
+    public void close() {
+        channels.close().awaitUninterruptibly();
+        backends.forEach((loop, backend) -> loop.submit(backend::close).awaitUninterruptibly());
+        backends.clear();
+    }
+
+    private void accept(Channel channel, @Nullable Tls tls, Supplier<Backend> newBackend) {
+        channels.add(channel);
+        if (tls != null) {
+            channel.pipeline().addLast(tls.newServerHandler(channel.alloc(), ClientAuth.REQUIRE));
+        }
+        Backend backend = backends.computeIfAbsent(channel.eventLoop(), _ -> newBackend.get());
+        channel.pipeline().addLast(new Doorman(state, backend));
+    }
+}

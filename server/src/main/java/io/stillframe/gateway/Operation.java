@@ -1,0 +1,104 @@
+package io.stillframe.gateway;
+
+import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.StepResult;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** What a command asks of the store, and how the outcome becomes its reply. */
+sealed interface Operation {
+    /** The keys on which it must keep its place among the connection's other commands. */
+    List<Key> keys();
+
+    CompletableFuture<Reply> run(Backend backend);
+
+    /** Needs nothing from the store. */
+    record Answer(Reply reply) implements Operation {
+        static final Answer OK = new Answer(Reply.OK);
+
+        @Override
+        public List<Key> keys() {
+            return List.of();
+        }
+
+        @Override
+        public CompletableFuture<Reply> run(Backend backend) {
+            return CompletableFuture.completedFuture(reply);
+        }
+    }
+
+    record Read(List<Key> keys, long asOf, Function<List<Version>, Reply> reply) implements Operation {
+        boolean isNewestOfOneKey() {
+            return keys.size() == 1 && asOf == Request.LATEST;
+        }
+
+        @Override
+        public CompletableFuture<Reply> run(Backend backend) {
+            return backend.get(keys, asOf).thenApply(reply);
+        }
+    }
+
+    /** Steps without conditions, which can join others in a transaction. A failed increment is only its own result. */
+    record Change(List<Step> steps, Function<List<StepResult>, Reply> reply) implements Operation {
+        @Override
+        public List<Key> keys() {
+            return steps.size() == 1
+                    ? List.of(steps.getFirst().key())
+                    : steps.stream().map(Step::key).toList();
+        }
+
+        @Override
+        public CompletableFuture<Reply> run(Backend backend) {
+            return backend.write(new Write(List.of(), steps, true)).thenApply(done -> reply.apply(done.results()));
+        }
+    }
+
+    /** A write that is complete in itself. */
+    record Commit(Write write, Function<Response.Written, Reply> reply) implements Operation {
+        @Override
+        public List<Key> keys() {
+            List<Key> keys = new ArrayList<>();
+            for (Condition condition : write.conditions()) {
+                keys.add(condition.key());
+            }
+            for (Step step : write.steps()) {
+                keys.add(step.key());
+            }
+            return keys;
+        }
+
+        @Override
+        public CompletableFuture<Reply> run(Backend backend) {
+            return backend.write(write).thenApply(reply);
+        }
+    }
+
+    /** Decides what to do only when its turn comes, and runs alone on its keys. */
+    record Deferred(List<Key> keys, Function<Backend, CompletableFuture<Reply>> action) implements Operation {
+        @Override
+        public CompletableFuture<Reply> run(Backend backend) {
+            return action.apply(backend);
+        }
+    }
+
+    /** Concerns keys that cannot be listed, so it runs after all earlier commands and before all later ones. */
+    record Barrier(Function<Backend, CompletableFuture<Reply>> action) implements Operation {
+        @Override
+        public List<Key> keys() {
+            return List.of();
+        }
+
+        @Override
+        public CompletableFuture<Reply> run(Backend backend) {
+            return action.apply(backend);
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package io.stillframe.gateway;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Futures;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** A reply, before it is put into RESP2 or RESP3. */
+sealed interface Reply {
+    Reply OK = new Status("OK");
+    Reply NIL = new Nil(false);
+    Reply NIL_ARRAY = new Nil(true);
+
+    record Status(String text) implements Reply {}
+
+    /** The text starts with the error's prefix. */
+    record Failure(String text) implements Reply {}
+
+    record Int(long value) implements Reply {}
+
+    record Bulk(byte[] bytes) implements Reply {}
+
+    /** Text for people, which RESP3 marks as such. */
+    record Verbatim(String text) implements Reply {}
+
+    /** RESP2 has one nil for strings and another for arrays. */
+    record Nil(boolean insteadOfArray) implements Reply {}
+
+    record Array(List<Reply> items) implements Reply {}
+
+    /** Names and values in turn. */
+    record Pairs(List<Reply> items) implements Reply {}
+
+    /** About how much memory the reply takes. */
+    default long heldBytes() {
+        long overheadBytes = 32;
+        return overheadBytes
+                + switch (this) {
+                    case Bulk(byte[] bytes) -> bytes.length;
+                    case Array(List<Reply> items) ->
+                        items.stream().mapToLong(Reply::heldBytes).sum();
+                    default -> 0;
+                };
+    }
+
+    static Reply bulk(byte @Nullable [] bytes) {
+        return bytes == null ? NIL : new Bulk(bytes);
+    }
+
+    static Reply text(String text) {
+        return new Bulk(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** A string, because some clients round large integers. */
+    static Reply timestamp(long timestamp) {
+        return text(Long.toString(timestamp));
+    }
+
+    static Reply array(Reply... items) {
+        return new Array(List.of(items));
+    }
+
+    static Reply failure(Throwable thrown) {
+        return switch (Futures.unwrap(thrown)) {
+            case Refusal refusal -> refusal.reply();
+            case StillframeException failure -> new Failure(prefix(failure.code()) + " " + failure.getMessage());
+            default -> {
+                LoggerFactory.getLogger(Reply.class).error("A Redis command failed unexpectedly", thrown);
+                yield new Failure("UNKNOWN internal error; see the node's log");
+            }
+        };
+    }
+
+    private static ErrorCode prefix(ErrorCode code) {
+        return switch (code) {
+            case ERR, CROSSGROUP, TOOLARGE, TOOOLD, UNAVAILABLE, OVERLOADED, UNKNOWN, NOPERM -> code;
+            case FUTURE -> ErrorCode.ERR;
+            case RESTORING, NOT_HERE -> ErrorCode.UNAVAILABLE;
+            // These speak of the last attempt only. An earlier one may have been applied.
+            case EXPIRED, OUT_OF_ORDER -> ErrorCode.UNKNOWN;
+        };
+    }
+}

@@ -1,0 +1,84 @@
+package io.stillframe.gateway;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection's unanswered commands, whose replies leave in order however they complete.
+ *
+ * <p>A reply's size is unknown until it comes, so each command is charged for one as large as the recent ones. A
+ * pipeline of reads of large values therefore stays short.
+ */
+final class ReplyQueue {
+    private static final int COMMANDS_MAX = 4096;
+    private static final long BYTES_MAX = 16 << 20;
+    private static final int FIRST_REPLY_BYTES_GUESS = 1 << 20;
+
+    /** The guess falls by this share with each smaller reply. */
+    private static final int GUESS_DECAY_DIVISOR = 8;
+
+    private final ArrayDeque<Slot> slots = new ArrayDeque<>(1);
+    private long heldBytes;
+    private long replyBytesGuess = FIRST_REPLY_BYTES_GUESS;
+
+    /** The place of one reply. */
+    static final class Slot {
+        private final ReplyEncoder encoder;
+        private long heldBytes;
+        private @Nullable Reply reply;
+
+        private Slot(ReplyEncoder encoder, long requestBytes) {
+            this.encoder = encoder;
+            heldBytes = requestBytes;
+        }
+    }
+
+    Slot add(ReplyEncoder encoder, long requestBytes) {
+        Slot slot = new Slot(encoder, requestBytes);
+        slots.add(slot);
+        heldBytes += requestBytes;
+        return slot;
+    }
+
+    void fill(Slot slot, Reply reply) {
+        long bytes = reply.heldBytes();
+        slot.reply = reply;
+        slot.heldBytes += bytes;
+        heldBytes += bytes;
+        replyBytesGuess = Math.max(bytes, replyBytesGuess - replyBytesGuess / GUESS_DECAY_DIVISOR);
+    }
+
+    boolean isEmpty() {
+        return slots.isEmpty();
+    }
+
+    boolean isFirst(Slot slot) {
+        return slots.peekFirst() == slot;
+    }
+
+    boolean isFull() {
+        return slots.size() >= COMMANDS_MAX || heldBytes + slots.size() * replyBytesGuess >= BYTES_MAX;
+    }
+
+    long heldBytes() {
+        return heldBytes;
+    }
+
+    boolean hasReplyReady() {
+        return !slots.isEmpty() && slots.getFirst().reply != null;
+    }
+
+    /** Encodes the replies that are next in order, stopping once the buffer holds the given number of bytes. */
+    void drainTo(ByteBuf out, int bytesWanted) {
+        while (!slots.isEmpty() && out.readableBytes() < bytesWanted) {
+            Slot slot = slots.getFirst();
+            if (slot.reply == null) {
+                return;
+            }
+            slot.encoder.encode(slot.reply, out);
+            heldBytes -= slot.heldBytes;
+            slots.removeFirst();
+        }
+    }
+}

@@ -1,0 +1,176 @@
+package io.stillframe.gateway;
+
+import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.Limits;
+
+/** Turns one connection's requests into operations, in the order in which they arrived. */
+final class Session {
+    private static final Operation QUEUED = new Operation.Answer(new Reply.Status("QUEUED"));
+
+    /** About what a queued command's objects take, beyond its words. */
+    private static final int QUEUED_OVERHEAD_BYTES = 64;
+
+    /** Held memory counts overheads too. The store applies the exact limit on a request when EXEC sends it. */
+    private static final long TRANSACTION_BYTES_MAX = 2L * Limits.REQUEST_BYTES_MAX;
+
+    private final GatewayState gateway;
+    private final ConnectionCommands connection;
+    private final Role role;
+    private Transaction transaction = new Transaction();
+    private boolean ended;
+
+    Session(GatewayState gateway, Role role, String peerAddress) {
+        this.gateway = gateway;
+        this.role = role;
+        connection = new ConnectionCommands(gateway.nextConnectionId(), peerAddress);
+    }
+
+    /** The form of the reply to the request last interpreted. */
+    ReplyEncoder encoder() {
+        return connection.encoder();
+    }
+
+    /** Whether the connection must close after the reply to the request last interpreted. */
+    boolean hasEnded() {
+        return ended;
+    }
+
+    long heldBytes() {
+        return transaction.heldBytes();
+    }
+
+    Operation interpret(Frame frame) {
+        try {
+            return switch (frame) {
+                case Frame.Words request -> interpret(new Arguments(request.words()), request.heldBytes());
+                case Frame.Skipped(Refusal refusal) -> throw refusal;
+                case Frame.Malformed(String problem) -> end(new Reply.Failure("ERR Protocol error: " + problem));
+            };
+        } catch (Refusal refusal) {
+            if (transaction.isOpen()) {
+                transaction.abort();
+            }
+            return new Operation.Answer(refusal.reply());
+        }
+    }
+
+    private Operation interpret(Arguments arguments, long heldBytes) {
+        Command command = identify(arguments);
+        if (command.access == Command.Access.WRITE && role == Role.READ) {
+            throw new Refusal("NOPERM this certificate's role may only read; '" + command.label()
+                    + "' needs a certificate with the write role");
+        }
+        if (command == Command.WATCH) {
+            hold(heldBytes);
+        }
+        if (!transaction.isOpen()) {
+            return parse(command, arguments);
+        }
+        return switch (command.inMulti) {
+            case RUNS -> parse(command, arguments);
+            case REFUSED -> throw new Refusal("ERR Command '" + command.label() + "' not allowed inside a transaction");
+            case QUEUED -> {
+                hold(heldBytes + QUEUED_OVERHEAD_BYTES);
+                transaction.add(parse(command, arguments));
+                yield QUEUED;
+            }
+        };
+    }
+
+    private Command identify(Arguments arguments) {
+        int wordCount = arguments.remaining();
+        String keyword = arguments.keyword();
+        Command command = Command.find(keyword);
+        if (command == null) {
+            // A web page can make a browser post to this port, and the body's lines would run as inline commands.
+            ended = keyword.equals("POST") || keyword.equals("HOST:");
+            throw new Refusal("ERR unknown command '" + arguments.previous() + "', with args beginning with: "
+                    + arguments.quoteRest());
+        }
+        if (!command.accepts(wordCount)) {
+            throw Refusal.arity(command.label());
+        }
+        return command;
+    }
+
+    private void hold(long bytes) {
+        long total = transaction.heldBytes() + bytes;
+        if (total > TRANSACTION_BYTES_MAX) {
+            throw new Refusal("TOOLARGE the transaction is over the limit of 16 MiB");
+        }
+        if (total > RequestParser.SMALL_REQUEST_BYTES && gateway.memoryIsShort()) {
+            throw Refusal.outOfMemory();
+        }
+        transaction.hold(bytes);
+    }
+
+    private Operation parse(Command command, Arguments arguments) {
+        return switch (command) {
+            case GET -> StringCommands.get(arguments);
+            case MGET -> StringCommands.mget(arguments);
+            case EXISTS -> StringCommands.exists(arguments);
+            case SCAN -> gateway.scanCommand().parse(arguments);
+            case SET -> StringCommands.set(arguments);
+            case SETNX -> StringCommands.setnx(arguments);
+            case MSET -> StringCommands.mset(arguments);
+            case DEL -> StringCommands.del(arguments);
+            case INCR -> StringCommands.incr(arguments);
+            case DECR -> StringCommands.decr(arguments);
+            case INCRBY -> StringCommands.incrby(arguments);
+            case DECRBY -> StringCommands.decrby(arguments);
+            case SF_GET -> VersionCommands.get(arguments);
+            case SF_SCAN -> VersionCommands.scan(arguments);
+            case SF_NOW -> VersionCommands.now();
+            case SF_PUT -> VersionCommands.put(arguments);
+            case SF_DEL -> VersionCommands.del(arguments);
+            case SF_TXN -> VersionCommands.txn(arguments);
+            case MULTI -> multi();
+            case EXEC -> closeTransaction(command).exec();
+            case DISCARD -> discard();
+            case WATCH -> transaction.watch(arguments.remainingKeys());
+            case UNWATCH -> unwatch();
+            case PING -> new Operation.Answer(ConnectionCommands.ping(arguments));
+            case ECHO -> new Operation.Answer(Reply.bulk(arguments.bytes()));
+            case SELECT -> new Operation.Answer(ConnectionCommands.select(arguments));
+            case AUTH -> new Operation.Answer(ConnectionCommands.auth(arguments));
+            case HELLO -> new Operation.Answer(connection.hello(arguments));
+            case CLIENT -> new Operation.Answer(connection.client(arguments));
+            case INFO -> new Operation.Answer(ServerCommands.info(arguments, gateway));
+            case COMMAND -> new Operation.Answer(ServerCommands.command(arguments));
+            case CONFIG -> new Operation.Answer(ServerCommands.config(arguments));
+            case QUIT -> end(Reply.OK);
+        };
+    }
+
+    private Operation multi() {
+        transaction.open();
+        return Operation.Answer.OK;
+    }
+
+    private Operation discard() {
+        closeTransaction(Command.DISCARD);
+        return Operation.Answer.OK;
+    }
+
+    /** After MULTI it changes nothing: it would run only once the watches have been checked. */
+    private Operation unwatch() {
+        if (!transaction.isOpen()) {
+            transaction = new Transaction();
+        }
+        return Operation.Answer.OK;
+    }
+
+    private Transaction closeTransaction(Command command) {
+        if (!transaction.isOpen()) {
+            throw new Refusal("ERR " + command + " without MULTI");
+        }
+        Transaction closed = transaction;
+        transaction = new Transaction();
+        return closed;
+    }
+
+    private Operation end(Reply lastReply) {
+        ended = true;
+        return new Operation.Answer(lastReply);
+    }
+}

@@ -1,0 +1,144 @@
+package io.stillframe.gateway;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.StepResult;
+import io.stillframe.protocol.Version;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Redis's own commands on keys. */
+final class StringCommands {
+    private StringCommands() {}
+
+    static Operation get(Arguments arguments) {
+        return new Operation.Read(
+                List.of(arguments.key()),
+                Request.LATEST,
+                versions -> Reply.bulk(versions.getFirst().value()));
+    }
+
+    static Operation mget(Arguments arguments) {
+        return new Operation.Read(
+                arguments.remainingKeys(),
+                Request.LATEST,
+                versions -> new Reply.Array(versions.stream()
+                        .map(version -> Reply.bulk(version.value()))
+                        .toList()));
+    }
+
+    static Operation exists(Arguments arguments) {
+        return new Operation.Read(
+                arguments.remainingKeys(),
+                Request.LATEST,
+                versions ->
+                        new Reply.Int(versions.stream().filter(Version::isLive).count()));
+    }
+
+    static Operation set(Arguments arguments) {
+        Key key = arguments.key();
+        byte[] value = arguments.bytes();
+        Step.When when = Step.When.ALWAYS;
+        byte[] expected = null;
+        boolean returnPrevious = false;
+        while (arguments.hasMore()) {
+            switch (arguments.keyword()) {
+                case "NX" -> when = onlyCondition(when, Step.When.IF_ABSENT);
+                case "XX" -> when = onlyCondition(when, Step.When.IF_PRESENT);
+                case "IFEQ" -> {
+                    when = onlyCondition(when, Step.When.IF_EQUAL);
+                    if (expected != null) {
+                        throw Refusal.syntax();
+                    }
+                    expected = arguments.bytes();
+                }
+                case "GET" -> returnPrevious = true;
+                case "EX", "PX", "EXAT", "PXAT", "KEEPTTL" ->
+                    throw new Refusal("ERR keys do not expire in Stillframe; leave out " + arguments.previous());
+                default -> throw Refusal.syntax();
+            }
+        }
+        return new Operation.Change(
+                List.of(new Step.Set(key, value, when, expected, returnPrevious)),
+                returnPrevious
+                        ? results -> Reply.bulk(results.getFirst().value())
+                        : results -> isDone(results.getFirst()) ? Reply.OK : Reply.NIL);
+    }
+
+    static Operation setnx(Arguments arguments) {
+        Step step = new Step.Set(arguments.key(), arguments.bytes(), Step.When.IF_ABSENT, null, false);
+        return new Operation.Change(List.of(step), StringCommands::countDone);
+    }
+
+    static Operation mset(Arguments arguments) {
+        if (arguments.remaining() % 2 != 0) {
+            throw Refusal.arity("mset");
+        }
+        List<Step> steps = new ArrayList<>();
+        while (arguments.hasMore()) {
+            steps.add(Step.put(arguments.key(), arguments.bytes()));
+        }
+        return new Operation.Change(steps, _ -> Reply.OK);
+    }
+
+    static Operation del(Arguments arguments) {
+        List<Step> steps = arguments.remainingKeys().stream()
+                .<Step>map(key -> new Step.Set(key, null, Step.When.IF_PRESENT, null, false))
+                .toList();
+        return new Operation.Change(steps, StringCommands::countDone);
+    }
+
+    static Operation incr(Arguments arguments) {
+        return increment(arguments.key(), 1);
+    }
+
+    static Operation decr(Arguments arguments) {
+        return increment(arguments.key(), -1);
+    }
+
+    static Operation incrby(Arguments arguments) {
+        return increment(arguments.key(), arguments.integer());
+    }
+
+    static Operation decrby(Arguments arguments) {
+        Key key = arguments.key();
+        long decrement = arguments.integer();
+        if (decrement == Long.MIN_VALUE) {
+            throw new Refusal("ERR decrement would overflow");
+        }
+        return increment(key, -decrement);
+    }
+
+    static Reply incrementReply(StepResult result) {
+        byte[] sum = result.value();
+        if (result.status() == StepResult.Status.OVERFLOW) {
+            return new Reply.Failure("ERR increment or decrement would overflow");
+        }
+        if (!isDone(result) || sum == null) {
+            return Refusal.notAnInteger().reply();
+        }
+        return new Reply.Int(Long.parseLong(new String(sum, StandardCharsets.US_ASCII)));
+    }
+
+    private static Operation increment(Key key, long delta) {
+        return new Operation.Change(
+                List.of(new Step.Increment(key, delta)), results -> incrementReply(results.getFirst()));
+    }
+
+    private static Step.When onlyCondition(Step.When earlier, Step.When next) {
+        if (earlier != Step.When.ALWAYS && earlier != next) {
+            throw Refusal.syntax();
+        }
+        return next;
+    }
+
+    private static Reply countDone(List<StepResult> results) {
+        return new Reply.Int(results.stream().filter(StringCommands::isDone).count());
+    }
+
+    private static boolean isDone(StepResult result) {
+        return result.status() == StepResult.Status.DONE;
+    }
+}

@@ -1,0 +1,146 @@
+package io.stillframe.gateway;
+
+import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.StepResult;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** What {@code WATCH} and {@code MULTI} gather, until {@code EXEC} turns it into one atomic write. */
+final class Transaction {
+    /** Stands for the version of a watched key that has not been read, or could not be. */
+    private static final long UNREAD = -1;
+
+    private final Map<Key, Long> watchedVersions = new LinkedHashMap<>();
+    private final List<Step> steps = new ArrayList<>();
+    private final List<Queued> queued = new ArrayList<>();
+    private long heldBytes;
+    private boolean open;
+    private boolean aborted;
+
+    /** A command that takes its reply from the results of its own steps. */
+    private record Queued(int stepCount, Function<List<StepResult>, Reply> reply) {}
+
+    boolean isOpen() {
+        return open;
+    }
+
+    void open() {
+        open = true;
+    }
+
+    /** A command was refused between MULTI and EXEC, so EXEC must run none of them. */
+    void abort() {
+        aborted = true;
+        steps.clear();
+        queued.clear();
+    }
+
+    long heldBytes() {
+        return heldBytes;
+    }
+
+    void hold(long bytes) {
+        heldBytes += bytes;
+    }
+
+    Operation watch(List<Key> keys) {
+        List<Key> added = new ArrayList<>();
+        for (Key key : keys) {
+            if (watchedVersions.putIfAbsent(key, UNREAD) == null) {
+                added.add(key);
+            }
+        }
+        if (added.isEmpty()) {
+            return Operation.Answer.OK;
+        }
+        return new Operation.Read(added, Request.LATEST, versions -> {
+            versions.forEach(version -> watchedVersions.put(version.key(), version.timestamp()));
+            return Reply.OK;
+        });
+    }
+
+    void add(Operation operation) {
+        if (aborted) {
+            return;
+        }
+        switch (operation) {
+            case Operation.Answer(Reply reply) -> queued.add(new Queued(0, _ -> reply));
+            case Operation.Change change -> add(change.steps(), change.reply());
+            case Operation.Read read ->
+                add(
+                        read.keys().stream().<Step>map(Step.Read::new).toList(),
+                        results -> read.reply().apply(asVersions(read.keys(), results)));
+            case Operation.Commit _, Operation.Deferred _, Operation.Barrier _ ->
+                throw new IllegalArgumentException("cannot be part of a transaction: " + operation);
+        }
+    }
+
+    Operation exec() {
+        if (aborted) {
+            return new Operation.Answer(
+                    new Reply.Failure("EXECABORT Transaction discarded because of previous errors."));
+        }
+        List<Key> keys = new ArrayList<>(steps.stream().map(Step::key).toList());
+        if (!watchedVersions.isEmpty()) {
+            // A pipelined WATCH may still be reading. Taking a turn on its keys waits for it.
+            keys.addAll(watchedVersions.keySet());
+            return new Operation.Deferred(keys, this::writeIfUnchanged);
+        }
+        if (steps.isEmpty()) {
+            return new Operation.Answer(replies(List.of()));
+        }
+        if (steps.stream().allMatch(Step.Read.class::isInstance)) {
+            return new Operation.Read(keys, Request.LATEST, versions -> replies(asResults(versions)));
+        }
+        return new Operation.Change(steps, this::replies);
+    }
+
+    private void add(List<Step> own, Function<List<StepResult>, Reply> reply) {
+        steps.addAll(own);
+        queued.add(new Queued(own.size(), reply));
+    }
+
+    private CompletableFuture<Reply> writeIfUnchanged(Backend backend) {
+        if (watchedVersions.containsValue(UNREAD)) {
+            return CompletableFuture.completedFuture(Reply.NIL_ARRAY);
+        }
+        List<Condition> conditions = new ArrayList<>();
+        watchedVersions.forEach((key, timestamp) -> conditions.add(new Condition.UnchangedSince(key, timestamp)));
+        return backend.write(new Write(conditions, steps, true))
+                .thenApply(written -> written.applied() ? replies(written.results()) : Reply.NIL_ARRAY);
+    }
+
+    private Reply replies(List<StepResult> results) {
+        List<Reply> replies = new ArrayList<>();
+        int first = 0;
+        for (Queued command : queued) {
+            replies.add(command.reply().apply(results.subList(first, first + command.stepCount())));
+            first += command.stepCount();
+        }
+        return new Reply.Array(replies);
+    }
+
+    /** Without timestamps, which no command that is allowed in a transaction returns. */
+    private static List<Version> asVersions(List<Key> keys, List<StepResult> results) {
+        List<Version> versions = new ArrayList<>();
+        for (int i = 0; i < keys.size(); i++) {
+            versions.add(new Version(keys.get(i), 0, results.get(i).value()));
+        }
+        return versions;
+    }
+
+    private static List<StepResult> asResults(List<Version> versions) {
+        return versions.stream()
+                .map(version -> new StepResult(StepResult.Status.DONE, version.value()))
+                .toList();
+    }
+}

@@ -1,0 +1,139 @@
+package io.stillframe.gateway;
+
+import io.stillframe.client.ScanPage;
+import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The {@code SF.} commands, which take and return timestamps. */
+final class VersionCommands {
+    /** A page may always be shorter than asked, so a larger limit is lowered to this. */
+    static final int PAGE_ROWS_MAX = 100_000;
+
+    private static final int PAGE_ROWS_DEFAULT = 1000;
+
+    private VersionCommands() {}
+
+    static Operation put(Arguments arguments) {
+        return writeOne(Step.put(arguments.key(), arguments.bytes()), arguments);
+    }
+
+    static Operation del(Arguments arguments) {
+        return writeOne(Step.delete(arguments.key()), arguments);
+    }
+
+    static Operation txn(Arguments arguments) {
+        List<Condition> conditions = new ArrayList<>();
+        List<Step> steps = new ArrayList<>();
+        while (arguments.hasMore()) {
+            switch (arguments.keyword()) {
+                case "IFVERSION" -> {
+                    if (!steps.isEmpty()) {
+                        throw new Refusal("ERR every IFVERSION must come before the first PUT, DEL or INCRBY");
+                    }
+                    conditions.add(hasVersion(arguments.key(), arguments));
+                }
+                case "PUT" -> steps.add(Step.put(arguments.key(), arguments.bytes()));
+                case "DEL" -> steps.add(Step.delete(arguments.key()));
+                case "INCRBY" -> steps.add(new Step.Increment(arguments.key(), arguments.integer()));
+                default -> throw Refusal.syntax();
+            }
+        }
+        if (steps.isEmpty()) {
+            throw new Refusal("ERR SF.TXN needs at least one PUT, DEL or INCRBY");
+        }
+        return new Operation.Commit(new Write(conditions, steps, false), written -> txnReply(steps, written));
+    }
+
+    static Operation get(Arguments arguments) {
+        Key key = arguments.key();
+        long asOf = hasLastOption("ASOF", arguments) ? asOf(arguments) : Request.LATEST;
+        return new Operation.Read(List.of(key), asOf, versions -> {
+            Version version = versions.getFirst();
+            return version.isLive()
+                    ? Reply.array(Reply.bulk(version.value()), Reply.timestamp(version.timestamp()))
+                    : Reply.NIL_ARRAY;
+        });
+    }
+
+    static Operation scan(Arguments arguments) {
+        Span span = new Span(arguments.bound(), arguments.bound());
+        long asOf = Request.LATEST;
+        long limit = PAGE_ROWS_DEFAULT;
+        while (arguments.hasMore()) {
+            switch (arguments.keyword()) {
+                case "ASOF" -> asOf = asOf(arguments);
+                case "LIMIT" -> limit = arguments.integerAtLeast(1, "LIMIT must be a positive integer");
+                default -> throw Refusal.syntax();
+            }
+        }
+        return scanPage(span, asOf, (int) Math.min(limit, PAGE_ROWS_MAX));
+    }
+
+    static Operation now() {
+        return new Operation.Barrier(backend -> backend.now().thenApply(Reply::timestamp));
+    }
+
+    private static Operation scanPage(Span span, long asOf, int limit) {
+        return new Operation.Barrier(backend -> backend.scan(span, asOf, limit).thenApply(VersionCommands::pageReply));
+    }
+
+    private static Operation writeOne(Step step, Arguments arguments) {
+        List<Condition> conditions =
+                hasLastOption("IFVERSION", arguments) ? List.of(hasVersion(step.key(), arguments)) : List.of();
+        return new Operation.Commit(
+                new Write(conditions, List.of(step), false),
+                written -> written.applied() ? Reply.timestamp(written.timestamp()) : Reply.NIL);
+    }
+
+    /** Takes the option's name if it is there, which leaves exactly its value. */
+    private static boolean hasLastOption(String name, Arguments arguments) {
+        if (arguments.remaining() == 2 && arguments.keyword().equals(name)) {
+            return true;
+        }
+        arguments.requireEnd();
+        return false;
+    }
+
+    private static Condition hasVersion(Key key, Arguments arguments) {
+        return new Condition.HasVersion(
+                key, arguments.integerAtLeast(0, "IFVERSION takes a timestamp, or 0 for an absent key"));
+    }
+
+    private static long asOf(Arguments arguments) {
+        return arguments.integerAtLeast(1, "ASOF takes a timestamp, which is a positive integer");
+    }
+
+    private static Reply txnReply(List<Step> steps, Response.Written written) {
+        if (!written.applied()) {
+            return Reply.NIL_ARRAY;
+        }
+        List<Reply> items = new ArrayList<>();
+        items.add(Reply.timestamp(written.timestamp()));
+        for (int i = 0; i < steps.size(); i++) {
+            if (steps.get(i) instanceof Step.Increment) {
+                items.add(StringCommands.incrementReply(written.results().get(i)));
+            }
+        }
+        return new Reply.Array(items);
+    }
+
+    private static Reply pageReply(ScanPage page) {
+        Key resume = page.resume();
+        List<Reply> rows = page.rows().stream()
+                .map(row -> Reply.array(
+                        Reply.bulk(row.key().bytes()), Reply.bulk(row.value()), Reply.timestamp(row.timestamp())))
+                .toList();
+        return Reply.array(
+                Reply.timestamp(page.timestamp()),
+                resume == null ? Reply.NIL : Reply.bulk(resume.bytes()),
+                new Reply.Array(rows));
+    }
+}

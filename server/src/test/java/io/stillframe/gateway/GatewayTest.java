@@ -1,0 +1,179 @@
+package io.stillframe.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Version;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class GatewayTest {
+    private static final String LARGEST_VALUE = "x".repeat(Limits.VALUE_BYTES_MAX);
+
+    @Test
+    void oversizedRequestsAreRefusedAndTheConnectionGoesOn() throws IOException {
+        try (TestGateway server = new TestGateway();
+                RawClient client = server.connect()) {
+            String big = LARGEST_VALUE;
+            assertThat(client.call("SET", "k".repeat(Limits.KEY_BYTES_MAX), big))
+                    .isEqualTo("+OK");
+            assertThat(client.call("SET", "k".repeat(Limits.KEY_BYTES_MAX + 1), "v"))
+                    .startsWith("-TOOLARGE");
+            assertThat(client.call("SET", "a", big + "x")).startsWith("-TOOLARGE");
+            assertThat(client.call("MSET", "a", big, "a", big, "a", big, "a", big))
+                    .startsWith("-TOOLARGE");
+            assertThat(client.call("GET", "a")).isEqualTo("$-1");
+        }
+    }
+
+    @Test
+    void longPipelineIsAnsweredInOrderEvenIfTheClientReadsOnlyAtTheEnd() throws IOException {
+        try (TestGateway server = new TestGateway();
+                RawClient client = server.connect()) {
+            int commands = 200_000;
+            client.send(RawClient.encode("INCR", "a").repeat(commands));
+            client.endInput();
+            for (int i = 1; i <= commands; i++) {
+                assertThat(client.reply()).isEqualTo(":" + i);
+            }
+            assertThat(client.isClosedByServer()).isTrue();
+        }
+    }
+
+    @Test
+    void clientThatReadsNothingHoldsBoundedMemoryAndIsDropped() throws Exception {
+        AtomicInteger reads = new AtomicInteger();
+        Backend counting = new MemoryBackend() {
+            @Override
+            public synchronized CompletableFuture<List<Version>> get(List<Key> keys, long asOf) {
+                reads.incrementAndGet();
+                return super.get(keys, asOf);
+            }
+        };
+        try (TestGateway server = new TestGateway(counting, limits(10, Duration.ofSeconds(2)), null);
+                RawClient client = server.connect()) {
+            assertThat(client.call("SET", "a", "x".repeat(1 << 20))).isEqualTo("+OK");
+            client.send("GET a\r\n".repeat(5000));
+            await(() -> server.gateway.connections() == 0 && server.gateway.bufferBytes() == 0);
+            assertThat(reads.get()).isLessThan(200);
+        }
+    }
+
+    @Test
+    void readsThatAllTurnOutLargeAreRefusedOnceMemoryIsShort() throws IOException {
+        CompletableFuture<Version> slowRead = new CompletableFuture<>();
+        int reads = 100;
+        Backend holding = new MemoryBackend() {
+            private int started;
+
+            @Override
+            public synchronized CompletableFuture<List<Version>> get(List<Key> keys, long asOf) {
+                if (++started == reads) {
+                    slowRead.complete(new Version(keys.getFirst(), 1, new byte[1 << 20]));
+                }
+                return slowRead.thenApply(List::of);
+            }
+        };
+        try (TestGateway server =
+                        new TestGateway(holding, new GatewayLimits(10, 8 << 20, Duration.ofMinutes(1)), null);
+                RawClient client = server.connect()) {
+            for (int i = 0; i < reads; i++) {
+                client.call("PING");
+            }
+            client.send(
+                    IntStream.range(0, reads).mapToObj(i -> "GET " + i + "\r\n").collect(Collectors.joining()));
+            int refused = 0;
+            for (int i = 0; i < reads; i++) {
+                refused += client.reply().startsWith("-OVERLOADED") ? 1 : 0;
+            }
+            assertThat(refused).isBetween(reads - 10, reads - 1);
+            assertThat(client.call("GET", "a")).hasSize(1 + (1 << 20));
+        }
+    }
+
+    @Test
+    void requestThatNeverEndsTimesOutButAnIdleConnectionStays() throws IOException {
+        try (TestGateway server = new TestGateway(new MemoryBackend(), limits(10, Duration.ofMillis(200)), null);
+                RawClient idle = server.connect();
+                RawClient stalled = server.connect()) {
+            stalled.send("*2\r\n$3\r\nGET\r\n$5\r\nab");
+            assertThat(stalled.reply()).startsWith("-ERR Protocol error: timed out");
+            assertThat(stalled.isClosedByServer()).isTrue();
+            assertThat(idle.call("PING")).isEqualTo("+PONG");
+        }
+    }
+
+    @Test
+    void connectionsOverTheLimitAreRefused() throws IOException {
+        try (TestGateway server = new TestGateway(new MemoryBackend(), limits(1, Duration.ofMinutes(1)), null);
+                RawClient first = server.connect()) {
+            assertThat(first.call("PING")).isEqualTo("+PONG");
+            try (RawClient second = server.connect()) {
+                assertThat(second.reply()).isEqualTo("-ERR max number of clients reached");
+            }
+        }
+    }
+
+    @Test
+    void nothingRunsAfterQuitBrokenFramingOrAWebRequest() throws IOException {
+        try (TestGateway server = new TestGateway()) {
+            for (String ending : List.of("QUIT\r\n", "*1\r\n!", "POST / HTTP/1.1\r\n", "Host: localhost\r\n")) {
+                try (RawClient client = server.connect()) {
+                    client.send("GET a\r\n" + ending + "SET a 1\r\n");
+                    assertThat(client.reply()).isEqualTo("$-1");
+                    assertThat(client.reply()).matches("\\+OK|-ERR .*");
+                    assertThat(client.isClosedByServer()).isTrue();
+                }
+            }
+        }
+    }
+
+    @Test
+    void watchNoticesAnotherConnectionThatSetsAndDeletes() throws IOException {
+        try (TestGateway server = new TestGateway();
+                RawClient watcher = server.connect();
+                RawClient other = server.connect()) {
+            watcher.call("WATCH", "a");
+            other.call("SET", "a", "1");
+            other.call("DEL", "a");
+            watcher.call("MULTI");
+            watcher.call("SET", "a", "2");
+            assertThat(watcher.call("EXEC")).isEqualTo("*-1");
+        }
+    }
+
+    @Test
+    void scanKeepsItsSnapshotAcrossPagesAndConnections() throws IOException {
+        try (TestGateway server = new TestGateway();
+                RawClient first = server.connect();
+                RawClient second = server.connect()) {
+            first.call("MSET", "{a}1", "v", "{a}2", "v", "{a}3", "v");
+            String page = first.call("SCAN", "0", "COUNT", "2");
+            assertThat(page).endsWith("*[${a}1, ${a}2]]");
+            String cursor = page.substring("*[$".length(), page.indexOf(','));
+            assertThat(Long.parseLong(cursor)).isBetween(1L, 1L << 53);
+            first.call("DEL", "{a}3");
+            assertThat(second.call("SCAN", cursor)).isEqualTo("*[$0, *[${a}3]]");
+        }
+    }
+
+    private static GatewayLimits limits(int connectionsMax, Duration stallTimeout) {
+        return new GatewayLimits(connectionsMax, 1 << 30, stallTimeout);
+    }
+
+    private static void await(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            Thread.sleep(10);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.stillframe.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.net.Tls;
+import io.stillframe.security.Certificates;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GatewayTlsTest {
+    @TempDir
+    Path certs;
+
+    private TestGateway server;
+
+    @BeforeEach
+    void start() {
+        Certificates.create(certs, List.of("127.0.0.1"));
+        server = new TestGateway(new MemoryBackend(), GatewayLimits.defaults(), Tls.load(certs, Role.NODE));
+    }
+
+    @AfterEach
+    void stop() {
+        server.close();
+    }
+
+    @Test
+    void readRoleCannotWriteEvenInATransactionOrAfterAuth() throws IOException {
+        try (RawClient writer = connect(withCertificate(certs, "write"));
+                RawClient reader = connect(withCertificate(certs, "read"))) {
+            assertThat(writer.call("SET", "a", "1")).isEqualTo("+OK");
+            assertThat(reader.call("AUTH", "default", "anything")).isEqualTo("+OK");
+            assertThat(reader.call("SF.PUT", "a", "2")).startsWith("-NOPERM");
+            reader.call("MULTI");
+            assertThat(reader.call("DEL", "a")).startsWith("-NOPERM");
+            assertThat(reader.call("EXEC")).startsWith("-EXECABORT");
+            assertThat(reader.call("GET", "a")).isEqualTo("$1");
+        }
+    }
+
+    @Test
+    void clientWithoutThisClustersCertificateGetsNoAnswer(@TempDir Path otherCerts) throws IOException {
+        Certificates.create(otherCerts, List.of("127.0.0.1"));
+        try (RawClient plain = server.connect();
+                RawClient anonymous = connect(SslContextBuilder.forClient());
+                RawClient foreign = connect(withCertificate(otherCerts, "admin"))) {
+            for (RawClient client : List.of(plain, anonymous, foreign)) {
+                assertThatIOException().isThrownBy(() -> client.call("PING"));
+            }
+        }
+    }
+
+    private static SslContextBuilder withCertificate(Path directory, String name) {
+        return SslContextBuilder.forClient()
+                .keyManager(
+                        Tls.certificateFile(directory, name).toFile(),
+                        Tls.keyFile(directory, name).toFile());
+    }
+
+    private RawClient connect(SslContextBuilder builder) throws IOException {
+        JdkSslContext tls = (JdkSslContext) builder.sslProvider(SslProvider.JDK)
+                .trustManager(Tls.certificateFile(certs, Tls.CA_NAME).toFile())
+                .build();
+        return new RawClient(
+                tls.context().getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), server.gateway.port()));
+    }
+}

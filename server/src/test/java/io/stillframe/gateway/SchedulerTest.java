@@ -1,0 +1,176 @@
+package io.stillframe.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.stillframe.client.ScanPage;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import io.stillframe.runtime.Futures;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class SchedulerTest {
+    @Test
+    void pipelineAnswersAsIfRunOneAtATimeWhateverOrderTheStoreWorksIn() {
+        for (int seed = 0; seed < 2000; seed++) {
+            Random random = new Random(seed);
+            Pipeline serial = new Pipeline(new MemoryBackend());
+            HeldBackend held = new HeldBackend();
+            Pipeline concurrent = new Pipeline(held);
+            for (String command : randomCommands(random)) {
+                serial.send(command);
+                concurrent.send(command);
+                while (random.nextInt(3) == 0 && !held.calls.isEmpty()) {
+                    held.finishAny(random);
+                }
+            }
+            while (!held.calls.isEmpty()) {
+                held.finishAny(random);
+            }
+            assertThat(concurrent.replies).as("seed %d", seed).isEqualTo(serial.replies);
+        }
+    }
+
+    @Test
+    void differentKeysAndConsecutiveWritesAreInFlightTogether() {
+        HeldBackend held = new HeldBackend();
+        new Pipeline(held).send("GET a", "GET b", "INCR c", "INCR c", "INCR c");
+        assertThat(held.calls).hasSize(5);
+    }
+
+    @Test
+    void readsOfOneKeyNeverOverlapAndThoseThatQueueShareOneRead() {
+        HeldBackend held = new HeldBackend();
+        Pipeline pipeline = new Pipeline(held);
+        pipeline.send("GET a", "GET a", "EXISTS a", "GET a");
+        assertThat(held.calls).hasSize(1);
+        held.finishAny(new Random(0));
+        assertThat(held.calls).hasSize(1);
+        held.finishAny(new Random(0));
+        assertThat(pipeline.replies).containsExactly("$-1", "$-1", ":0", "$-1");
+    }
+
+    @Test
+    void transactionDoesNotRunWhenItsWatchCouldNotBeRead() {
+        Pipeline pipeline = new Pipeline(new MemoryBackend() {
+            @Override
+            public synchronized CompletableFuture<List<Version>> get(List<Key> keys, long asOf) {
+                return Futures.failed(ErrorCode.UNAVAILABLE, "no leader");
+            }
+        });
+        pipeline.send("WATCH a", "MULTI", "SET a 1", "EXEC", "SETNX a 2");
+        assertThat(pipeline.replies).containsExactly("-UNAVAILABLE no leader", "+OK", "+QUEUED", "*-1", ":1");
+    }
+
+    @Test
+    void internalErrorCodesNeverReachAClient() {
+        for (ErrorCode code : ErrorCode.values()) {
+            Pipeline pipeline = new Pipeline(new MemoryBackend() {
+                @Override
+                public synchronized CompletableFuture<Response.Written> write(Write write) {
+                    return Futures.failed(code, "why");
+                }
+            });
+            pipeline.send("SET a 1");
+            assertThat(pipeline.replies.getFirst())
+                    .matches("-(ERR|CROSSGROUP|TOOLARGE|TOOOLD|UNAVAILABLE|OVERLOADED|UNKNOWN|NOPERM) why");
+        }
+    }
+
+    private static List<String> randomCommands(Random random) {
+        List<String> commands = new ArrayList<>();
+        for (int i = 0; i < 60; i++) {
+            String key = "{g}" + random.nextInt(4);
+            String other = "{g}" + random.nextInt(4);
+            String script = switch (random.nextInt(12)) {
+                case 0, 1, 2 -> "GET " + key;
+                case 3 -> "SET " + key + " " + i;
+                case 4, 5 -> "INCR " + key;
+                case 6 -> "MGET " + key + " " + other;
+                case 7 -> "MSET " + key + " " + i + " " + other + " " + -i;
+                case 8 -> "DEL " + key + " " + other;
+                case 9 -> "SCAN 0";
+                case 10 -> "WATCH " + key;
+                default -> "MULTI;GET " + key + ";INCR " + other + ";EXEC";
+            };
+            commands.addAll(List.of(script.split(";", -1)));
+        }
+        return commands;
+    }
+
+    private static final class Pipeline {
+        final List<String> replies = new ArrayList<>();
+        private final Session session = new Session(new GatewayState(GatewayLimits.defaults()), Role.WRITE, "test");
+        private final Scheduler scheduler;
+
+        Pipeline(Backend backend) {
+            scheduler = new Scheduler(backend);
+        }
+
+        void send(String... commands) {
+            for (String command : commands) {
+                List<byte[]> words = Arrays.stream(command.split(" ", -1))
+                        .map(word -> word.getBytes(UTF_8))
+                        .toList();
+                int index = replies.size();
+                replies.add("unanswered");
+                scheduler.submit(session.interpret(new Frame.Words(words, 0)), reply -> {
+                    ByteBuf out = Unpooled.buffer();
+                    ReplyEncoder.RESP2.encode(reply, out);
+                    replies.set(index, out.toString(UTF_8).strip());
+                });
+            }
+        }
+    }
+
+    /** Does its calls later, in any order that keeps the writes to each key in theirs. */
+    private static final class HeldBackend extends MemoryBackend {
+        final List<Call> calls = new ArrayList<>();
+
+        record Call(List<Key> writtenKeys, Runnable finish) {}
+
+        @Override
+        public synchronized CompletableFuture<List<Version>> get(List<Key> keys, long asOf) {
+            return hold(List.of(), () -> super.get(keys, asOf));
+        }
+
+        @Override
+        public synchronized CompletableFuture<ScanPage> scan(Span span, long asOf, int limit) {
+            return hold(List.of(), () -> super.scan(span, asOf, limit));
+        }
+
+        @Override
+        public synchronized CompletableFuture<Response.Written> write(Write write) {
+            return hold(write.steps().stream().map(Step::key).toList(), () -> super.write(write));
+        }
+
+        void finishAny(Random random) {
+            int index = random.nextInt(calls.size());
+            List<Key> keys = calls.get(index).writtenKeys();
+            if (calls.stream().limit(index).allMatch(earlier -> Collections.disjoint(earlier.writtenKeys(), keys))) {
+                calls.remove(index).finish().run();
+            }
+        }
+
+        private <T> CompletableFuture<T> hold(List<Key> writtenKeys, Supplier<CompletableFuture<T>> work) {
+            CompletableFuture<T> result = new CompletableFuture<>();
+            calls.add(new Call(writtenKeys, () -> work.get().whenComplete(Futures.into(result))));
+            return result;
+        }
+    }
+}
