@@ -138,6 +138,14 @@ public final class Leadership {
         return true;
     }
 
+    /** Copies the applied state to a member without first asking whether it has any. */
+    public void copyTo(int node) {
+        Progress member = progress(node);
+        if (member != null) {
+            startCopy(member);
+        }
+    }
+
     /** Ends a copy. The member may now have the state at this index; 0 if the copy failed. */
     public void onCopyEnded(int node, long index) {
         Progress member = progress(node);

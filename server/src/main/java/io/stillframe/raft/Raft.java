@@ -183,12 +183,21 @@ public final class Raft {
         for (Entry entry : append.entries()) {
             long index = entry.index();
             if (index > commit && (index > log.lastIndex() || log.termAt(index) != entry.term())) {
+                if (removesSelf(entry)) {
+                    // Only a member that was later added again is sent its own removal. It must start afresh.
+                    return new NeedsCopy(log.term(), epoch);
+                }
                 append(entry);
             }
         }
         long match = Math.max(commit, previous + append.entries().size());
         commitThrough(Math.min(append.commit(), match));
         return new Appended(log.term(), epoch, match, commit, host.appliedIndex());
+    }
+
+    private boolean removesSelf(Entry entry) {
+        return entry.kind() == Entry.Kind.MEMBERSHIP
+                && !Membership.decode(entry.payload()).contains(host.self());
     }
 
     private void onAppendReply(int from, AppendReply reply) {
@@ -390,7 +399,7 @@ public final class Raft {
 
     private Membership latestMembers() {
         List<Entry> changes = log.membershipEntries();
-        if (changes.isEmpty() || changes.getLast().index() <= host.appliedIndex()) {
+        if (!host.hasData() || changes.isEmpty() || changes.getLast().index() <= host.appliedIndex()) {
             return host.appliedMembership();
         }
         return Membership.decode(changes.getLast().payload());

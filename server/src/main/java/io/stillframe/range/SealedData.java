@@ -7,6 +7,7 @@ import io.stillframe.storage.Page;
 import io.stillframe.storage.PageLimits;
 import io.stillframe.storage.Selection;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** History that can no longer change, on leaders and followers alike. Nothing here holds anything of a range's. */
 public interface SealedData {
@@ -24,4 +25,8 @@ public interface SealedData {
      * selection.from()}; and with RESTORING if {@code selection.to()} falls inside a restore.
      */
     Page read(Cursor cursor, Key end, Selection selection, PageLimits limits);
+
+    /** A key that divides this node's bytes in the span about evenly, or null. Waits for the disk. */
+    @Nullable
+    Key middleKey(Span span);
 }

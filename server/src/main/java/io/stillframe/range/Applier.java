@@ -1,0 +1,154 @@
+package io.stillframe.range;
+
+import io.stillframe.raft.Entry;
+import io.stillframe.range.state.Applied;
+import io.stillframe.range.state.ApplyTask;
+import io.stillframe.range.state.Command;
+import io.stillframe.range.state.RangeState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Hands committed entries to the store's writer in bounded batches, taking the ranges in turn. */
+final class Applier {
+    private static final int BATCH_BYTES = 512 << 10;
+    private static final int RANGE_BYTES = 128 << 10;
+    private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+    /** One batch is applied while the next waits, so that the writer never waits for the loop. */
+    private static final int BATCHES_IN_FLIGHT_MAX = 2;
+
+    private static final long FALLEN_BEHIND_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** Hears of results, and of a merge that this node cannot apply. */
+    interface Listener {
+        void onApplied(Replica replica, ApplyTask task, Applied result);
+
+        void onMergeImpossible(Replica left);
+    }
+
+    private final NodeContext node;
+    private final Listener listener;
+    private final Deque<Replica> ready = new ArrayDeque<>();
+    private final Stopwatch backlog;
+    private int batchesInFlight;
+
+    Applier(NodeContext node, Listener listener) {
+        this.node = node;
+        this.listener = listener;
+        this.backlog = new Stopwatch(node.loop);
+    }
+
+    void enqueue(Replica replica) {
+        if (!replica.applyQueued && replica.dispatchedIndex < replica.raft.commit()) {
+            replica.applyQueued = true;
+            ready.add(replica);
+            node.scheduler.requestRound();
+        }
+    }
+
+    /** Whether committed entries have been piling up for long, so that this node should take no more for now. */
+    boolean hasFallenBehind() {
+        return backlog.elapsedNanos() > FALLEN_BEHIND_NANOS;
+    }
+
+    void dispatch() {
+        while (batchesInFlight < BATCHES_IN_FLIGHT_MAX && !ready.isEmpty()) {
+            dispatchBatch();
+            if (ready.isEmpty()) {
+                backlog.stop();
+            } else {
+                backlog.start();
+            }
+        }
+    }
+
+    private void dispatchBatch() {
+        List<Replica> replicas = new ArrayList<>();
+        List<ApplyTask> tasks = new ArrayList<>();
+        long bytes = 0;
+        while (bytes < BATCH_BYTES && !ready.isEmpty()) {
+            Replica replica = ready.remove();
+            replica.applyQueued = false;
+            ApplyTask task = nextTask(replica);
+            if (task != null) {
+                long taskBytes = bytesOf(task);
+                replica.dispatchedIndex = task.entries().getLast().index();
+                replica.writtenBytes += taskBytes;
+                bytes +=
+                        taskBytes + (long) ENTRY_OVERHEAD_BYTES * task.entries().size();
+                replicas.add(replica);
+                tasks.add(task);
+            }
+        }
+        if (!tasks.isEmpty()) {
+            batchesInFlight++;
+            node.health.writerBusy.start();
+            node.onWriter(() -> node.rangeStore.apply(tasks), results -> onApplied(replicas, tasks, results));
+            replicas.forEach(this::enqueue);
+        }
+    }
+
+    private @Nullable ApplyTask nextTask(Replica replica) {
+        long from = replica.dispatchedIndex + 1;
+        if (replica.isGone() || replica.held || !replica.hasData() || from > replica.raft.commit()) {
+            return null;
+        }
+        List<Entry> entries = replica.log.entries(from, replica.raft.commit(), RANGE_BYTES, () -> enqueue(replica));
+        if (entries.isEmpty()) {
+            return null;
+        }
+        Entry first = entries.getFirst();
+        if (first.kind() == Entry.Kind.CONTROL && Command.decode(first.payload()) instanceof Command.Merge merge) {
+            RangeState right = claimRight(replica, merge);
+            return right == null ? null : new ApplyTask(replica.state(), List.of(first), right);
+        }
+        // A change to the range goes alone, so that the loop hears of each one.
+        int count = 1;
+        while (!changesRange(first) && count < entries.size() && !changesRange(entries.get(count))) {
+            count++;
+        }
+        return new ApplyTask(replica.state(), entries.subList(0, count), null);
+    }
+
+    /** The right half's state, once it is frozen and idle. After a restart it may first have entries to replay. */
+    private @Nullable RangeState claimRight(Replica left, Command.Merge merge) {
+        Replica right = node.replicas.get(merge.rightId());
+        boolean leftIsIdle = left.appliedIndex() == left.dispatchedIndex;
+        if (leftIsIdle && (right == null || !right.hasData() || right.raft.commit() < merge.freezeIndex())) {
+            listener.onMergeImpossible(left);
+        } else if (leftIsIdle && right != null && right.isQuiet()) {
+            right.held = true;
+            return right.state();
+        } else {
+            node.loop.schedule(Duration.ofMillis(1), () -> enqueue(left));
+        }
+        return null;
+    }
+
+    private void onApplied(List<Replica> replicas, List<ApplyTask> tasks, List<Applied> results) {
+        node.health.writerBusy.restartIf(--batchesInFlight > 0);
+        if (node.scheduler.isStopped()) {
+            return;
+        }
+        dispatch();
+        for (int i = 0; i < replicas.size(); i++) {
+            listener.onApplied(replicas.get(i), tasks.get(i), results.get(i));
+        }
+    }
+
+    private static boolean changesRange(Entry entry) {
+        return entry.kind() == Entry.Kind.CONTROL || entry.kind() == Entry.Kind.MEMBERSHIP;
+    }
+
+    private static long bytesOf(ApplyTask task) {
+        long bytes = 0;
+        for (Entry entry : task.entries()) {
+            bytes += entry.payload().length;
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,196 @@
+package io.stillframe.range;
+
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.raft.Promises;
+import io.stillframe.raft.RaftLog;
+import io.stillframe.range.Peers.Lane;
+import io.stillframe.range.peer.PeerMessage.CopyOffer;
+import io.stillframe.range.peer.PeerMessage.CopyPart;
+import io.stillframe.range.peer.PeerMessage.CopyReply;
+import io.stillframe.range.peer.PeerMessage.Verdict;
+import io.stillframe.range.state.LogPosition;
+import io.stillframe.range.state.RangeState;
+import io.stillframe.range.state.RangeStore;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds replicas from copies. The replica is hollow until the whole copy is on disk: it claims its span and keeps its
+ * log, so it still votes, but it serves and exports nothing. The keys go in as small ordinary batches.
+ */
+final class CopyReceiver {
+    private static final int RECEIVING_MAX = 8;
+    private static final long SILENCE_NANOS = Duration.ofSeconds(30).toNanos();
+    private static final long SILENCE_OF_DEAD_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private static final class Copy {
+        final int sender;
+        final CopyOffer offer;
+        final RangeState state;
+        final Replica replica;
+        final RangeState hollow;
+        long number;
+        boolean writing;
+        boolean hasAllParts;
+        long heardNanos;
+
+        Copy(int sender, CopyOffer offer, RangeState state, Replica replica) {
+            this.sender = sender;
+            this.offer = offer;
+            this.state = state;
+            this.replica = replica;
+            this.hollow = replica.state();
+        }
+
+        boolean isCurrent() {
+            return !replica.isGone() && replica.state() == hollow;
+        }
+    }
+
+    private final NodeContext node;
+    private final Lifecycle lifecycle;
+    private final Map<Long, Copy> copies = new LinkedHashMap<>();
+
+    CopyReceiver(NodeContext node, Lifecycle lifecycle) {
+        this.node = node;
+        this.lifecycle = lifecycle;
+    }
+
+    void onOffer(int from, CopyOffer offer) {
+        Copy current = copies.get(offer.rangeId());
+        Verdict verdict;
+        if (current != null) {
+            verdict = current.offer.copyId() == offer.copyId() ? Verdict.SEND_NEXT : Verdict.REFUSED;
+        } else {
+            RangeState state = RangeState.decode(offer.state());
+            verdict = judge(state);
+            if (verdict == Verdict.SEND_NEXT) {
+                begin(from, offer, state);
+            }
+        }
+        reply(from, new CopyReply(offer.rangeId(), offer.copyId(), 0, verdict));
+    }
+
+    private Verdict judge(RangeState offered) {
+        RangeDescriptor range = offered.shape().descriptor();
+        Replica existing = node.replicas.get(range.id());
+        if (existing != null && existing.hasData() && leadsTo(existing.log, offered.applied())) {
+            return Verdict.UP_TO_DATE;
+        }
+        boolean acceptable = range.hasMember(node.self)
+                && range.generation() > lifecycle.tombstone(range.id())
+                && (existing == null ? !node.diskInDoubt : mayReplace(existing, offered))
+                && copies.values().stream().filter(copy -> !copy.hasAllParts).count() < RECEIVING_MAX;
+        return acceptable && mayClear(range) ? Verdict.SEND_NEXT : Verdict.REFUSED;
+    }
+
+    private static boolean leadsTo(RaftLog log, LogPosition position) {
+        long index = position.index();
+        return index <= log.baseIndex() || (index <= log.lastIndex() && log.termAt(index) == position.term());
+    }
+
+    private static boolean mayReplace(Replica existing, RangeState offered) {
+        return existing.isQuiet()
+                && existing.vouchedFor
+                && offered.shape().generation() >= existing.shape().generation()
+                && offered.applied().index() >= Math.max(existing.releasedIndex, existing.log.baseIndex());
+    }
+
+    /** Whether every other replica in the way has been merged away, and is not needed here for that merge. */
+    private boolean mayClear(RangeDescriptor range) {
+        boolean clear = true;
+        for (Replica other : node.replicas.overlapping(range)) {
+            boolean awaited = lifecycle.isAwaitedByLeft(other)
+                    && other.start.equals(range.span().start());
+            if (!lifecycle.hasTakenIn(range, other) || !other.isQuiet() || awaited) {
+                // If it has been removed from its range, asking its leader is how it finds out.
+                other.raft.doubtLeader();
+                clear = false;
+            }
+        }
+        return clear;
+    }
+
+    private void begin(int from, CopyOffer offer, RangeState state) {
+        RangeDescriptor range = state.shape().descriptor();
+        for (Replica other : node.replicas.overlapping(range)) {
+            lifecycle.destroy(other, RangeStore.MERGED_AWAY);
+        }
+        Copy copy = new Copy(from, offer, state, lifecycle.hollow(range));
+        copy.heardNanos = node.loop.nanoTime();
+        copies.put(range.id(), copy);
+    }
+
+    void onPart(int from, CopyPart part) {
+        Copy copy = find(part);
+        if (copy == null) {
+            reply(from, new CopyReply(part.rangeId(), part.copyId(), part.number(), Verdict.REFUSED));
+        } else if (!copy.writing && part.number() == copy.number) {
+            reply(copy, Verdict.SEND_NEXT);
+        } else if (!copy.writing && part.number() == copy.number + 1) {
+            write(copy, part);
+        }
+    }
+
+    private @Nullable Copy find(CopyPart part) {
+        Copy copy = copies.get(part.rangeId());
+        return copy != null && copy.offer.copyId() == part.copyId() && copy.isCurrent() ? copy : null;
+    }
+
+    private void write(Copy copy, CopyPart part) {
+        copy.number = part.number();
+        copy.writing = true;
+        copy.hasAllParts = part.last();
+        // From its last part until it is installed, the copy and not the hollow state is what the store holds.
+        copy.replica.held = part.last();
+        Runnable work = () -> {
+            node.rangeStore.fill(copy.state.shape().descriptor(), part.versions(), copy.offer.gcThreshold());
+            if (part.last()) {
+                node.rangeStore.complete(copy.state);
+            }
+        };
+        node.onWriter(work, () -> {
+            if (part.last()) {
+                lifecycle.flusher.whenFlushed(() -> install(copy));
+            } else {
+                copy.writing = false;
+                copy.heardNanos = node.loop.nanoTime();
+                reply(copy, Verdict.SEND_NEXT);
+            }
+        });
+    }
+
+    private void install(Copy copy) {
+        Replica replica = copy.replica;
+        copies.remove(replica.id);
+        replica.held = false;
+        replica.replaceState(copy.state);
+        Flusher.release(replica, replica.appliedIndex());
+        lifecycle.applier.enqueue(replica);
+        node.config.listener().onRangeChanged(replica.id);
+        reply(copy, Verdict.UP_TO_DATE);
+    }
+
+    /** Forgets copies whose sender has fallen silent, so that another may begin. */
+    void tick() {
+        for (Copy copy : List.copyOf(copies.values())) {
+            boolean alive = node.liveness.heldFrom(copy.sender) != Promises.NO_EPOCH;
+            long silence = node.loop.nanoTime() - copy.heardNanos;
+            boolean silent = silence > (alive ? SILENCE_NANOS : SILENCE_OF_DEAD_NANOS);
+            if (!copy.writing && (silent || !copy.isCurrent())) {
+                copies.remove(copy.replica.id);
+            }
+        }
+    }
+
+    private void reply(Copy copy, Verdict verdict) {
+        reply(copy.sender, new CopyReply(copy.replica.id, copy.offer.copyId(), copy.number, verdict));
+    }
+
+    private void reply(int sender, CopyReply reply) {
+        node.outbox.sendNow(sender, Lane.BULK, reply);
+    }
+}

@@ -1,0 +1,177 @@
+package io.stillframe.range;
+
+import static java.util.Objects.requireNonNull;
+
+import io.stillframe.protocol.Version;
+import io.stillframe.raft.Leadership;
+import io.stillframe.raft.Promises;
+import io.stillframe.range.Peers.Lane;
+import io.stillframe.range.peer.PeerMessage;
+import io.stillframe.range.peer.PeerMessage.CopyPart;
+import io.stillframe.range.peer.PeerMessage.CopyReply;
+import io.stillframe.range.state.RangeState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies replicas to members that have no data, or are behind the start of the log. It has its own queue, rate and
+ * connections, so healing never waits for an export. A part that goes unanswered is sent again, so a copy goes on
+ * from where it was after a broken connection, and it outlasts a change of leader.
+ */
+final class CopySender {
+    /** Copies that are reading and sending. Many more may wait for their receiver's flush. */
+    private static final int SENDING_MAX = 4;
+
+    private static final int OPEN_MAX = 64;
+    private static final long RESEND_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long GIVE_UP_NANOS = Duration.ofSeconds(20).toNanos();
+    private static final Duration AFTER_FAILURE = Duration.ofMillis(300);
+
+    private record Wish(Replica replica, Leadership leadership, int target) {}
+
+    private final NodeContext node;
+    private final Deque<Wish> queue = new ArrayDeque<>();
+    private final Map<Long, Copy> open = new LinkedHashMap<>();
+    private volatile long bytesPerSecond = 128 << 20;
+    private long paidUntilNanos;
+
+    CopySender(NodeContext node) {
+        this.node = node;
+        this.paidUntilNanos = node.loop.nanoTime();
+    }
+
+    /** Any thread may call this. */
+    void setRate(long newBytesPerSecond) {
+        bytesPerSecond = Math.max(1, newBytesPerSecond);
+    }
+
+    void enqueue(Replica replica, int target) {
+        queue.add(new Wish(replica, requireNonNull(replica.raft.leadership()), target));
+        node.loop.execute(this::startCopies);
+    }
+
+    void onReply(CopyReply reply) {
+        Copy copy = open.get(reply.copyId());
+        if (copy != null && copy.unanswered != null && copy.number == reply.number()) {
+            copy.onVerdict(reply.verdict());
+        }
+    }
+
+    void tick() {
+        List.copyOf(open.values()).forEach(Copy::tick);
+        startCopies();
+    }
+
+    private void startCopies() {
+        while (!queue.isEmpty() && open.size() < OPEN_MAX && sending() < SENDING_MAX && !node.scheduler.isStopped()) {
+            Wish wish = queue.remove();
+            if (wish.replica().raft.leadership() == wish.leadership() && isWanted(wish) && !wish.replica().held) {
+                new Copy(wish).start();
+            } else {
+                report(wish, 0);
+            }
+        }
+    }
+
+    private long sending() {
+        return open.values().stream().filter(copy -> !copy.sentLast).count();
+    }
+
+    private boolean isWanted(Wish wish) {
+        return !wish.replica().isGone() && wish.replica().descriptor().hasMember(wish.target());
+    }
+
+    private void report(Wish wish, long index) {
+        Runnable tell = () -> wish.leadership().onCopyEnded(wish.target(), index);
+        node.loop.schedule(index > 0 ? Duration.ZERO : AFTER_FAILURE, tell);
+    }
+
+    /** How long to wait before sending this many more bytes. */
+    private Duration pay(long bytes) {
+        long now = node.loop.nanoTime();
+        long wait = Math.max(0, paidUntilNanos - now);
+        paidUntilNanos = now + wait + (long) (bytes * 1e9 / bytesPerSecond);
+        return Duration.ofNanos(wait);
+    }
+
+    private final class Copy {
+        private final Wish wish;
+        private final long id = node.random.nextLong();
+        private @Nullable CopySource source;
+
+        /** Null while a part is being read, or waits for the rate. Only then is the source in another's hands. */
+        private @Nullable PeerMessage unanswered;
+
+        private long number;
+        private boolean sentLast;
+        private long firstSentNanos;
+        private long lastSentNanos;
+
+        Copy(Wish wish) {
+            this.wish = wish;
+        }
+
+        void start() {
+            open.put(id, this);
+            RangeState state = wish.replica().state();
+            node.onWriter(() -> new CopySource(id, state, node.store), opened -> {
+                source = opened;
+                send(opened.offer);
+            });
+        }
+
+        void onVerdict(PeerMessage.Verdict verdict) {
+            CopySource from = requireNonNull(source);
+            unanswered = null;
+            switch (verdict) {
+                case SEND_NEXT -> node.offLoop(node.background, from::nextPart, this::sendInTurn);
+                case UP_TO_DATE -> end(from.index);
+                case REFUSED -> end(0);
+            }
+        }
+
+        private void sendInTurn(CopyPart part) {
+            long bytes =
+                    part.versions().stream().mapToLong(Version::logicalBytes).sum();
+            node.loop.schedule(pay(bytes), () -> {
+                number = part.number();
+                sentLast = part.last();
+                send(part);
+                startCopies();
+            });
+        }
+
+        private void send(PeerMessage message) {
+            unanswered = message;
+            firstSentNanos = node.loop.nanoTime();
+            lastSentNanos = firstSentNanos;
+            node.outbox.sendNow(wish.target(), Lane.BULK, message);
+        }
+
+        void tick() {
+            long now = node.loop.nanoTime();
+            if (unanswered == null || now - lastSentNanos < RESEND_NANOS) {
+                return;
+            }
+            boolean alive = node.liveness.heldFrom(wish.target()) != Promises.NO_EPOCH;
+            if (!isWanted(wish) || now - firstSentNanos > (alive ? GIVE_UP_NANOS : GIVE_UP_NANOS / 4)) {
+                end(0);
+            } else {
+                lastSentNanos = now;
+                node.outbox.sendNow(wish.target(), Lane.BULK, unanswered);
+            }
+        }
+
+        private void end(long index) {
+            open.remove(id);
+            requireNonNull(source).close();
+            report(wish, index);
+            startCopies();
+        }
+    }
+}

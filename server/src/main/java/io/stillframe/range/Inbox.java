@@ -1,0 +1,103 @@
+package io.stillframe.range;
+
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.raft.Ballots;
+import io.stillframe.raft.Promises;
+import io.stillframe.raft.RaftMessage;
+import io.stillframe.range.peer.PeerFrame;
+import io.stillframe.range.peer.PeerMessage;
+import io.stillframe.range.peer.PeerMessage.ForRaft;
+import io.stillframe.range.peer.PeerMessage.ForRange;
+import io.stillframe.range.state.RangeStore;
+
+/** Takes each message from a peer to whatever deals with it, and answers for ranges that have no replica here. */
+final class Inbox {
+    private static final long LOG_BACKLOG_BYTES_MAX = 64 << 20;
+
+    private final NodeContext node;
+    private final Lifecycle lifecycle;
+    private final CopyReceiver copyReceiver;
+
+    Inbox(NodeContext node, Lifecycle lifecycle, CopyReceiver copyReceiver) {
+        this.node = node;
+        this.lifecycle = lifecycle;
+        this.copyReceiver = copyReceiver;
+    }
+
+    void onFrame(PeerFrame frame) {
+        if (node.scheduler.isStopped()) {
+            return;
+        }
+        node.liveness.onFrame(frame);
+        for (PeerMessage message : frame.messages()) {
+            switch (message) {
+                case PeerMessage.Heartbeat heartbeat -> node.liveness.onHeartbeat(frame, heartbeat);
+                case PeerMessage.Promise promise -> node.liveness.onPromise(frame.from(), promise);
+                case ForRange forRange -> {
+                    if (node.liveness.isVouchedBy(frame.from())) {
+                        onRangeMessage(frame.from(), forRange);
+                    }
+                }
+            }
+        }
+    }
+
+    void onRangeMessage(int from, ForRange message) {
+        Replica replica = node.replicas.get(message.rangeId());
+        switch (message) {
+            case PeerMessage.CopyOffer offer -> copyReceiver.onOffer(from, offer);
+            case PeerMessage.CopyPart part -> copyReceiver.onPart(from, part);
+            case PeerMessage.CopyReply reply -> lifecycle.copySender.onReply(reply);
+            case ForRange _ when replica == null -> answerWithoutReplica(from, message);
+            case ForRaft raft -> onRaftMessage(from, replica, raft.message());
+            case PeerMessage.Obsolete obsolete -> lifecycle.retireIfObsolete(replica, obsolete.current());
+            case PeerMessage.SealRequest request -> replica.seal(request.timestamp());
+            case PeerMessage.FreezeRequest request -> lifecycle.merges.onFreezeRequest(from, replica, request);
+            case PeerMessage.Frozen frozen -> lifecycle.merges.onFrozen(replica, frozen);
+            case PeerMessage.Thawed thawed -> lifecycle.merges.onThawed(replica, thawed);
+        }
+    }
+
+    private void onRaftMessage(int from, Replica replica, RaftMessage message) {
+        if (message instanceof RaftMessage.VoteRequest || message instanceof RaftMessage.LeaderCheck) {
+            RangeDescriptor range = replica.descriptor();
+            if (!range.hasMember(from)) {
+                node.send(from, new PeerMessage.Obsolete(range.id(), range));
+            }
+        }
+        if (Vouching.update(node, replica) && !mustShed(message)) {
+            replica.raft.receive(from, message);
+        }
+    }
+
+    /** A follower whose disk cannot keep up drops entries. The leader sends them again later. */
+    private boolean mustShed(RaftMessage message) {
+        return message instanceof RaftMessage.Append append
+                && !append.entries().isEmpty()
+                && (node.wal.pendingBytes() > LOG_BACKLOG_BYTES_MAX || lifecycle.applier.hasFallenBehind());
+    }
+
+    private void answerWithoutReplica(int from, ForRange message) {
+        long id = message.rangeId();
+        long tombstone = lifecycle.tombstone(id);
+        switch (message) {
+            case ForRaft(long _, RaftMessage.Append append) -> {
+                if (!lifecycle.earlyProbes.keep(id, from, append)) {
+                    node.send(from, new ForRaft(id, new RaftMessage.NeedsCopy(append.term(), Promises.NO_EPOCH)));
+                }
+            }
+            case ForRaft(long _, RaftMessage.LeaderCheck check) ->
+                node.send(from, new ForRaft(id, new RaftMessage.Resigned(check.term())));
+            // A member that missed the split which made this range still votes, or the others could lack a majority.
+            case ForRaft(long _, RaftMessage.VoteRequest request)
+            when tombstone == 0 && node.fullyVouchedFor && node.liveness.mayVote() -> {
+                RaftMessage reply = Ballots.cast(node.wal.log(id), from, request);
+                node.scheduler.whenDurable(() -> node.send(from, new ForRaft(id, reply)));
+            }
+            case PeerMessage.FreezeRequest request
+            when tombstone > request.generation() && tombstone != RangeStore.MERGED_AWAY ->
+                node.send(from, new PeerMessage.Thawed(request.leftId(), id, request.generation()));
+            default -> {}
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.stillframe.range;
+
+import io.stillframe.raft.Leadership;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Gives this node's leases away for as long as it refuses them. */
+final class LeaseShedder {
+    /** A few at a time, so that each range's pause is one quick election and not a wait behind thousands. */
+    private static final int HANDOVERS_PER_TICK = 200;
+
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    private final NodeContext node;
+    private final List<CompletableFuture<Void>> waiting = new ArrayList<>();
+
+    LeaseShedder(NodeContext node) {
+        this.node = node;
+    }
+
+    void setRefusing(boolean refuse, CompletableFuture<Void> done) {
+        node.health.setRefusesLeases(refuse);
+        waiting.add(done);
+        node.loop.schedule(PATIENCE, () -> done.complete(null));
+        tick();
+    }
+
+    void tick() {
+        if (!node.health.refusesLeases() || shed() == 0) {
+            waiting.forEach(done -> done.complete(null));
+            waiting.clear();
+        }
+    }
+
+    /** Returns how many handovers are under way. */
+    private int shed() {
+        int underWay = 0;
+        for (Replica replica : node.replicas.all()) {
+            Leadership leadership = replica.raft.leadership();
+            if (leadership != null && underWay < HANDOVERS_PER_TICK && handOver(replica, leadership)) {
+                underWay++;
+            }
+        }
+        return underWay;
+    }
+
+    private boolean handOver(Replica replica, Leadership leadership) {
+        if (replica.changer() == null) {
+            return true;
+        }
+        List<Integer> heirs = replica.raft.members().voters().stream()
+                .filter(voter -> voter != node.self && !node.liveness.refusesLeases(voter))
+                .filter(leadership::isCaughtUp)
+                .toList();
+        return !heirs.isEmpty() && leadership.handOver(heirs.get(node.random.nextInt(heirs.size())));
+    }
+}

@@ -1,0 +1,90 @@
+package io.stillframe.range;
+
+import io.stillframe.range.peer.ClusterClock;
+import io.stillframe.range.peer.Liveness;
+import io.stillframe.range.peer.Outbox;
+import io.stillframe.range.peer.PeerMessage;
+import io.stillframe.range.state.RangeStore;
+import io.stillframe.runtime.Loop;
+import io.stillframe.storage.Store;
+import io.stillframe.wal.Wal;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** What all of a node's replicas share. Unless a field says otherwise, only the range loop uses it. */
+final class NodeContext {
+    final RangeHostConfig config;
+    final int self;
+    final Loop loop;
+    final Wal wal;
+    final Store store;
+    final RandomGenerator random;
+    final ClusterClock clock;
+    final Outbox outbox;
+    final Scheduler scheduler;
+    final ReplicaTable replicas = new ReplicaTable();
+    final NodeHealth health;
+    final Liveness liveness;
+
+    /** Only for tasks given to {@link #onWriter}. */
+    final RangeStore rangeStore;
+
+    /** Threads for reads of the store that are not a client's. */
+    final Executor background;
+
+    /** Whether the data directory is a copy that some replica's peers have yet to vouch for. */
+    boolean diskInDoubt;
+
+    /** Whether every replica has been vouched for, at some time since the node started. */
+    boolean fullyVouchedFor;
+
+    /** Takes the messages that this node sends itself, as between the two halves of a merge. */
+    Consumer<PeerMessage.ForRange> toSelf = _ -> {};
+
+    NodeContext(RangeHostConfig config) {
+        this.config = config;
+        this.diskInDoubt = config.directoryMoved();
+        this.self = config.nodeId();
+        this.loop = config.loop();
+        this.wal = config.wal();
+        this.store = config.store();
+        this.random = config.environment().newRandom();
+        this.clock = new ClusterClock(loop);
+        this.outbox = new Outbox(self, random.nextLong(), config.peers(), wal, clock);
+        this.scheduler = new Scheduler(loop, wal, outbox);
+        this.health = new NodeHealth(config, replicas, scheduler);
+        this.liveness = new Liveness(config.environment(), loop, wal, outbox, clock, health);
+        this.rangeStore = new RangeStore(store);
+        this.background = config.environment().newWorkers("copy", 2);
+    }
+
+    void send(int node, PeerMessage.ForRange message) {
+        if (node == self) {
+            loop.execute(() -> toSelf.accept(message));
+        } else {
+            outbox.add(node, message);
+            scheduler.requestRound();
+        }
+    }
+
+    /** Runs work on the store's writer, in the order given, and then hands its result to the range loop. */
+    <T> void onWriter(Supplier<T> work, Consumer<T> then) {
+        offLoop(config.writer(), work, then);
+    }
+
+    void onWriter(Runnable work, Runnable then) {
+        config.writer().execute(() -> {
+            work.run();
+            loop.execute(then);
+        });
+    }
+
+    <T> void offLoop(Executor workers, Supplier<T> work, Consumer<T> then) {
+        workers.execute(() -> {
+            T result = work.get();
+            loop.execute(() -> then.accept(result));
+        });
+    }
+}

@@ -1,0 +1,164 @@
+package io.stillframe.range;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
+import io.stillframe.range.state.Fences;
+import io.stillframe.storage.Cursor;
+import io.stillframe.storage.Page;
+import io.stillframe.storage.PageLimits;
+import io.stillframe.storage.Selection;
+import io.stillframe.storage.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Answers reads from a {@link ReplicaView}, without the range loop. A read of the newest state needs the lease, which
+ * is checked before the store is: the store can only be newer by then. A read of the past needs only a seal.
+ */
+final class Reads {
+    private static final int READERS = 4;
+    private static final int SCAN_BYTES_MAX = 1 << 20;
+    private static final int QUEUED_BYTES_MAX = 16 << 20;
+
+    private final NodeContext node;
+    private final Executor readers;
+    private final Budget budget = new Budget(QUEUED_BYTES_MAX, "too many reads are waiting on this node");
+
+    Reads(NodeContext node) {
+        this.node = node;
+        this.readers = node.config.environment().newWorkers("read", READERS);
+    }
+
+    /** The timestamp that a read asks for. */
+    static long asOf(Request request) {
+        return switch (request) {
+            case Request.Get get -> get.asOf();
+            case Request.Scan scan -> scan.asOf();
+            default -> Request.LATEST;
+        };
+    }
+
+    /** Any thread. Returns false, without replying, if the replica cannot answer as it stands. */
+    boolean tryServe(Replica replica, Request request, Consumer<Response> reply) {
+        ReplicaView view = replica.view();
+        Key key = request.routingKey();
+        long asOf = asOf(request);
+        boolean latest = asOf == Request.LATEST;
+        if (latest
+                ? !view.serves(key)
+                : (asOf > view.sealedAt() || !view.shape().span().contains(key))) {
+            return false;
+        }
+        Span span = latest ? view.served() : view.shape().span();
+        switch (request) {
+            case Request.Get get -> get(replica, view, span, get, reply);
+            case Request.Scan scan -> scan(replica, view, span, scan, reply);
+            default -> reply.accept(new Response.Done(node.clock.now(), span));
+        }
+        return true;
+    }
+
+    private void get(Replica replica, ReplicaView view, Span span, Request.Get get, Consumer<Response> reply) {
+        replica.load.add(get.routingKey());
+        int keyBytes = 0;
+        for (Key key : get.keys()) {
+            if (!span.contains(key)) {
+                reply.accept(new Response.Redirect(view.route()));
+                return;
+            }
+            if (view.shape().fences().hide(key, get.asOf())) {
+                reply.accept(Fences.REFUSAL);
+                return;
+            }
+            keyBytes += key.length();
+        }
+        if (get.keys().size() > 1 || get.asOf() != Request.LATEST) {
+            read(replica, view, keyBytes, () -> getFromSnapshot(get), reply);
+            return;
+        }
+        Version cached = node.store.cachedLatest(get.routingKey());
+        if (cached == null) {
+            read(
+                    replica,
+                    view,
+                    keyBytes,
+                    () -> new Response.Values(List.of(node.store.latest(get.routingKey()))),
+                    reply);
+        } else {
+            reply.accept(ifStillOwned(replica, view, new Response.Values(List.of(cached))));
+        }
+    }
+
+    private Response getFromSnapshot(Request.Get get) {
+        long asOf = get.asOf() == Request.LATEST ? Long.MAX_VALUE : get.asOf();
+        List<Version> versions = new ArrayList<>(get.keys().size());
+        long bytes = 0;
+        try (Store.Snapshot snapshot = node.store.snapshot()) {
+            for (Key key : get.keys()) {
+                versions.add(snapshot.get(key, asOf));
+                bytes += versions.getLast().logicalBytes();
+                if (bytes > Limits.REQUEST_BYTES_MAX) {
+                    return new Response.Failure(
+                            ErrorCode.TOOLARGE, "the reply would exceed 16 MiB; read fewer keys at once");
+                }
+            }
+        }
+        return new Response.Values(versions);
+    }
+
+    private void scan(Replica replica, ReplicaView view, Span span, Request.Scan scan, Consumer<Response> reply) {
+        replica.load.add(scan.routingKey());
+        Span part = scan.span().intersect(span);
+        if (view.shape().fences().hide(part, scan.asOf(), scan.restoreJob())) {
+            reply.accept(Fences.REFUSAL);
+        } else {
+            read(replica, view, part.start().length() + part.end().length(), () -> scanPage(scan, part), reply);
+        }
+    }
+
+    private Response scanPage(Request.Scan scan, Span part) {
+        Selection selection = Selection.stateAt(scan.asOf() == Request.LATEST ? Long.MAX_VALUE : scan.asOf());
+        try (Store.Snapshot snapshot = node.store.snapshot()) {
+            PageLimits limits = new PageLimits(SCAN_BYTES_MAX, scan.limit());
+            Page page = snapshot.read(Cursor.at(part.start()), part.end(), selection, limits);
+            Cursor cursor = page.resume();
+            if (cursor == null) {
+                return new Response.Rows(page.versions(), part.endsBefore(scan.span()) ? part.end() : null);
+            }
+            // A state has one version of a key, so a cursor that is past any version is past the key.
+            Key resume = cursor.afterTimestamp() > 0 ? cursor.key().next() : cursor.key();
+            return new Response.Rows(page.versions(), scan.span().endsAfter(resume) ? resume : null);
+        }
+    }
+
+    private void read(Replica replica, ReplicaView view, int bytes, Supplier<Response> read, Consumer<Response> reply) {
+        if (!budget.tryTake(bytes)) {
+            reply.accept(budget.refusal);
+            return;
+        }
+        readers.execute(() -> {
+            Response response;
+            try {
+                response = read.get();
+            } catch (StillframeException refused) {
+                response = new Response.Failure(refused.code(), refused.getMessage());
+            }
+            budget.giveBack(bytes);
+            reply.accept(ifStillOwned(replica, view, response));
+        });
+    }
+
+    private static Response ifStillOwned(Replica replica, ReplicaView before, Response response) {
+        ReplicaView after = replica.view();
+        return after.shape() == before.shape() ? response : new Response.Redirect(after.route());
+    }
+}

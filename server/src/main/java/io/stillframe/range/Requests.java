@@ -1,0 +1,187 @@
+package io.stillframe.range;
+
+import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Timestamps;
+import io.stillframe.range.state.Command;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The way in for clients' requests. Most reads are answered at once by {@link Reads}. The rest, and all writes, go to
+ * the range loop, where they wait briefly if their range is in the middle of an election, a split or a handover.
+ */
+final class Requests {
+    private static final Duration PATIENCE = Duration.ofMillis(400);
+    private static final byte[] NO_COMMAND = new byte[0];
+
+    private final NodeContext node;
+    private final Reads reads;
+    private final Budget writes = new Budget(24 << 20, "too many writes are waiting on this node");
+    private final Budget loads = new Budget(8 << 20, "too many restored rows are waiting on this node");
+    private final Budget waitingReads = new Budget(8 << 20, "too many reads are waiting for their ranges on this node");
+
+    Requests(NodeContext node) {
+        this.node = node;
+        this.reads = new Reads(node);
+    }
+
+    /** Any thread. */
+    @Nullable
+    Route route(Key key) {
+        Replica replica = node.replicas.floor(key);
+        Route route = replica == null ? null : replica.view().route();
+        return route != null && route.range().span().contains(key) ? route : null;
+    }
+
+    /** Any thread. */
+    void serve(Request request, Consumer<Response> reply) {
+        switch (request) {
+            case Request.Get _, Request.Scan _, Request.Time _ -> read(request, reply);
+            case Request.Attempt attempt -> attempt(attempt, reply);
+            case Request.Load _ -> write(request, 0, loads, reply);
+            case Request.Fence _ -> write(request, 0, writes, reply);
+            case Request.Unfence lift -> write(request, lift.visibleAt(), writes, reply);
+        }
+    }
+
+    private void read(Request request, Consumer<Response> reply) {
+        Replica replica = node.replicas.floor(request.routingKey());
+        if (replica == null || !reads.tryServe(replica, request, reply)) {
+            int keys = request instanceof Request.Get get ? get.keys().size() : 1;
+            int bytes = keys * request.routingKey().length();
+            submit(new Pending(request, NO_COMMAND, Reads.asOf(request), waitingReads, bytes, reply));
+        }
+    }
+
+    private void attempt(Request.Attempt attempt, Consumer<Response> reply) {
+        for (Condition condition : attempt.write().conditions()) {
+            if (condition instanceof Condition.UnchangedSince) {
+                read(Watches.lookUp(attempt), found -> onWatchedKeys(attempt, found, reply));
+                return;
+            }
+        }
+        if (isInFuture(attempt.issuedAt())) {
+            reply.accept(inFuture(attempt.issuedAt()));
+        } else {
+            write(attempt, attempt.after() + 1, writes, reply);
+        }
+    }
+
+    private void onWatchedKeys(Request.Attempt attempt, Response found, Consumer<Response> reply) {
+        if (found instanceof Response.Values values) {
+            attempt(Watches.resolve(attempt, values.versions(), node.store.gcThreshold()), reply);
+        } else {
+            reply.accept(found);
+        }
+    }
+
+    private void write(Request request, long notBefore, Budget budget, Consumer<Response> reply) {
+        byte[] command = new Command.Client(request).encode();
+        submit(new Pending(request, command, notBefore, budget, command.length, reply));
+    }
+
+    private void submit(Pending pending) {
+        Key key = pending.request.routingKey();
+        if (isInFuture(pending.notBefore)) {
+            pending.reply.accept(inFuture(pending.notBefore));
+        } else if (!pending.budget.tryTake(pending.bytes)) {
+            pending.reply.accept(pending.budget.refusal);
+        } else {
+            node.loop.execute(() -> place(pending, key));
+        }
+    }
+
+    private void place(Pending pending, Key key) {
+        Replica replica = node.replicas.floor(key);
+        if (replica == null || !replica.shape().span().contains(key) || node.scheduler.isStopped()) {
+            pending.abandon();
+        } else {
+            replica.await(pending, PATIENCE);
+        }
+    }
+
+    private boolean isInFuture(long timestamp) {
+        return timestamp < 0 || timestamp - node.clock.now() > Limits.CLOCK_ALLOWANCE_NANOS;
+    }
+
+    private Response inFuture(long timestamp) {
+        String message = "timestamp %s is in the future; the cluster's time is %s"
+                .formatted(Timestamps.format(timestamp), Timestamps.format(node.clock.now()));
+        return new Response.Failure(ErrorCode.FUTURE, message);
+    }
+
+    /**
+     * A request on the range loop. It never moves the clock: one whose timestamp is a little ahead waits for the
+     * clock instead, since otherwise a stream of requests could push time on without limit and expire all history.
+     */
+    private final class Pending implements Waiter, Consumer<Response> {
+        final Request request;
+        final byte[] command;
+        final long notBefore;
+        final Budget budget;
+        final int bytes;
+        final Consumer<Response> reply;
+
+        Pending(Request request, byte[] command, long notBefore, Budget budget, int bytes, Consumer<Response> reply) {
+            this.request = request;
+            this.command = command;
+            this.notBefore = notBefore;
+            this.budget = budget;
+            this.bytes = bytes;
+            this.reply = reply;
+        }
+
+        @Override
+        public boolean advance(Replica replica) {
+            Key key = request.routingKey();
+            if (!replica.shape().span().contains(key)) {
+                place(this, key);
+                return true;
+            }
+            if (command == NO_COMMAND ? tryRead(replica) : tryWrite(replica, key)) {
+                return true;
+            }
+            if (replica.raft.leadership() == null && replica.raft.leader() != RangeDescriptor.NO_NODE) {
+                // Someone expected this node to lead, so the leader that it knows of may be gone.
+                replica.raft.doubtLeader();
+                abandon();
+                return true;
+            }
+            return false;
+        }
+
+        private boolean tryRead(Replica replica) {
+            replica.seal(notBefore);
+            return reads.tryServe(replica, request, this);
+        }
+
+        private boolean tryWrite(Replica replica, Key key) {
+            if (replica.proposer() == null || !replica.view().serves(key) || node.clock.now() < notBefore) {
+                return false;
+            }
+            replica.load.add(key);
+            replica.propose(command, this);
+            return true;
+        }
+
+        @Override
+        public void abandon() {
+            accept(new Response.Redirect(null));
+        }
+
+        @Override
+        public void accept(Response response) {
+            budget.giveBack(bytes);
+            boolean needsRoute = response instanceof Response.Redirect;
+            reply.accept(needsRoute ? new Response.Redirect(route(request.routingKey())) : response);
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package io.stillframe.range;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.range.peer.PeerMessage;
+import io.stillframe.range.state.Fences;
+import io.stillframe.storage.Cursor;
+import io.stillframe.storage.Page;
+import io.stillframe.storage.PageLimits;
+import io.stillframe.storage.Selection;
+import io.stillframe.storage.Store;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** {@link SealedData} on this node's replicas. A reader uses only published views, so no range can wait for it. */
+final class SealedReplicas implements SealedData {
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+    private static final long ASK_EVERY_NANOS = Duration.ofMillis(100).toNanos();
+
+    private final NodeContext node;
+
+    SealedReplicas(NodeContext node) {
+        this.node = node;
+    }
+
+    @Override
+    public CompletableFuture<Span> awaitSealed(Key key, long timestamp) {
+        Sealing sealing = new Sealing(key, timestamp);
+        node.loop.execute(sealing::begin);
+        return sealing.result;
+    }
+
+    @Override
+    public Page read(Cursor cursor, Key end, Selection selection, PageLimits limits) {
+        Replica replica = node.replicas.floor(cursor.key());
+        if (replica == null) {
+            throw notHere(cursor.key());
+        }
+        ReplicaView view = replica.view();
+        if (view.sealedAt() < selection.to() || !view.shape().span().contains(cursor.key())) {
+            throw notHere(cursor.key());
+        }
+        Span wanted = new Span(cursor.key(), end);
+        Span part = wanted.intersect(view.shape().span());
+        if (view.shape().fences().hide(part, selection.to(), Request.NO_JOB)) {
+            throw new StillframeException(Fences.REFUSAL.code(), Fences.REFUSAL.message());
+        }
+        try (Store.Snapshot snapshot = node.store.snapshot()) {
+            // Only now, with the snapshot pinned, does ownership prove that the snapshot has the keys.
+            if (replica.view().shape() != view.shape()) {
+                throw notHere(cursor.key());
+            }
+            Page page = snapshot.read(cursor, part.end(), selection, limits);
+            boolean stoppedAtBoundary = page.resume() == null && part.endsBefore(wanted);
+            return stoppedAtBoundary ? new Page(page.versions(), Cursor.at(part.end()), page.scannedBytes()) : page;
+        }
+    }
+
+    @Override
+    public @Nullable Key middleKey(Span span) {
+        return node.store.middleKey(span);
+    }
+
+    private StillframeException notHere(Key key) {
+        return new StillframeException(
+                ErrorCode.NOT_HERE, "node %d has no sealed replica for %s".formatted(node.self, key));
+    }
+
+    private final class Sealing implements Waiter {
+        final CompletableFuture<Span> result = new CompletableFuture<>();
+
+        private final Key key;
+        private final long timestamp;
+        private long askedNanos = node.loop.nanoTime() - ASK_EVERY_NANOS;
+
+        Sealing(Key key, long timestamp) {
+            this.key = key;
+            this.timestamp = timestamp;
+        }
+
+        void begin() {
+            Replica replica = node.replicas.floor(key);
+            if (replica == null || !replica.hasData() || !replica.shape().span().contains(key)) {
+                result.completeExceptionally(notHere(key));
+            } else {
+                replica.await(this, PATIENCE);
+            }
+        }
+
+        @Override
+        public boolean advance(Replica replica) {
+            ReplicaView view = replica.view();
+            if (!replica.hasData() || !view.shape().span().contains(key)) {
+                begin();
+                return true;
+            }
+            if (view.sealedAt() >= timestamp) {
+                result.complete(view.shape().span());
+                return true;
+            }
+            replica.seal(timestamp);
+            int leader = replica.raft.leader();
+            long now = node.loop.nanoTime();
+            if (leader != node.self && leader != RangeDescriptor.NO_NODE && now - askedNanos >= ASK_EVERY_NANOS) {
+                askedNanos = now;
+                node.send(leader, new PeerMessage.SealRequest(replica.id, timestamp));
+            }
+            return false;
+        }
+
+        @Override
+        public void abandon() {
+            result.completeExceptionally(new StillframeException(
+                    ErrorCode.UNAVAILABLE, "the replica of %s on node %d is not up to date".formatted(key, node.self)));
+        }
+    }
+}

@@ -1,0 +1,245 @@
+package io.stillframe.range.peer;
+
+import io.stillframe.raft.Promises;
+import io.stillframe.range.Peers.Lane;
+import io.stillframe.range.peer.PeerMessage.Heartbeat;
+import io.stillframe.range.peer.PeerMessage.Promise;
+import io.stillframe.runtime.Environment;
+import io.stillframe.runtime.Loop;
+import io.stillframe.wal.Wal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Heartbeats between nodes that share a range. They renew {@link Promises}, tell a restarted node whether its disk is
+ * older than its peers remember, and carry the wall clocks from which cluster time is set.
+ */
+public final class Liveness implements Promises {
+    public static final Duration TICK = Duration.ofMillis(50);
+
+    private static final long HEARTBEAT_NANOS = Duration.ofMillis(140).toNanos();
+    private static final long PROMISE_NANOS = Duration.ofMillis(1000).toNanos();
+
+    /** The holder counts a promise as this much shorter, which covers monotonic clocks whose rates differ by 5%. */
+    private static final long MARGIN_NANOS = Duration.ofMillis(60).toNanos();
+
+    /** A gap this long between ticks means that this node stalled, and says nothing about its peers. */
+    private static final long STALL_NANOS = Duration.ofMillis(250).toNanos();
+
+    /** What the ranges tell this class, and hear from it. */
+    public interface Listener {
+        /** False while this node's disk is stuck. It then asks for no promises, and so loses its leases. */
+        boolean isHealthy();
+
+        boolean refusesLeases();
+
+        /** Whether some range has this node as its only voter, so that no peer can confirm its wall clock. */
+        boolean standsAlone();
+
+        /** A promise to or from the peer began or ended, or the peer restarted. */
+        void onPeerChanged(int node, boolean restarted);
+
+        void onStaleDisk(String evidence);
+    }
+
+    private final Environment environment;
+    private final Loop loop;
+    private final Wal wal;
+    private final Outbox outbox;
+    private final PeerTable peers;
+    private final ClusterClock clock;
+    private final Listener listener;
+    private final long startNanos;
+    private final long startPosition;
+
+    private long lastEpoch;
+    private long lastTickNanos;
+    private long lastHeartbeatNanos;
+    private boolean stale;
+
+    public Liveness(Environment environment, Loop loop, Wal wal, Outbox outbox, ClusterClock clock, Listener listener) {
+        this.environment = environment;
+        this.loop = loop;
+        this.wal = wal;
+        this.outbox = outbox;
+        this.peers = outbox.peers;
+        this.clock = clock;
+        this.listener = listener;
+        this.startNanos = loop.nanoTime();
+        this.startPosition = wal.durablePosition();
+        this.lastTickNanos = startNanos;
+        this.lastHeartbeatNanos = startNanos - HEARTBEAT_NANOS;
+        // Counting on from a random number keeps this run's epochs apart from those of earlier runs.
+        this.lastEpoch = outbox.incarnation >>> 2;
+    }
+
+    @Override
+    public long givenTo(int node) {
+        Peer peer = peers.find(node);
+        return peer == null ? NO_EPOCH : peer.givenEpoch;
+    }
+
+    @Override
+    public long heldFrom(int node) {
+        Peer peer = peers.find(node);
+        if (peer == null) {
+            return NO_EPOCH;
+        }
+        Peer.Held held = peer.held;
+        return loop.nanoTime() - held.untilNanos() < 0 ? held.epoch() : NO_EPOCH;
+    }
+
+    @Override
+    public boolean mayVote() {
+        return !stale && (startPosition == 0 || loop.nanoTime() - startNanos > PROMISE_NANOS);
+    }
+
+    /** Whether the peer has confirmed that this node's disk is not old. Until then its messages are ignored. */
+    public boolean isVouchedBy(int node) {
+        return !stale && peers.get(node).vouched;
+    }
+
+    public boolean refusesLeases(int node) {
+        return peers.get(node).refusesLeases;
+    }
+
+    /** Starts heartbeats to a node that now shares a range with this one. */
+    public void track(int node) {
+        Peer peer = peers.get(node);
+        if (!peer.sharesRanges) {
+            peer.sharesRanges = true;
+            sendHeartbeat(peer);
+        }
+    }
+
+    /** Ends heartbeats to all other nodes, unless they ask for them. */
+    public void retain(Set<Integer> nodes) {
+        peers.all().forEach(peer -> peer.sharesRanges &= nodes.contains(peer.id));
+    }
+
+    /** Takes in what every frame says of its sender. */
+    public void onFrame(PeerFrame frame) {
+        Peer peer = peers.get(frame.from());
+        clock.observe(frame.clock());
+        wal.witness(peer.id, frame.logPosition());
+        peer.confirmedBytes = frame.receivedBytes();
+        if (frame.sentBytes() > 0) {
+            peer.receivedBytes = frame.sentBytes();
+        }
+        if (peer.incarnation != frame.incarnation()) {
+            peer.incarnation = frame.incarnation();
+            listener.onPeerChanged(peer.id, true);
+        }
+    }
+
+    public void onHeartbeat(PeerFrame frame, Heartbeat heartbeat) {
+        Peer peer = peers.get(frame.from());
+        long now = loop.nanoTime();
+        boolean renewed = peer.givenEpoch == NO_EPOCH;
+        if (renewed) {
+            peer.givenEpoch = ++lastEpoch;
+        }
+        peer.givenUntilNanos = now + PROMISE_NANOS;
+        peer.wallOffsetNanos = heartbeat.wallNanos() - now;
+        peer.asksForHeartbeats = heartbeat.sharesRanges();
+        peer.refusesLeases = heartbeat.refusesLeases();
+        Promise promise =
+                new Promise(frame.incarnation(), heartbeat.sentNanos(), peer.givenEpoch, wal.witnessed(peer.id));
+        outbox.sendNow(peer.id, Lane.HEARTBEAT, promise);
+        if (renewed) {
+            followWallClocks(now);
+            sendHeartbeat(peer);
+            listener.onPeerChanged(peer.id, false);
+        }
+    }
+
+    public void onPromise(int from, Promise promise) {
+        Peer peer = peers.get(from);
+        if (stale || promise.incarnation() != outbox.incarnation) {
+            return;
+        }
+        // Only the first answer is judged: before it, this run has told the peer nothing of its own position.
+        if (!peer.vouched && promise.witnessed() > startPosition) {
+            stale = true;
+            listener.onStaleDisk("node %d has seen this node's log at position %d, but its disk ends at %d"
+                    .formatted(from, promise.witnessed(), startPosition));
+            return;
+        }
+        peer.vouched = true;
+        long until = promise.sentNanos() + PROMISE_NANOS - MARGIN_NANOS;
+        if (peer.held.epoch() == NO_EPOCH || until - peer.held.untilNanos() > 0) {
+            peer.held = new Peer.Held(promise.epoch(), until);
+        }
+        announce(peer);
+    }
+
+    public void tick() {
+        long now = loop.nanoTime();
+        boolean stalled = now - lastTickNanos > STALL_NANOS;
+        lastTickNanos = now;
+        boolean beat = now - lastHeartbeatNanos >= HEARTBEAT_NANOS;
+        for (Peer peer : List.copyOf(peers.all())) {
+            lapse(peer, now, stalled);
+            announce(peer);
+            if (beat && (peer.sharesRanges || peer.asksForHeartbeats)) {
+                sendHeartbeat(peer);
+            }
+        }
+        if (beat) {
+            lastHeartbeatNanos = now;
+            followWallClocks(now);
+        }
+    }
+
+    /** A promise may always last longer than was said, so after a stall it waits for heartbeats that are queued. */
+    private void lapse(Peer peer, long now, boolean stalled) {
+        if (peer.givenEpoch == NO_EPOCH) {
+            return;
+        }
+        if (stalled) {
+            peer.givenUntilNanos = Math.max(peer.givenUntilNanos - now, STALL_NANOS) + now;
+        } else if (now - peer.givenUntilNanos > 0) {
+            peer.givenEpoch = NO_EPOCH;
+            peer.asksForHeartbeats = false;
+            listener.onPeerChanged(peer.id, false);
+        }
+    }
+
+    private void announce(Peer peer) {
+        long epoch = heldFrom(peer.id);
+        if (epoch != peer.announcedEpoch) {
+            peer.announcedEpoch = epoch;
+            listener.onPeerChanged(peer.id, false);
+        }
+    }
+
+    private void sendHeartbeat(Peer peer) {
+        if (!stale && listener.isHealthy()) {
+            Heartbeat heartbeat = new Heartbeat(
+                    loop.nanoTime(), environment.wallNanos(), peer.sharesRanges, listener.refusesLeases());
+            outbox.sendNow(peer.id, Lane.HEARTBEAT, heartbeat);
+        }
+    }
+
+    /** Moves up to the latest time that a majority of wall clocks have reached, so that one wrong clock does nothing. */
+    private void followWallClocks(long now) {
+        List<Long> walls = new ArrayList<>(List.of(environment.wallNanos()));
+        int nodes = 1;
+        for (Peer peer : peers.all()) {
+            if (peer.sharesRanges) {
+                nodes++;
+                if (peer.givenEpoch != NO_EPOCH) {
+                    walls.add(now + peer.wallOffsetNanos);
+                }
+            }
+        }
+        int majority = nodes / 2 + 1;
+        if (walls.size() >= majority && (nodes > 1 || listener.standsAlone())) {
+            walls.sort(Comparator.reverseOrder());
+            clock.observe(walls.get(majority - 1));
+        }
+    }
+}

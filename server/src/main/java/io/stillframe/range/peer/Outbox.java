@@ -1,0 +1,92 @@
+package io.stillframe.range.peer;
+
+import io.stillframe.protocol.ByteWriter;
+import io.stillframe.raft.Entry;
+import io.stillframe.raft.RaftMessage;
+import io.stillframe.range.Peers;
+import io.stillframe.range.Peers.Lane;
+import io.stillframe.wal.Wal;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Gathers the messages of all ranges into one frame for each peer, and limits the bytes on their way to it. */
+public final class Outbox {
+    private static final int FRAME_BYTES = 256 << 10;
+    private static final int MESSAGE_BYTES = 32;
+    private static final long UNCONFIRMED_BYTES_MAX = 8 << 20;
+
+    final PeerTable peers = new PeerTable();
+    final long incarnation;
+
+    private final int self;
+    private final Peers network;
+    private final Wal wal;
+    private final ClusterClock clock;
+    private final List<Peer> waiting = new ArrayList<>();
+    private final ByteWriter buffer = new ByteWriter(4 << 10);
+
+    public Outbox(int self, long incarnation, Peers network, Wal wal, ClusterClock clock) {
+        this.self = self;
+        this.incarnation = incarnation;
+        this.network = network;
+        this.wal = wal;
+        this.clock = clock;
+    }
+
+    /** Queues a message for the next {@link #flush()}. */
+    public void add(int node, PeerMessage message) {
+        Peer peer = peers.get(node);
+        if (peer.unsent.isEmpty()) {
+            waiting.add(peer);
+        }
+        peer.unsent.add(message);
+        peer.unsentBytes += weigh(message);
+        if (peer.unsentBytes >= FRAME_BYTES) {
+            flush(peer);
+        }
+    }
+
+    public void flush() {
+        waiting.forEach(this::flush);
+        waiting.clear();
+    }
+
+    /** Sends a message at once, apart from the batches. */
+    public void sendNow(int node, Lane lane, PeerMessage message) {
+        send(peers.get(node), lane, 0, List.of(message));
+    }
+
+    /** False while the peer is far behind in reading, as when thousands of ranges catch up at once. */
+    public boolean hasRoomFor(int node) {
+        Peer peer = peers.get(node);
+        return peer.sentBytes - peer.confirmedBytes < UNCONFIRMED_BYTES_MAX;
+    }
+
+    private void flush(Peer peer) {
+        if (!peer.unsent.isEmpty()) {
+            peer.sentBytes += peer.unsentBytes;
+            send(peer, Lane.RAFT, peer.sentBytes, peer.unsent);
+            peer.unsent.clear();
+            peer.unsentBytes = 0;
+        }
+    }
+
+    private void send(Peer peer, Lane lane, long sentBytes, List<PeerMessage> messages) {
+        long position = peer.vouched ? wal.durablePosition() : 0;
+        buffer.clear();
+        PeerCodec.write(
+                buffer,
+                new PeerFrame(self, incarnation, clock.now(), position, sentBytes, peer.receivedBytes, messages));
+        network.send(peer.id, lane, buffer.toBytes());
+    }
+
+    private static long weigh(PeerMessage message) {
+        long bytes = MESSAGE_BYTES;
+        if (message instanceof PeerMessage.ForRaft(long _, RaftMessage.Append append)) {
+            for (Entry entry : append.entries()) {
+                bytes += MESSAGE_BYTES + entry.payload().length;
+            }
+        }
+        return bytes;
+    }
+}

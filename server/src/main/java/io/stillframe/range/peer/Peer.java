@@ -1,0 +1,43 @@
+package io.stillframe.range.peer;
+
+import io.stillframe.raft.Promises;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What this node knows of another. Only {@link #held} is read off the range loop. */
+final class Peer {
+    /** A promise from the peer, good until a time on this node's monotonic clock. */
+    record Held(long epoch, long untilNanos) {}
+
+    final int id;
+
+    volatile Held held = new Held(Promises.NO_EPOCH, 0);
+
+    /** The epoch that replicas were last told of, so that they hear of each change once. */
+    long announcedEpoch = Promises.NO_EPOCH;
+
+    long givenEpoch = Promises.NO_EPOCH;
+    long givenUntilNanos;
+
+    long incarnation;
+
+    /** Whether the peer has confirmed, since this node started, that it never saw more than this disk holds. */
+    boolean vouched;
+
+    boolean sharesRanges;
+    boolean asksForHeartbeats;
+    boolean refusesLeases;
+
+    /** The peer's wall clock minus this node's monotonic one. Meaningful while a promise to the peer lasts. */
+    long wallOffsetNanos;
+
+    final List<PeerMessage> unsent = new ArrayList<>();
+    long unsentBytes;
+    long sentBytes;
+    long confirmedBytes;
+    long receivedBytes;
+
+    Peer(int id) {
+        this.id = id;
+    }
+}

@@ -1,0 +1,112 @@
+package io.stillframe.range.peer;
+
+import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.ByteWriter;
+import io.stillframe.protocol.Codec;
+import io.stillframe.range.peer.PeerMessage.CopyOffer;
+import io.stillframe.range.peer.PeerMessage.CopyPart;
+import io.stillframe.range.peer.PeerMessage.CopyReply;
+import io.stillframe.range.peer.PeerMessage.ForRaft;
+import io.stillframe.range.peer.PeerMessage.ForRange;
+import io.stillframe.range.peer.PeerMessage.FreezeRequest;
+import io.stillframe.range.peer.PeerMessage.Frozen;
+import io.stillframe.range.peer.PeerMessage.Heartbeat;
+import io.stillframe.range.peer.PeerMessage.Obsolete;
+import io.stillframe.range.peer.PeerMessage.Promise;
+import io.stillframe.range.peer.PeerMessage.SealRequest;
+import io.stillframe.range.peer.PeerMessage.Thawed;
+import io.stillframe.range.peer.PeerMessage.Verdict;
+
+/** The binary form of {@link PeerFrame}. */
+public final class PeerCodec {
+    private static final Verdict[] VERDICTS = Verdict.values();
+
+    private PeerCodec() {}
+
+    public static void write(ByteWriter out, PeerFrame frame) {
+        out.writeVarint(frame.from()).writeLong(frame.incarnation()).writeLong(frame.clock());
+        out.writeVarint(frame.logPosition()).writeVarint(frame.sentBytes()).writeVarint(frame.receivedBytes());
+        out.writeList(frame.messages(), PeerCodec::writeMessage);
+    }
+
+    public static PeerFrame read(byte[] bytes) {
+        ByteReader in = new ByteReader(bytes);
+        return new PeerFrame(
+                in.readInt(),
+                in.readLong(),
+                in.readLong(),
+                in.readVarint(),
+                in.readVarint(),
+                in.readVarint(),
+                in.readList(PeerCodec::readMessage));
+    }
+
+    private static void writeMessage(ByteWriter out, PeerMessage message) {
+        switch (message) {
+            case ForRange forRange -> writeForRange(out.writeByte(1).writeVarint(forRange.rangeId()), forRange);
+            case Heartbeat beat -> {
+                out.writeByte(2).writeLong(beat.sentNanos()).writeLong(beat.wallNanos());
+                out.writeBoolean(beat.sharesRanges()).writeBoolean(beat.refusesLeases());
+            }
+            case Promise promise -> {
+                out.writeByte(3).writeLong(promise.incarnation()).writeLong(promise.sentNanos());
+                out.writeLong(promise.epoch()).writeVarint(promise.witnessed());
+            }
+        }
+    }
+
+    private static PeerMessage readMessage(ByteReader in) {
+        return switch (in.readByte()) {
+            case 1 -> readForRange(in, in.readVarint());
+            case 2 -> new Heartbeat(in.readLong(), in.readLong(), in.readBoolean(), in.readBoolean());
+            case 3 -> new Promise(in.readLong(), in.readLong(), in.readLong(), in.readVarint());
+            default -> throw ByteReader.malformed("unknown node message");
+        };
+    }
+
+    private static void writeForRange(ByteWriter out, ForRange message) {
+        switch (message) {
+            case ForRaft raft -> RaftCodec.write(out.writeByte(1), raft.message());
+            case Obsolete obsolete -> Codec.writeRangeDescriptor(out.writeByte(2), obsolete.current());
+            case SealRequest seal -> out.writeByte(3).writeLong(seal.timestamp());
+            case FreezeRequest request -> {
+                out.writeByte(4).writeVarint(request.generation()).writeVarint(request.leftId());
+                out.writeVarint(request.leftGeneration()).writeBoolean(request.freeze());
+            }
+            case Frozen frozen -> {
+                out.writeByte(5).writeVarint(frozen.rightId()).writeVarint(frozen.rightGeneration());
+                out.writeVarint(frozen.index()).writeLong(frozen.timestamp());
+            }
+            case Thawed thawed -> out.writeByte(6).writeVarint(thawed.rightId()).writeVarint(thawed.rightGeneration());
+            case CopyOffer offer -> {
+                out.writeByte(7).writeLong(offer.copyId());
+                out.writeBytes(offer.state()).writeLong(offer.gcThreshold());
+            }
+            case CopyPart part -> {
+                out.writeByte(8).writeLong(part.copyId()).writeVarint(part.number());
+                out.writeList(part.versions(), ByteWriter::writeVersion).writeBoolean(part.last());
+            }
+            case CopyReply reply -> {
+                out.writeByte(9).writeLong(reply.copyId()).writeVarint(reply.number());
+                out.writeByte(reply.verdict().ordinal());
+            }
+        }
+    }
+
+    private static ForRange readForRange(ByteReader in, long id) {
+        return switch (in.readByte()) {
+            case 1 -> new ForRaft(id, RaftCodec.read(in));
+            case 2 -> new Obsolete(id, Codec.readRangeDescriptor(in));
+            case 3 -> new SealRequest(id, in.readLong());
+            case 4 -> new FreezeRequest(id, in.readVarint(), in.readVarint(), in.readVarint(), in.readBoolean());
+            case 5 -> new Frozen(id, in.readVarint(), in.readVarint(), in.readVarint(), in.readLong());
+            case 6 -> new Thawed(id, in.readVarint(), in.readVarint());
+            case 7 -> new CopyOffer(id, in.readLong(), in.readBytes(), in.readLong());
+            case 8 ->
+                new CopyPart(
+                        id, in.readLong(), in.readVarint(), in.readList(ByteReader::readVersion), in.readBoolean());
+            case 9 -> new CopyReply(id, in.readLong(), in.readVarint(), in.readEnum(VERDICTS));
+            default -> throw ByteReader.malformed("unknown range message");
+        };
+    }
+}

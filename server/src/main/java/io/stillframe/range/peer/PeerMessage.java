@@ -1,0 +1,62 @@
+package io.stillframe.range.peer;
+
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Version;
+import io.stillframe.raft.RaftMessage;
+import java.util.List;
+
+/** What one node tells another. Any message may be lost or late. */
+public sealed interface PeerMessage {
+    /**
+     * Asks for a promise.
+     *
+     * @param sharesRanges whether the sender has a range with the receiver; if neither has, both fall silent
+     */
+    record Heartbeat(long sentNanos, long wallNanos, boolean sharesRanges, boolean refusesLeases)
+            implements PeerMessage {}
+
+    /**
+     * Answers a heartbeat, whose sender and time it echoes.
+     *
+     * @param witnessed the furthest that the heartbeat's sender is known to have written its log
+     */
+    record Promise(long incarnation, long sentNanos, long epoch, long witnessed) implements PeerMessage {}
+
+    /** A message about one range. */
+    sealed interface ForRange extends PeerMessage {
+        long rangeId();
+    }
+
+    record ForRaft(long rangeId, RaftMessage message) implements ForRange {}
+
+    /** Tells a node that the range goes on without it. */
+    record Obsolete(long rangeId, RangeDescriptor current) implements ForRange {}
+
+    /** Asks the leader for an entry stamped at or after the timestamp. */
+    record SealRequest(long rangeId, long timestamp) implements ForRange {}
+
+    /** Asks the right range of a merge, if it is still at this generation, to freeze or else to thaw. */
+    record FreezeRequest(long rangeId, long generation, long leftId, long leftGeneration, boolean freeze)
+            implements ForRange {}
+
+    /** Tells the left range that all of the right one's replicas know of its freeze. */
+    record Frozen(long rangeId, long rightId, long rightGeneration, long index, long timestamp) implements ForRange {}
+
+    /** Tells the left range that the right one is not frozen at this generation, and never will be. */
+    record Thawed(long rangeId, long rightId, long rightGeneration) implements ForRange {}
+
+    /** Offers a replica's encoded state; it is part 0 of the copy. */
+    record CopyOffer(long rangeId, long copyId, byte[] state, long gcThreshold) implements ForRange {}
+
+    record CopyPart(long rangeId, long copyId, long number, List<Version> versions, boolean last) implements ForRange {}
+
+    /** Answers the offer or part with this number. */
+    record CopyReply(long rangeId, long copyId, long number, Verdict verdict) implements ForRange {}
+
+    enum Verdict {
+        SEND_NEXT,
+        /** The receiver has the offered state, or the entries that lead to it. */
+        UP_TO_DATE,
+        REFUSED
+    }
+}

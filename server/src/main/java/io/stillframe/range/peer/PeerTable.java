@@ -1,0 +1,35 @@
+package io.stillframe.range.peer;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Every peer heard of since this node started. None is dropped, since its vouching must be asked for only once. */
+final class PeerTable {
+    private final List<Peer> all = new ArrayList<>();
+    private volatile @Nullable Peer[] byId = new Peer[0];
+
+    /** Any thread. */
+    @Nullable
+    Peer find(int node) {
+        @Nullable Peer[] peers = byId;
+        return node < peers.length ? peers[node] : null;
+    }
+
+    Peer get(int node) {
+        Peer peer = find(node);
+        if (peer == null) {
+            peer = new Peer(node);
+            all.add(peer);
+            @Nullable Peer[] peers = Arrays.copyOf(byId, Math.max(byId.length, node + 1));
+            peers[node] = peer;
+            byId = peers;
+        }
+        return peer;
+    }
+
+    List<Peer> all() {
+        return all;
+    }
+}

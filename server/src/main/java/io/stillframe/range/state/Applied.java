@@ -1,0 +1,17 @@
+package io.stillframe.range.state;
+
+import io.stillframe.protocol.Response;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a run of one range's entries did.
+ *
+ * @param outcomes one for each entry
+ * @param born the right half, if the last entry was a split
+ */
+public record Applied(
+        RangeShape shape,
+        LogPosition position,
+        List<Response> outcomes,
+        @Nullable RangeState born) {}

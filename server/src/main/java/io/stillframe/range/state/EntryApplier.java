@@ -1,0 +1,197 @@
+package io.stillframe.range.state;
+
+import static io.stillframe.runtime.Invariants.check;
+import static java.util.Objects.requireNonNull;
+
+import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import io.stillframe.raft.Entry;
+import io.stillframe.raft.Membership;
+import io.stillframe.storage.Store;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Applies one {@link ApplyTask} to its range's state and to a batch. */
+final class EntryApplier {
+    /** The keys left the range, or it froze, after the entry was proposed. */
+    private static final Response NOT_SERVED = new Response.Redirect(null);
+
+    private final ApplyTask task;
+    private final RangeState state;
+    private final Store.Batch batch;
+    private final Journal journal;
+    private @Nullable RangeState born;
+    private long timestamp;
+
+    EntryApplier(ApplyTask task, Store.Batch batch, Journal journal) {
+        this.task = task;
+        this.state = task.state();
+        this.batch = batch;
+        this.journal = journal;
+    }
+
+    Applied run() {
+        List<Response> outcomes = new ArrayList<>(task.entries().size());
+        for (Entry entry : task.entries()) {
+            check(entry.index() == state.applied.index() + 1, "entries are applied in order");
+            check(entry.timestamp() > state.applied.timestamp(), "timestamps rise in log order");
+            state.applied = LogPosition.of(entry);
+            timestamp = entry.timestamp();
+            outcomes.add(apply(entry));
+        }
+        state.sessions.sweep(timestamp);
+        return new Applied(state.shape, state.applied, outcomes, born);
+    }
+
+    private Response apply(Entry entry) {
+        switch (entry.kind()) {
+            case EMPTY -> {}
+            case MEMBERSHIP -> state.shape = state.shape.with(Membership.decode(entry.payload()));
+            case DATA, CONTROL -> {
+                return apply(Command.decode(entry.payload()));
+            }
+        }
+        return done();
+    }
+
+    private Response apply(Command command) {
+        switch (command) {
+            case Command.Client(Request request) -> {
+                return serve(request);
+            }
+            case Command.SetRows(List<Version> rows) -> MetaRows.write(rows, batch);
+            case Command.Split split -> split(split);
+            case Command.TakeRole(MergeRole role) -> takeRole(role);
+            case Command.Merge _ -> merge(requireNonNull(task.absorbed()));
+        }
+        return done();
+    }
+
+    private Response serve(Request request) {
+        Span span = state.shape.span();
+        if (state.shape.isFrozen() || !span.contains(request.routingKey())) {
+            return NOT_SERVED;
+        }
+        Fences fences = state.shape.fences();
+        return switch (request) {
+            case Request.Attempt attempt -> write(attempt);
+            case Request.Load load -> load(load);
+            case Request.Fence fence -> setFences(fences.raise(fence.job(), span.intersect(fence.span()), timestamp));
+            case Request.Unfence lift ->
+                setFences(fences.lift(lift.job(), span.intersect(lift.span()), lift.visibleAt()));
+            case Request.Get _, Request.Scan _, Request.Time _ ->
+                throw new IllegalStateException("reads are not logged");
+        };
+    }
+
+    private Response write(Request.Attempt attempt) {
+        Response screened = state.sessions.screen(attempt, timestamp);
+        if (screened != null) {
+            return screened;
+        }
+        if (isFenced(attempt.write())) {
+            return Fences.REFUSAL;
+        }
+        Response outcome = WriteEvaluator.apply(attempt.write(), timestamp, batch);
+        Receipt receipt = Receipt.of(attempt, outcome);
+        state.sessions.add(receipt, timestamp);
+        journal.addReceipt(state, receipt);
+        return outcome;
+    }
+
+    private boolean isFenced(Write write) {
+        Fences fences = state.shape.fences();
+        for (Step step : write.steps()) {
+            if (fences.hide(step.key(), Request.LATEST)) {
+                return true;
+            }
+        }
+        for (Condition condition : write.conditions()) {
+            if (fences.hide(condition.key(), Request.LATEST)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Loads the rows that lie in this range. The reply's span tells the sender which those were. */
+    private Response load(Request.Load load) {
+        Span span = state.shape.span();
+        Fences fences = state.shape.fences();
+        List<Version> rows =
+                load.rows().stream().takeWhile(row -> span.endsAfter(row.key())).toList();
+        if (!rows.stream().allMatch(row -> fences.admitLoad(load.job(), row.key()))) {
+            return Fences.REFUSAL;
+        }
+        for (Version row : rows) {
+            batch.put(new Version(row.key(), timestamp, row.value()));
+        }
+        return done();
+    }
+
+    private Response setFences(@Nullable Fences fences) {
+        if (fences == null) {
+            return Fences.REFUSAL;
+        }
+        state.shape = state.shape.with(fences);
+        return done();
+    }
+
+    private void split(Command.Split split) {
+        RangeShape whole = state.shape;
+        Span span = whole.span();
+        Membership members = whole.membership();
+        check(span.contains(split.key()) && whole.merge() instanceof MergeRole.None, "a split is valid");
+        if (split.key().equals(span.start())) {
+            state.shape = whole.next(whole.id(), whole.generation(), span, members, true);
+            return;
+        }
+        boolean pinned = whole.descriptor().pinned();
+        state.shape = whole.next(whole.id(), whole.generation(), span.withEnd(split.key()), members, pinned);
+        RangeShape right =
+                whole.next(split.rightId(), whole.generation(), span.withStart(split.key()), members, split.pinned());
+        born = new RangeState(right, LogPosition.first(timestamp), new Sessions());
+        born.sessions.addAll(state.sessions, timestamp);
+    }
+
+    /** Freezing keeps the generation that the left range asked for. Any other step outdates requests still in flight. */
+    private void takeRole(MergeRole role) {
+        if (role instanceof MergeRole.Frozen frozen) {
+            long index = state.applied.index();
+            state.shape =
+                    state.shape.with(new MergeRole.Frozen(frozen.leftId(), frozen.leftGeneration(), index, timestamp));
+        } else {
+            state.shape = state.shape.renewed().with(role);
+        }
+    }
+
+    private void merge(RangeState right) {
+        RangeShape left = state.shape;
+        check(
+                right.shape.isFrozen()
+                        && left.span().end().equals(right.shape.span().start()),
+                "a merge is valid");
+        check(timestamp > right.shape.sealedAt(right.applied), "a merge is stamped above the freeze");
+        long generation = Math.max(left.generation(), right.shape.generation());
+        Span span = left.span().withEnd(right.shape.span().end());
+        state.shape = left.with(MergeRole.NONE)
+                .with(left.fences().plus(right.shape.fences()))
+                .next(
+                        left.id(),
+                        generation,
+                        span,
+                        left.membership(),
+                        left.descriptor().pinned());
+        state.sessions.addAll(right.sessions, timestamp);
+    }
+
+    private Response done() {
+        return new Response.Done(timestamp, state.shape.span());
+    }
+}

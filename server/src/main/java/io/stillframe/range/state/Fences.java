@@ -1,0 +1,132 @@
+package io.stillframe.range.state;
+
+import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.ByteWriter;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The restores that hold, or once held, parts of a range. A lifted fence is kept, both to refuse reads from the middle
+ * of its restore and to refuse that job's late requests. A job cancels itself by taking over as its negative.
+ */
+public final class Fences {
+    public static final Fences NONE = new Fences(List.of());
+    public static final Response.Failure REFUSAL = new Response.Failure(
+            ErrorCode.RESTORING, "these keys are being restored, or were at that timestamp; see `stillframe job list`");
+
+    private static final long STANDING = Long.MAX_VALUE;
+
+    private record Fence(long job, Span span, long since, long until) {
+        boolean stands() {
+            return until == STANDING;
+        }
+
+        boolean hides(long asOf, long reader) {
+            if (asOf == Request.LATEST) {
+                return stands() && job != reader;
+            }
+            return since <= asOf && asOf < until && job != reader;
+        }
+    }
+
+    private final List<Fence> fences;
+
+    private Fences(List<Fence> fences) {
+        this.fences = fences;
+    }
+
+    /** Whether a client may not read the key at this timestamp, or write it if the timestamp is the latest. */
+    public boolean hide(Key key, long asOf) {
+        for (Fence fence : fences) {
+            if (fence.hides(asOf, Request.NO_JOB) && fence.span().contains(key)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public boolean hide(Span span, long asOf, long reader) {
+        return fences.stream()
+                .anyMatch(fence -> fence.hides(asOf, reader) && fence.span().overlaps(span));
+    }
+
+    boolean admitLoad(long job, Key key) {
+        for (Fence fence : fences) {
+            if (fence.job() == job && fence.stands() && fence.span().contains(key)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Null if another job's fence is in the way, or this job's was lifted or taken over. */
+    @Nullable
+    Fences raise(long job, Span span, long timestamp) {
+        List<Fence> result = new ArrayList<>();
+        for (Fence fence : fences) {
+            boolean sameJob = Math.abs(fence.job()) == Math.abs(job);
+            if (!fence.span().overlaps(span) || (!sameJob && !fence.stands())) {
+                result.add(fence);
+            } else if (sameJob && fence.stands() && job <= fence.job()) {
+                result.add(new Fence(job, fence.span(), fence.since(), STANDING));
+            } else {
+                return null;
+            }
+        }
+        return covering(result, new Fence(job, span, timestamp, STANDING));
+    }
+
+    /** Null if the job's fence was taken over. */
+    @Nullable
+    Fences lift(long job, Span span, long visibleAt) {
+        List<Fence> result = new ArrayList<>();
+        for (Fence fence : fences) {
+            boolean concerned = fence.stands() && fence.span().overlaps(span);
+            if (concerned && fence.job() == -job) {
+                return null;
+            }
+            result.add(
+                    concerned && fence.job() == job ? new Fence(job, fence.span(), fence.since(), visibleAt) : fence);
+        }
+        return covering(result, new Fence(job, span, 0, 0));
+    }
+
+    private static Fences covering(List<Fence> fences, Fence wanted) {
+        boolean covered = fences.stream()
+                .anyMatch(fence -> fence.job() == wanted.job() && fence.span().contains(wanted.span()));
+        if (!covered) {
+            fences.add(wanted);
+        }
+        return new Fences(fences);
+    }
+
+    Fences within(Span span) {
+        return new Fences(fences.stream()
+                .filter(fence -> fence.span().overlaps(span))
+                .map(fence -> new Fence(fence.job(), fence.span().intersect(span), fence.since(), fence.until()))
+                .toList());
+    }
+
+    Fences plus(Fences other) {
+        List<Fence> both = new ArrayList<>(fences);
+        both.addAll(other.fences);
+        return new Fences(both);
+    }
+
+    static Fences read(ByteReader in) {
+        return new Fences(in.readList(_ -> new Fence(in.readLong(), in.readSpan(), in.readLong(), in.readLong())));
+    }
+
+    void write(ByteWriter out) {
+        out.writeList(fences, (_, fence) -> {
+            out.writeLong(fence.job()).writeSpan(fence.span());
+            out.writeLong(fence.since()).writeLong(fence.until());
+        });
+    }
+}

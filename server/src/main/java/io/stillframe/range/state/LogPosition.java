@@ -1,0 +1,28 @@
+package io.stillframe.range.state;
+
+import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.ByteWriter;
+import io.stillframe.raft.Entry;
+import io.stillframe.raft.Raft;
+
+/** The last entry that a replica has applied. */
+public record LogPosition(long index, long term, long timestamp) {
+    public static final LogPosition NONE = new LogPosition(0, 0, 0);
+
+    /** Where a new range's log begins. Its writes are stamped above the timestamp. */
+    public static LogPosition first(long timestamp) {
+        return new LogPosition(1, Raft.FIRST_TERM, timestamp);
+    }
+
+    static LogPosition of(Entry entry) {
+        return new LogPosition(entry.index(), entry.term(), entry.timestamp());
+    }
+
+    static LogPosition read(ByteReader in) {
+        return new LogPosition(in.readVarint(), in.readVarint(), in.readLong());
+    }
+
+    void write(ByteWriter out) {
+        out.writeVarint(index).writeVarint(term).writeLong(timestamp);
+    }
+}

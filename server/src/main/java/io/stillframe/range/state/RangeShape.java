@@ -1,0 +1,78 @@
+package io.stillframe.range.state;
+
+import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.ByteWriter;
+import io.stillframe.protocol.Codec;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Span;
+import io.stillframe.raft.Membership;
+
+/** The part of a range's state that seldom changes. Each change makes a new object, so identity shows a change. */
+public record RangeShape(RangeDescriptor descriptor, MergeRole merge, Fences fences) {
+    public static RangeShape of(RangeDescriptor descriptor) {
+        return new RangeShape(descriptor, MergeRole.NONE, Fences.NONE);
+    }
+
+    public long id() {
+        return descriptor.id();
+    }
+
+    public long generation() {
+        return descriptor.generation();
+    }
+
+    public Span span() {
+        return descriptor.span();
+    }
+
+    public Membership membership() {
+        return new Membership(descriptor.voters(), descriptor.learners());
+    }
+
+    public boolean isFrozen() {
+        return merge instanceof MergeRole.Frozen;
+    }
+
+    /**
+     * The timestamp up to which the data is final. A frozen range's later entries do not count: its keys may already
+     * be taking writes, at lower timestamps, in the range that it merged into.
+     */
+    public long sealedAt(LogPosition applied) {
+        return merge instanceof MergeRole.Frozen frozen ? frozen.timestamp() : applied.timestamp();
+    }
+
+    RangeShape with(MergeRole newMerge) {
+        return new RangeShape(descriptor, newMerge, fences);
+    }
+
+    RangeShape with(Fences newFences) {
+        return new RangeShape(descriptor, merge, newFences);
+    }
+
+    /** The next generation, with these members. */
+    RangeShape with(Membership members) {
+        return next(id(), generation(), span(), members, descriptor.pinned());
+    }
+
+    /** The next generation, otherwise the same. */
+    RangeShape renewed() {
+        return with(membership());
+    }
+
+    /** The generation after the given one, with the fences that lie in the new span. */
+    RangeShape next(long newId, long afterGeneration, Span newSpan, Membership members, boolean pinned) {
+        RangeDescriptor next =
+                new RangeDescriptor(newId, afterGeneration + 1, newSpan, members.voters(), members.learners(), pinned);
+        return new RangeShape(next, merge, fences.within(newSpan));
+    }
+
+    static RangeShape read(ByteReader in) {
+        return new RangeShape(Codec.readRangeDescriptor(in), MergeRole.read(in), Fences.read(in));
+    }
+
+    void write(ByteWriter out) {
+        Codec.writeRangeDescriptor(out, descriptor);
+        merge.write(out);
+        fences.write(out);
+    }
+}

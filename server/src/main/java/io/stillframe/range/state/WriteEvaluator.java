@@ -1,0 +1,148 @@
+package io.stillframe.range.state;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.StepResult;
+import io.stillframe.protocol.StepResult.Status;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import io.stillframe.storage.Store;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Works out one write's conditions and steps, and puts the versions that result into a batch. */
+final class WriteEvaluator {
+    private static final List<StepResult> ONE_STEP_DONE = List.of(StepResult.DONE);
+    private static final int INTEGER_BYTES_MAX = 20;
+
+    private final Store.Batch batch;
+    private final long timestamp;
+    private final Map<Key, Version> changed = new LinkedHashMap<>();
+    private long returnedBytes;
+
+    private WriteEvaluator(Store.Batch batch, long timestamp) {
+        this.batch = batch;
+        this.timestamp = timestamp;
+    }
+
+    static Response apply(Write write, long timestamp, Store.Batch batch) {
+        for (Condition condition : write.conditions()) {
+            if (!holds(condition, batch.latest(condition.key()))) {
+                return new Response.Written(timestamp, false, List.of());
+            }
+        }
+        if (write.steps().size() == 1 && write.steps().getFirst() instanceof Step.Set set && isBlind(set)) {
+            batch.put(new Version(set.key(), timestamp, set.value()));
+            return new Response.Written(timestamp, true, ONE_STEP_DONE);
+        }
+        return new WriteEvaluator(batch, timestamp).applySteps(write);
+    }
+
+    /** A delete and no version at all must look alike here, since GC removes deletes at each node's own pace. */
+    private static boolean holds(Condition condition, Version latest) {
+        return switch (condition) {
+            case Condition.HasVersion wanted -> wanted.timestamp() == (latest.isLive() ? latest.timestamp() : 0);
+            case Condition.UnchangedSince _ -> throw new IllegalStateException("the leader resolves this condition");
+        };
+    }
+
+    private static boolean isBlind(Step.Set set) {
+        return set.when() == Step.When.ALWAYS && !set.returnPrevious();
+    }
+
+    private Response applySteps(Write write) {
+        List<StepResult> results = new ArrayList<>(write.steps().size());
+        for (Step step : write.steps()) {
+            StepResult result = applyStep(step);
+            if (!write.continueOnError() && result.status() == Status.NOT_AN_INTEGER) {
+                return new Response.Failure(ErrorCode.ERR, "value is not an integer or out of range");
+            }
+            if (!write.continueOnError() && result.status() == Status.OVERFLOW) {
+                return new Response.Failure(ErrorCode.ERR, "increment or decrement would overflow");
+            }
+            byte[] returned = result.value();
+            returnedBytes += returned == null ? 0 : returned.length;
+            if (returnedBytes > Limits.REQUEST_BYTES_MAX) {
+                return new Response.Failure(
+                        ErrorCode.TOOLARGE, "the reply would exceed 16 MiB; read fewer keys at once");
+            }
+            results.add(result);
+        }
+        changed.values().forEach(batch::put);
+        return new Response.Written(timestamp, true, results);
+    }
+
+    private StepResult applyStep(Step step) {
+        return switch (step) {
+            case Step.Read read -> new StepResult(Status.DONE, valueOf(read.key()));
+            case Step.Increment increment -> increment(increment);
+            case Step.Set set -> set(set);
+        };
+    }
+
+    private StepResult set(Step.Set set) {
+        byte[] previous = isBlind(set) ? null : valueOf(set.key());
+        boolean wanted = switch (set.when()) {
+            case ALWAYS -> true;
+            case IF_ABSENT -> previous == null;
+            case IF_PRESENT -> previous != null;
+            case IF_EQUAL -> previous != null && Arrays.equals(previous, set.expected());
+        };
+        if (wanted) {
+            change(set.key(), set.value());
+        }
+        return new StepResult(wanted ? Status.DONE : Status.SKIPPED, set.returnPrevious() ? previous : null);
+    }
+
+    private StepResult increment(Step.Increment increment) {
+        OptionalLong current = parseInteger(valueOf(increment.key()));
+        if (current.isEmpty()) {
+            return new StepResult(Status.NOT_AN_INTEGER, null);
+        }
+        try {
+            long sum = Math.addExact(current.getAsLong(), increment.delta());
+            byte[] value = Long.toString(sum).getBytes(US_ASCII);
+            change(increment.key(), value);
+            return new StepResult(Status.DONE, value);
+        } catch (ArithmeticException overflow) {
+            return new StepResult(Status.OVERFLOW, null);
+        }
+    }
+
+    /** Only the plain spelling counts, as in Redis: no plus sign, spaces or leading zeros. */
+    private static OptionalLong parseInteger(byte @Nullable [] value) {
+        if (value == null) {
+            return OptionalLong.of(0);
+        }
+        if (value.length > INTEGER_BYTES_MAX) {
+            return OptionalLong.empty();
+        }
+        String text = new String(value, US_ASCII);
+        try {
+            long number = Long.parseLong(text);
+            return Long.toString(number).equals(text) ? OptionalLong.of(number) : OptionalLong.empty();
+        } catch (NumberFormatException notANumber) {
+            return OptionalLong.empty();
+        }
+    }
+
+    private byte @Nullable [] valueOf(Key key) {
+        Version version = changed.get(key);
+        return (version == null ? batch.latest(key) : version).value();
+    }
+
+    private void change(Key key, byte @Nullable [] value) {
+        changed.put(key, new Version(key, timestamp, value));
+    }
+}
