@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  * Permit} that lets it open a snapshot. An export that queued while it held a range would block a split, and every
  * write behind that split; here it has no means to get hold of anything before its turn.
  *
- * <p>A slot lasts until the page has been written out, so slots times the page size bounds the memory in pages. Jobs
+ * <p>A slot lasts until the page has been compressed, so slots times the page size bounds the memory in pages. Jobs
  * take turns page by page, so a short job never waits for a long one to end.
  */
 public final class Admission implements AutoCloseable {
-    /** What is done with one page. It runs on a worker, and may wait for the disk and the destination. */
+    /** What is done with one page. It runs on a worker, and may wait for the disk but never for the destination. */
     public interface PageWork<T> {
         T run(Permit permit) throws Exception;
     }
@@ -66,12 +66,14 @@ public final class Admission implements AutoCloseable {
         return waiter.result();
     }
 
-    /** Cancels the job's pages that are still waiting. */
-    public void withdraw(long job) {
-        Deque<Waiter<?>> waiters = turns.remove(job);
-        if (waiters != null) {
-            waiters.forEach(waiter -> waiter.result().cancel(false));
+    /** Takes a page out of the queue, so that it never completes. False if it has already been admitted. */
+    public boolean withdraw(long job, CompletableFuture<?> page) {
+        Deque<Waiter<?>> waiters = turns.get(job);
+        boolean found = waiters != null && waiters.removeIf(waiter -> waiter.result() == page);
+        if (waiters != null && waiters.isEmpty()) {
+            turns.remove(job);
         }
+        return found;
     }
 
     /** Takes effect at once, also for pages that are waiting. */
@@ -106,9 +108,10 @@ public final class Admission implements AutoCloseable {
                 : limits.bytesPerSecond();
     }
 
-    /** Whether the job has a page in the queue. */
-    public boolean isWaiting(long job) {
-        return turns.containsKey(job);
+    /** The job's pages in the queue. */
+    public int waiting(long job) {
+        Deque<Waiter<?>> waiters = turns.get(job);
+        return waiters == null ? 0 : waiters.size();
     }
 
     /** Whether the queue is held up by the rate, with a slot free. */

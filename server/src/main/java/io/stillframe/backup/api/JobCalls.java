@@ -2,6 +2,7 @@ package io.stillframe.backup.api;
 
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,11 @@ public final class JobCalls {
 
     /** A cancelled restore still shows as running until it has erased its rows. */
     public record CancelJob(long job) implements Call<JobInfo> {}
+
+    public record ShowCoverage(long job) implements Call<Coverage> {}
+
+    /** The spans that an unfinished job has checkpointed, in order and joined. Empty once the job has ended. */
+    public record Coverage(List<Span> done) {}
 
     public record ListJobs() implements Call<JobList> {}
 

@@ -1,7 +1,6 @@
 package io.stillframe.backup.api;
 
-import com.fasterxml.jackson.annotation.JsonFormat;
-import com.fasterxml.jackson.annotation.JsonFormat.Shape;
+import io.stillframe.protocol.Timestamp;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param error why the job failed
  * @param id the backup's name in its collection, once it is complete
  * @param versions versions exported or restored so far
- * @param bytes bytes written to, or read from, the collection so far
+ * @param bytes bytes stored in the collection so far; for other jobs than backups, the same as {@code doneBytes}
  * @param scannedBytes bytes read from the nodes' storage so far
  * @param fingerprint the result of a complete fingerprint job, whose {@code keys} counts the live keys
  * @param schedule the schedule that started the job
@@ -28,9 +27,9 @@ public record JobInfo(
         JobKind kind,
         JobState state,
         @Nullable String uri,
-        @JsonFormat(shape = Shape.STRING) long from,
-        @JsonFormat(shape = Shape.STRING) long asOf,
-        @JsonFormat(shape = Shape.STRING) long startedAt,
+        @Timestamp long from,
+        @Timestamp long asOf,
+        @Timestamp long startedAt,
         double elapsedSeconds,
         long doneBytes,
         double progress,

@@ -1,8 +1,7 @@
 package io.stillframe.backup.api;
 
-import com.fasterxml.jackson.annotation.JsonFormat;
-import com.fasterxml.jackson.annotation.JsonFormat.Shape;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Timestamp;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +46,9 @@ public final class ScheduleCalls {
             String full,
             @Nullable String incremental,
             long keepSeconds,
-            @JsonFormat(shape = Shape.STRING) long nextFull,
-            @JsonFormat(shape = Shape.STRING) long nextIncremental,
-            @JsonFormat(shape = Shape.STRING) long lastSuccess,
+            @Timestamp long nextFull,
+            @Timestamp long nextIncremental,
+            @Timestamp long lastSuccess,
             List<Long> running,
             @Nullable String missed) {}
 }

@@ -1,0 +1,142 @@
+package io.stillframe.backup;
+
+import io.stillframe.archive.Destination;
+import io.stillframe.backup.admission.Admission;
+import io.stillframe.backup.admission.ExportLimits;
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.backup.export.DestinationCheck;
+import io.stillframe.backup.export.Exporter;
+import io.stillframe.backup.jobs.Coordinator;
+import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.restore.Loader;
+import io.stillframe.backup.schedule.Scheduler;
+import io.stillframe.backup.work.Archives;
+import io.stillframe.backup.work.Assignment;
+import io.stillframe.backup.work.Blocking;
+import io.stillframe.backup.work.Work;
+import io.stillframe.backup.work.WorkHost;
+import io.stillframe.backup.work.Worker;
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.NodeStatus;
+import io.stillframe.meta.Setting;
+import io.stillframe.meta.Settings;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.range.Ranges;
+import io.stillframe.runtime.Environment;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+
+/** One node's part in backups: its exports and loads and, while it leads the metadata group, the jobs themselves. */
+public final class BackupService implements AutoCloseable {
+    /** Pages have threads of their own, so that a hung destination cannot keep other jobs from reading. */
+    private static final int PAGE_THREADS = 8;
+
+    private static final int TRANSFER_THREADS = 12;
+    private static final int COORDINATOR_THREADS = 6;
+
+    private final Admission admission;
+    private final Exporter exporter;
+    private final Loader loader;
+    private final WorkHost work;
+
+    private BackupService(
+            Environment environment,
+            Cluster cluster,
+            Ranges ranges,
+            Function<Request, CompletableFuture<Response>> sender,
+            Function<String, Destination> destinations) {
+        Loop loop = cluster.loop();
+        Archives transfers = new Archives(
+                new Blocking(loop, environment.newWorkers("backup-transfer", TRANSFER_THREADS)), destinations);
+        Archives coordinating = new Archives(
+                new Blocking(loop, environment.newWorkers("backup-coordinator", COORDINATOR_THREADS)), destinations);
+        admission = new Admission(
+                loop, environment.newWorkers("export", PAGE_THREADS), ranges.sealedData(), limits(cluster.settings()));
+        exporter = new Exporter(ranges.sealedData(), admission, transfers, environment.newRandom());
+        loader = new Loader(transfers, sender);
+        work = new WorkHost(cluster, this::newWorker);
+        DestinationCheck.serve(cluster, transfers);
+        cluster.whenLeading(leader -> {
+            Term term = new Term(cluster, leader, coordinating, sender, ranges::now, environment.newRandom());
+            Scheduler.start(term, Coordinator.start(term));
+        });
+    }
+
+    /**
+     * Call this, and {@link #close()}, on the control loop.
+     *
+     * @param sender routes a request to its range's leader, as the client's {@code send} does
+     * @param destinations opens a collection's URI, such as {@code Destinations::open}
+     */
+    public static BackupService start(
+            Environment environment,
+            Cluster cluster,
+            Ranges ranges,
+            Function<Request, CompletableFuture<Response>> sender,
+            Function<String, Destination> destinations) {
+        BackupService service = new BackupService(
+                environment,
+                cluster,
+                ranges,
+                request -> Futures.on(cluster.loop(), sender.apply(request)),
+                destinations);
+        cluster.watchSettings(service::configure);
+        cluster.reportExports(() -> new NodeStatus.Exports(service.admission.running(), service.exporter.queued()));
+        acceptCalls(cluster);
+        return service;
+    }
+
+    /** Takes the time that a foreground write took, for the adaptive throttle. Any thread may call it; it never waits. */
+    public LongConsumer writeLatencyNanos() {
+        return admission::recordWriteLatency;
+    }
+
+    @Override
+    public void close() {
+        work.close();
+        admission.close();
+    }
+
+    private static void acceptCalls(Cluster cluster) {
+        cluster.forwardToLeader(JobCalls.CreateBackup.class, Role.ADMIN);
+        cluster.forwardToLeader(JobCalls.StartRestore.class, Role.ADMIN);
+        cluster.forwardToLeader(JobCalls.StartFingerprint.class, Role.ADMIN);
+        cluster.forwardToLeader(JobCalls.ShowJob.class, Role.ADMIN);
+        cluster.forwardToLeader(JobCalls.ShowCoverage.class, Role.ADMIN);
+        cluster.forwardToLeader(JobCalls.ListJobs.class, Role.ADMIN);
+        cluster.forwardToLeader(JobCalls.PauseJob.class, Role.ADMIN);
+        cluster.forwardToLeader(JobCalls.ResumeJob.class, Role.ADMIN);
+        cluster.forwardToLeader(JobCalls.CancelJob.class, Role.ADMIN);
+        cluster.forwardToLeader(ScheduleCalls.CreateSchedule.class, Role.ADMIN);
+        cluster.forwardToLeader(ScheduleCalls.DropSchedule.class, Role.ADMIN);
+        cluster.forwardToLeader(ScheduleCalls.ListSchedules.class, Role.ADMIN);
+    }
+
+    private Worker newWorker(Work kind, Assignment assignment) {
+        return switch (kind) {
+            case Work.Export export -> exporter.start(export, assignment);
+            case Work.Hash hash -> exporter.start(hash, assignment);
+            case Work.Load load -> loader.start(load, assignment);
+            case Work.Erase erase -> loader.start(erase, assignment);
+        };
+    }
+
+    private void configure(Settings settings) {
+        admission.configure(limits(settings));
+        loader.setRate(settings.get(Setting.RESTORE_RATE));
+    }
+
+    private static ExportLimits limits(Settings settings) {
+        return new ExportLimits(
+                settings.get(Setting.EXPORT_SLOTS),
+                settings.get(Setting.EXPORT_RATE),
+                Math.toIntExact(settings.get(Setting.EXPORT_PAGE_SIZE)),
+                settings.get(Setting.EXPORT_ADAPTIVE));
+    }
+}

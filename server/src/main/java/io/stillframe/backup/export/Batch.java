@@ -1,0 +1,69 @@
+package io.stillframe.backup.export;
+
+import io.stillframe.backup.work.Extent;
+import io.stillframe.backup.work.Output;
+import io.stillframe.backup.work.Totals;
+import io.stillframe.protocol.Version;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The pages, of any number of ranges, that become durable and are checkpointed together: for a backup, one file. */
+final class Batch {
+    /** With the time to store the file and commit the checkpoint, a crash costs well under ten seconds of work. */
+    private static final Duration AGE_MAX = Duration.ofSeconds(4);
+
+    private static final int EXTENTS_MAX = 100;
+
+    private final Sink sink;
+    private final long openedAtNanos;
+
+    /** What the latest run of consecutive pages covers. */
+    private @Nullable Extent open;
+
+    private int extents;
+    private Totals totals = Totals.NONE;
+
+    Batch(Sink sink, long nowNanos) {
+        this.sink = sink;
+        this.openedAtNanos = nowNanos;
+    }
+
+    /** Adds a page, which holds every selected version of the extent. */
+    void add(Extent extent, List<Version> versions, long scannedBytes) {
+        if (open != null && open.isFollowedBy(extent)) {
+            open = open.withEnd(extent.end());
+        } else {
+            endExtent();
+            open = extent;
+            extents++;
+        }
+        versions.forEach(sink::add);
+        totals = totals.plus(Totals.of(versions, scannedBytes));
+    }
+
+    boolean isEmpty() {
+        return extents == 0;
+    }
+
+    boolean isOld(long nowNanos) {
+        return nowNanos - openedAtNanos >= AGE_MAX.toNanos();
+    }
+
+    boolean isDue(long nowNanos) {
+        return sink.isFull() || extents >= EXTENTS_MAX || isOld(nowNanos);
+    }
+
+    /** May wait for the destination, and may be repeated after a failure. */
+    Output finish() {
+        endExtent();
+        return sink.finish(totals);
+    }
+
+    private void endExtent() {
+        if (open != null) {
+            sink.endExtent(open);
+            open = null;
+        }
+    }
+}

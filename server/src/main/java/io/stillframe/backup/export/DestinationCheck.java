@@ -1,0 +1,80 @@
+package io.stillframe.backup.export;
+
+import io.stillframe.archive.Archive;
+import io.stillframe.backup.work.Archives;
+import io.stillframe.backup.work.Location;
+import io.stillframe.backup.work.Trouble;
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.MetaLeader;
+import io.stillframe.meta.NodeStatus;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves that nodes see the same destination, by a mark that the coordinator left there. A directory that is not
+ * shared would otherwise give a manifest whose files lie on other machines. All nodes are asked before a backup
+ * starts, and each checks again before it writes.
+ */
+public final class DestinationCheck {
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    record FindMark(Location location, String backupId) implements Call<MarkSearch> {}
+
+    /** A node that cannot tell for now has nothing against the destination. */
+    record MarkSearch(@Nullable String objection) {}
+
+    private DestinationCheck() {}
+
+    public static void serve(Cluster cluster, Archives archives) {
+        cluster.handle(
+                FindMark.class,
+                Role.NODE,
+                call -> archives.call(call.location(), archive -> archive.isMarked(call.backupId()))
+                        .handle((marked, failure) -> new MarkSearch(
+                                failure == null ? (marked ? null : noMark(call.backupId())) : objection(failure))));
+    }
+
+    /** Fails if a live node finds something else at the location. */
+    public static CompletableFuture<Void> askAll(
+            Cluster cluster, MetaLeader leader, Location location, String backupId) {
+        FindMark call = new FindMark(location, backupId);
+        return Futures.all(leader.nodes().stream()
+                        .filter(NodeStatus::live)
+                        .map(node -> ask(cluster, node.id(), call))
+                        .toList())
+                .thenAccept(_ -> {});
+    }
+
+    /** Waits for the destination. A share may be unmounted for a while, so the failure is not final. */
+    public static void requireMark(Archive archive, String backupId) {
+        if (!archive.isMarked(backupId)) {
+            throw new StillframeException(ErrorCode.UNAVAILABLE, noMark(backupId));
+        }
+    }
+
+    private static CompletableFuture<Void> ask(Cluster cluster, int node, FindMark call) {
+        return cluster.call(node, call, TIMEOUT)
+                .exceptionally(_ -> new MarkSearch(null))
+                .thenAccept(search -> {
+                    if (search.objection() != null) {
+                        throw new StillframeException(ErrorCode.ERR, "node " + node + ": " + search.objection());
+                    }
+                });
+    }
+
+    private static @Nullable String objection(Throwable failure) {
+        Trouble trouble = Trouble.of(failure);
+        return trouble.fatal() ? trouble.reason() : null;
+    }
+
+    private static String noMark(String backupId) {
+        return "it does not see the destination that backup " + backupId
+                + " started in. Use a directory that all nodes share, or s3://";
+    }
+}

@@ -1,0 +1,163 @@
+package io.stillframe.backup.export;
+
+import io.stillframe.backup.admission.Admission;
+import io.stillframe.backup.work.Assignment;
+import io.stillframe.backup.work.Extent;
+import io.stillframe.backup.work.Trouble;
+import io.stillframe.backup.work.Worker;
+import io.stillframe.protocol.Span;
+import io.stillframe.storage.Selection;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One job's export on one node: a few {@link Lane}s, and the uploads of what they have read. */
+final class ExportWorker implements Worker {
+    /** A disk or a destination that takes longer over one page or file has stalled, and others should try. */
+    private static final Duration STALL = Duration.ofSeconds(20);
+
+    /** An idle range needs a round of replication to be sealed, so the next few are asked for early. */
+    private static final int SEALS_AHEAD = 64;
+
+    private final Exporter node;
+    private final Assignment assignment;
+    private final Selection selection;
+    private final Runnable onStop;
+    private final List<Lane> lanes = new ArrayList<>();
+
+    /** When each unanswered call to the destination began, oldest first. */
+    private final Deque<Long> callsSinceNanos = new ArrayDeque<>();
+
+    private @Nullable Supplier<Sink> sinks;
+    private int sealsAsked;
+
+    /** No extent is started until the sinks are ready. */
+    ExportWorker(
+            Exporter node,
+            Assignment assignment,
+            Selection selection,
+            CompletableFuture<Supplier<Sink>> readySinks,
+            Runnable onStop) {
+        this.node = node;
+        this.assignment = assignment;
+        this.selection = selection;
+        this.onStop = onStop;
+        watch(readySinks.thenAccept(ready -> sinks = ready));
+    }
+
+    @Override
+    public void advance() {
+        if (assignment.isStopped() || failIfStalled() || sinks == null) {
+            return;
+        }
+        int wanted = node.lanesPerJob();
+        while (lanes.size() < wanted) {
+            lanes.add(new Lane(this, node, assignment));
+        }
+        while (lanes.size() > wanted && lanes.getLast().isIdle()) {
+            lanes.removeLast();
+        }
+        List.copyOf(lanes).forEach(Lane::advance);
+    }
+
+    @Override
+    public int active() {
+        return (int) lanes.stream().filter(Lane::hasExtent).count();
+    }
+
+    @Override
+    public @Nullable String waitingFor() {
+        Admission admission = node.admission();
+        if (sinks == null || !node.uploads().hasRoom(assignment.job())) {
+            return "the destination";
+        }
+        if (admission.waiting(assignment.job()) == 0) {
+            return lanes.stream().anyMatch(Lane::isSealing) ? "its replicas to catch up with the timestamp" : null;
+        }
+        if (!admission.isThrottled()) {
+            return "a free export slot (export.slots)";
+        }
+        return admission.bytesPerSecond() < admission.limits().bytesPerSecond()
+                ? "the adaptive throttle, which gives way to foreground writes (export.throttle)"
+                : "the rate limit (export.rate)";
+    }
+
+    @Override
+    public void stop() {
+        lanes.forEach(Lane::stop);
+        node.forget(this);
+        onStop.run();
+    }
+
+    /** Extents that wait for their turn on this node. */
+    int queued() {
+        return assignment.queued() + node.admission().waiting(assignment.job());
+    }
+
+    @Nullable
+    Extent take() {
+        Extent next = assignment.take();
+        if (next != null && --sealsAsked <= 0) {
+            assignment.upcoming(SEALS_AHEAD).forEach(this::awaitSealed);
+            sealsAsked = SEALS_AHEAD / 2;
+        }
+        return next;
+    }
+
+    CompletableFuture<Span> awaitSealed(Extent extent) {
+        return node.data().awaitSealed(extent.start().key(), selection.to());
+    }
+
+    Selection selection() {
+        return selection;
+    }
+
+    boolean needs(Lane lane) {
+        return lanes.indexOf(lane) < node.lanesPerJob();
+    }
+
+    Sink newSink() {
+        if (sinks == null) {
+            throw new IllegalStateException("no lane starts before the sinks are ready");
+        }
+        return sinks.get();
+    }
+
+    /** Stores the batch, and reports it only once it is durable. False if too many are being stored already. */
+    boolean tryStore(Batch batch) {
+        if (!node.uploads().hasRoom(assignment.job())) {
+            return false;
+        }
+        watch(node.uploads().store(assignment.job(), batch).thenAccept(assignment::finish));
+        return true;
+    }
+
+    private void watch(CompletableFuture<Void> call) {
+        Long sinceNanos = node.loop().nanoTime();
+        callsSinceNanos.add(sinceNanos);
+        call.whenCompleteAsync(
+                (_, failure) -> {
+                    callsSinceNanos.remove(sinceNanos);
+                    if (failure != null) {
+                        assignment.fail(Trouble.of(failure));
+                    }
+                    advance();
+                },
+                node.loop());
+    }
+
+    private boolean failIfStalled() {
+        Long oldestCall = callsSinceNanos.peekFirst();
+        if (oldestCall != null && node.loop().nanoTime() - oldestCall > STALL.toNanos()) {
+            assignment.fail(Trouble.passing("the destination has not answered for " + STALL.toSeconds() + " s"));
+        } else if (lanes.stream().anyMatch(lane -> lane.readingNanos() > STALL.toNanos())) {
+            assignment.fail(Trouble.passing("its disk has not answered for " + STALL.toSeconds() + " s"));
+        }
+        return assignment.isStopped();
+    }
+}

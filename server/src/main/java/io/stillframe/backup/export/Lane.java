@@ -1,0 +1,206 @@
+package io.stillframe.backup.export;
+
+import io.stillframe.backup.admission.Permit;
+import io.stillframe.backup.work.Assignment;
+import io.stillframe.backup.work.Extent;
+import io.stillframe.backup.work.Trouble;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import io.stillframe.runtime.Futures;
+import io.stillframe.storage.Cursor;
+import io.stillframe.storage.Page;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exports one extent at a time. The order is fixed: wait until the replica is sealed, holding nothing; wait for
+ * admission, holding nothing; then, on a worker, open a snapshot, read one page, close it, and compress the page.
+ * Uploads hold no slot, so a hung destination stops only its own job.
+ */
+final class Lane {
+    /** An extent that has lasted this long is worth sharing with an idle lane or node. */
+    private static final Duration HALVE_AFTER = Duration.ofMillis(100);
+
+    /** What is left of an extent after a page, and a key that divides that about evenly, if one was asked for. */
+    private record Rest(@Nullable Extent extent, @Nullable Key middle) {}
+
+    private final ExportWorker worker;
+    private final Exporter node;
+    private final Assignment assignment;
+
+    /** What is left of the extent in hand. */
+    private @Nullable Extent extent;
+
+    /** While a page is under way, only that page's work may look inside. */
+    private @Nullable Batch batch;
+
+    private @Nullable CompletableFuture<Rest> page;
+
+    /** The keys of the replica that is known to be sealed. */
+    private @Nullable Span sealed;
+
+    private boolean sealing;
+    private boolean advancedSinceSeal;
+    private long halveAtNanos;
+    private volatile long readingSinceNanos;
+    private volatile boolean reading;
+
+    Lane(ExportWorker worker, Exporter node, Assignment assignment) {
+        this.worker = worker;
+        this.node = node;
+        this.assignment = assignment;
+    }
+
+    boolean hasExtent() {
+        return extent != null;
+    }
+
+    boolean isSealing() {
+        return sealing;
+    }
+
+    boolean isIdle() {
+        return extent == null && batch == null;
+    }
+
+    /** For how long the present page has been waiting for the disk. */
+    long readingNanos() {
+        return reading ? now() - readingSinceNanos : 0;
+    }
+
+    /** Takes the next step, if the lane is not waiting for one to end. A lane too many takes no new extent. */
+    void advance() {
+        if (assignment.isStopped() || !isBetweenPages()) {
+            return;
+        }
+        if (extent == null && worker.needs(this)) {
+            takeExtent();
+        }
+        if (batch != null && (extent == null || batch.isDue(now())) && !endBatch(batch)) {
+            return;
+        }
+        if (extent == null || sealing) {
+            return;
+        }
+        if (sealed == null || !sealed.contains(extent.start().key())) {
+            seal(extent);
+        } else {
+            queuePage(extent);
+        }
+    }
+
+    void stop() {
+        if (page != null) {
+            node.admission().withdraw(assignment.job(), page);
+        }
+    }
+
+    /** A page that is still queued gives way to a checkpoint that is due, since at a low rate it may wait minutes. */
+    private boolean isBetweenPages() {
+        if (page != null
+                && batch != null
+                && batch.isOld(now())
+                && node.admission().withdraw(assignment.job(), page)) {
+            page = null;
+        }
+        return page == null;
+    }
+
+    private void takeExtent() {
+        extent = worker.take();
+        sealed = null;
+        halveAtNanos = now() + HALVE_AFTER.toNanos();
+    }
+
+    private boolean endBatch(Batch ended) {
+        if (!ended.isEmpty() && !worker.tryStore(ended)) {
+            return false;
+        }
+        batch = null;
+        return true;
+    }
+
+    private void seal(Extent from) {
+        sealing = true;
+        advancedSinceSeal = false;
+        Futures.on(node.loop(), worker.awaitSealed(from)).whenComplete((span, failure) -> {
+            sealing = false;
+            sealed = span;
+            if (failure != null) {
+                onFailure(from, failure);
+            }
+            advance();
+        });
+    }
+
+    private void queuePage(Extent from) {
+        Batch into = batch == null ? new Batch(worker.newSink(), now()) : batch;
+        boolean halve = assignment.queued() == 0 && now() - halveAtNanos >= 0;
+        if (halve) {
+            halveAtNanos = now() + HALVE_AFTER.toNanos();
+        }
+        batch = into;
+        page = node.admission().submit(assignment.job(), permit -> readPage(permit, from, into, halve));
+        page.whenCompleteAsync((rest, failure) -> onPage(from, rest, failure), node.loop());
+    }
+
+    /** Runs on a worker. */
+    private Rest readPage(Permit permit, Extent from, Batch into, boolean halve) {
+        readingSinceNanos = now();
+        reading = true;
+        try {
+            Page read = permit.read(from.start(), from.span().end(), worker.selection());
+            List<Version> versions = from.end().afterTimestamp() == 0
+                    ? read.versions()
+                    : read.versions().stream().filter(from::endsAfter).toList();
+            Cursor resume = read.resume();
+            // Only the end marker finishes an extent: an empty page may well have more behind it.
+            Extent rest = resume != null && from.endsAfter(resume) ? from.withStart(resume) : null;
+            Key middle = halve && rest != null ? node.data().middleKey(rest.span()) : null;
+            into.add(rest == null ? from : from.withEnd(rest.start()), versions, read.scannedBytes());
+            return new Rest(rest, middle);
+        } finally {
+            reading = false;
+        }
+    }
+
+    private void onPage(Extent from, @Nullable Rest rest, @Nullable Throwable failure) {
+        page = null;
+        if (failure != null) {
+            onFailure(from, failure);
+        } else if (rest != null) {
+            advancedSinceSeal = true;
+            extent = rest.extent();
+            halve(rest.middle());
+        }
+        advance();
+    }
+
+    private void halve(@Nullable Key middle) {
+        if (middle != null && extent != null && extent.straddles(middle) && !assignment.isStopped()) {
+            assignment.share(extent.withStart(Cursor.at(middle)));
+            extent = extent.withEnd(Cursor.at(middle));
+            worker.advance();
+        }
+    }
+
+    /** After a split the rest is usually still here, in another replica. If it is not, another node must go on. */
+    private void onFailure(Extent from, Throwable failure) {
+        sealed = null;
+        ErrorCode code = Futures.codeOf(failure);
+        if (code != ErrorCode.NOT_HERE && code != ErrorCode.UNAVAILABLE) {
+            assignment.fail(Trouble.of(failure));
+        } else if (!advancedSinceSeal) {
+            assignment.refuse(from);
+            extent = null;
+        }
+    }
+
+    private long now() {
+        return node.loop().nanoTime();
+    }
+}

@@ -1,0 +1,76 @@
+package io.stillframe.backup.export;
+
+import io.stillframe.archive.DataFileWriter;
+import io.stillframe.archive.Fingerprint;
+import io.stillframe.archive.Piece;
+import io.stillframe.backup.work.Extent;
+import io.stillframe.backup.work.Output;
+import io.stillframe.backup.work.Totals;
+import io.stillframe.protocol.Version;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Where exported versions go. One worker at a time uses it, and an abandoned one leaves nothing behind. */
+interface Sink {
+    void add(Version version);
+
+    /** The versions added since the last call are all of this extent's. */
+    void endExtent(Extent extent);
+
+    boolean isFull();
+
+    /** Makes the versions durable. Only this may wait for the destination, and after a failure it may be repeated. */
+    Output finish(Totals totals);
+
+    record ToFile(DataFileWriter writer) implements Sink {
+        @Override
+        public void add(Version version) {
+            writer.add(version);
+        }
+
+        @Override
+        public void endExtent(Extent extent) {
+            writer.endPiece(extent.start(), extent.end());
+        }
+
+        @Override
+        public boolean isFull() {
+            return writer.isFull();
+        }
+
+        @Override
+        public Output finish(Totals totals) {
+            List<Piece> pieces = writer.upload();
+            long storedBytes = pieces.stream()
+                    .map(Piece::section)
+                    .mapToLong(section -> section == null ? 0 : section.storedBytes())
+                    .sum();
+            return new Output(pieces, totals.withStoredBytes(storedBytes), null);
+        }
+    }
+
+    final class ToHash implements Sink {
+        private final Fingerprint.Builder hash = new Fingerprint.Builder();
+        private final List<Extent> extents = new ArrayList<>();
+
+        @Override
+        public void add(Version version) {
+            hash.add(version);
+        }
+
+        @Override
+        public void endExtent(Extent extent) {
+            extents.add(extent);
+        }
+
+        @Override
+        public boolean isFull() {
+            return false;
+        }
+
+        @Override
+        public Output finish(Totals totals) {
+            return Output.of(extents, totals, hash.build());
+        }
+    }
+}

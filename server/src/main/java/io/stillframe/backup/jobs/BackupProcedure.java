@@ -1,0 +1,142 @@
+package io.stillframe.backup.jobs;
+
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.ArchiveException;
+import io.stillframe.archive.BackupSpec;
+import io.stillframe.archive.Kind;
+import io.stillframe.archive.Piece;
+import io.stillframe.backup.api.JobKind;
+import io.stillframe.backup.export.DestinationCheck;
+import io.stillframe.backup.work.Extent;
+import io.stillframe.backup.work.Location;
+import io.stillframe.backup.work.Output;
+import io.stillframe.backup.work.Trouble;
+import io.stillframe.backup.work.Work;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Timestamps;
+import io.stillframe.storage.Selection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A backup: check the destination and fix the timestamps; export; then publish the manifest. The files are fixed by
+ * the commit that ends the export, so every coordinator that comes to publish, even a deposed one, names the same.
+ */
+final class BackupProcedure implements Procedure {
+    private final Term term;
+    private final JobStore store;
+    private final ReadTimes times;
+
+    BackupProcedure(Term term, JobStore store, ReadTimes times) {
+        this.term = term;
+        this.store = store;
+        this.times = times;
+    }
+
+    @Override
+    public CompletableFuture<Job> step(Job job, Run run) {
+        return switch (job.phase()) {
+            case PREPARING -> prepare(job, run);
+            case WORKING ->
+                run.work(new Work.Export(job.order().collection(), job.name(), selection(job)))
+                        .thenApply(outcome -> job.with(outcome).in(Phase.FINISHING));
+            case FINISHING -> publish(job, run).thenApply(_ -> job.in(Phase.ENDED));
+            default -> throw new IllegalStateException("a backup is never " + job.phase());
+        };
+    }
+
+    private CompletableFuture<Job> prepare(Job job, Run run) {
+        Location location = job.order().collection();
+        run.waitFor("the destination");
+        return term.archives()
+                .call(location, archive -> markAndFindStart(archive, job))
+                .thenCompose(start -> DestinationCheck.askAll(term.cluster(), term.leader(), location, job.name())
+                        .thenCompose(_ -> {
+                            run.waitFor("every range's leader to tell the time");
+                            return term.cluster().nowForBackup();
+                        })
+                        .thenApply(now -> job.with(plan(job, start, now)).in(Phase.WORKING)));
+    }
+
+    /** Runs on a worker, and gives the timestamp that an incremental starts after. */
+    private long markAndFindStart(Archive archive, Job job) {
+        try {
+            long start = job.kind() == JobKind.INCREMENTAL
+                    ? archive.parentForIncremental(term.cluster().clusterId()).asOf()
+                    : 0;
+            archive.mark(job.name());
+            return start;
+        } catch (ArchiveException failure) {
+            // An operator is there to correct a mistyped destination. A schedule waits for an outage to end.
+            throw job.order().schedule() == Order.BY_OPERATOR
+                    ? new StillframeException(ErrorCode.ERR, Trouble.of(failure).reason())
+                    : failure;
+        }
+    }
+
+    private Plan plan(Job job, long start, long now) {
+        long asOf = times.choose(job.order(), now);
+        long oldest = term.leader().gcThreshold();
+        if (job.kind() == JobKind.FULL) {
+            return Plan.toExport(job.order().withHistory() ? Math.min(oldest, asOf) : 0, asOf);
+        }
+        if (start < oldest) {
+            throw new StillframeException(
+                    ErrorCode.TOOOLD,
+                    "the collection's newest backup is as of " + Timestamps.format(start)
+                            + ", but the retained history starts at " + Timestamps.format(oldest)
+                            + ". Take a full backup, and use a schedule or a longer history.retention");
+        }
+        if (asOf <= start) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "the collection already has a backup as of " + Timestamps.format(start)
+                            + ". An incremental must end after that");
+        }
+        return Plan.toExport(start, asOf);
+    }
+
+    private CompletableFuture<Void> publish(Job job, Run run) {
+        run.waitFor("the destination to store the manifest");
+        Plan plan = job.plan();
+        BackupSpec spec = new BackupSpec(
+                job.name(),
+                term.cluster().clusterId(),
+                kind(job),
+                plan.from(),
+                plan.asOf(),
+                times.restoresDuring(selection(job).from(), plan.asOf()));
+        List<Output> outputs = List.copyOf(store.checkpoints(job.id()));
+        SplittableRandom random = new SplittableRandom(term.random().nextLong());
+        return term.archives().run(job.order().collection(), archive -> {
+            DestinationCheck.requireMark(archive, job.name());
+            archive.publish(spec, inKeyOrder(outputs), random);
+        });
+    }
+
+    private static List<Piece> inKeyOrder(List<Output> outputs) {
+        return outputs.stream()
+                .flatMap(output -> output.pieces().stream())
+                .sorted(Comparator.comparing(Piece::start, Extent.ORDER))
+                .toList();
+    }
+
+    private static Kind kind(Job job) {
+        if (job.kind() == JobKind.INCREMENTAL) {
+            return Kind.INCREMENTAL;
+        }
+        return job.order().withHistory() ? Kind.FULL_WITH_HISTORY : Kind.FULL;
+    }
+
+    private static Selection selection(Job job) {
+        Plan plan = job.plan();
+        return switch (kind(job)) {
+            case FULL -> Selection.stateAt(plan.asOf());
+            case FULL_WITH_HISTORY -> Selection.history(plan.from(), plan.asOf());
+            case INCREMENTAL -> Selection.changes(plan.from(), plan.asOf());
+        };
+    }
+}

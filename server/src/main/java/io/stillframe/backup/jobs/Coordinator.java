@@ -1,0 +1,199 @@
+package io.stillframe.backup.jobs;
+
+import io.stillframe.backup.api.JobKind;
+import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.work.Trouble;
+import io.stillframe.meta.Changes;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives every unfinished job from its row: runs the row's phase, commits the next row, and so on. It keeps nothing
+ * that matters in memory, so the next term's coordinator simply goes on from the rows.
+ */
+public final class Coordinator {
+    private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
+    private static final Duration WATCH_PERIOD = Duration.ofSeconds(1);
+
+    /** Each job costs every node a few open files' worth of memory. */
+    private static final int UNFINISHED_MAX = 32;
+
+    private final Term term;
+    private final JobStore store;
+    private final Protections protections;
+    private final Procedure backups;
+    private final Procedure restores;
+    private final Procedure fingerprints;
+    private final Map<Long, Run> runs = new TreeMap<>();
+    private BiConsumer<Job, Changes> endListener = (_, _) -> {};
+    private long assignments;
+
+    private Coordinator(Term term) {
+        this.term = term;
+        this.store = new JobStore(term);
+        this.protections = new Protections(term);
+        ReadTimes times = new ReadTimes(store);
+        this.backups = new BackupProcedure(term, store, times);
+        this.restores = new RestoreProcedure(term, times);
+        this.fingerprints = new FingerprintProcedure(term, store, times);
+    }
+
+    /** Takes up the jobs, and answers the calls about them, until the term ends. */
+    public static Coordinator start(Term term) {
+        Coordinator coordinator = new Coordinator(term);
+        new JobDesk(term, coordinator, coordinator.store, coordinator.protections).open();
+        new Janitor(term, coordinator.store).start();
+        term.leader().repeat(WATCH_PERIOD, coordinator::watch);
+        term.leader().ended().whenComplete((_, _) -> coordinator.runs.values().forEach(Run::stop));
+        coordinator.store.unfinished().forEach(coordinator::begin);
+        return coordinator;
+    }
+
+    /** The listener may add to the commit that ends a job. */
+    public void onJobEnd(BiConsumer<Job, Changes> listener) {
+        endListener = listener;
+    }
+
+    public List<Job> unfinished() {
+        return store.unfinished();
+    }
+
+    /** Starts a job in one commit with the changes. If it is refused, nothing is committed. */
+    public Job create(Order order, Changes changes) {
+        List<Job> others = store.unfinished();
+        if (others.size() >= UNFINISHED_MAX) {
+            throw new StillframeException(
+                    ErrorCode.ERR, others.size() + " jobs are unfinished already. Wait for one, or cancel it");
+        }
+        for (Job other : others) {
+            if (order.kind() == JobKind.RESTORE
+                    && other.kind() == JobKind.RESTORE
+                    && other.order().span().overlaps(order.span())) {
+                throw new StillframeException(
+                        ErrorCode.ERR,
+                        "job " + other.id() + " is restoring some of those keys. Wait for it, or cancel it");
+            }
+        }
+        Job job = store.newJob(order, changes);
+        save(job, changes);
+        return job;
+    }
+
+    /** Which backups' files nobody will ever need: those of this cluster's jobs that have ended by now. */
+    public Predicate<String> endedJobNames() {
+        long lastId = store.lastId();
+        List<Long> live =
+                store.all().stream().filter(job -> !job.swept()).map(Job::id).toList();
+        return name -> {
+            long id = store.idIn(name);
+            return id > 0 && id <= lastId && !live.contains(id);
+        };
+    }
+
+    @Nullable
+    Run runOf(long job) {
+        return runs.get(job);
+    }
+
+    void save(Job job) {
+        save(job, term.leader().changes());
+    }
+
+    void giveUp(Job job, JobState state, @Nullable String error) {
+        Outcome outcome = new Outcome(state, term.time(), store.totals(job.id()), error, null);
+        save(job.with(outcome).in(procedure(job).afterGivingUp(job.phase())));
+    }
+
+    private void save(Job job, Changes changes) {
+        protections.apply(job, changes);
+        Run run = runs.remove(job.id());
+        if (run != null) {
+            run.stop();
+        }
+        if (job.hasEnded()) {
+            LOG.info(
+                    "Job {} ({}) is {}{}",
+                    job.id(),
+                    job.kind(),
+                    job.state(),
+                    job.error() == null ? "" : ": " + job.error());
+            endListener.accept(job, changes);
+        }
+        store.put(job, changes).commit().thenRun(() -> term.cluster().loop().execute(() -> begin(job)));
+    }
+
+    /** A row that has been replaced meanwhile has its own commit, and its own turn here. */
+    private void begin(Job job) {
+        if (!job.hasEnded()
+                && !job.paused()
+                && store.find(job.id()) == job
+                && !term.leader().ended().isDone()) {
+            Run run = new Run(term, store, job, () -> ++assignments);
+            runs.put(job.id(), run);
+            attempt(job, run);
+        }
+    }
+
+    private void attempt(Job job, Run run) {
+        if (run.isStopped()) {
+            return;
+        }
+        // The step's last checks and the commit of its row happen in one turn of the loop, with nothing in between.
+        CompletableFuture<Void> saved = Futures.attempt(() -> procedure(job).step(job, run))
+                .thenAccept(next -> {
+                    if (!run.isStopped()) {
+                        save(next);
+                    }
+                });
+        saved.whenComplete((_, failure) -> {
+            if (failure != null && !run.isStopped()) {
+                onFailure(job, run, Trouble.of(failure));
+            }
+        });
+    }
+
+    private void onFailure(Job job, Run run, Trouble trouble) {
+        if (trouble.fatal() && job.phase().isSteerable()) {
+            giveUp(job, JobState.FAILED, trouble.reason());
+            return;
+        }
+        if (!run.isSetBack()) {
+            LOG.info("Job {} ({}) waits: {}", job.id(), job.kind(), trouble.reason());
+        }
+        run.setBack(trouble.reason());
+        term.cluster().loop().schedule(RETRY_PAUSE, () -> attempt(job, run));
+    }
+
+    private void watch() {
+        runs.values().forEach(run -> run.progress().sample());
+        for (Job job : store.unfinished()) {
+            String objection = protections.objection(job);
+            if (objection != null && job.phase().isSteerable()) {
+                giveUp(job, JobState.FAILED, objection);
+            } else if (objection != null) {
+                // Its manifest may be there after all, or be on its way, so its files must stay.
+                giveUp(job.afterSweep(), JobState.FAILED, "its manifest could not be confirmed, and " + objection);
+            }
+        }
+    }
+
+    private Procedure procedure(Job job) {
+        return switch (job.kind()) {
+            case FULL, INCREMENTAL -> backups;
+            case RESTORE -> restores;
+            case FINGERPRINT -> fingerprints;
+        };
+    }
+}

@@ -1,0 +1,43 @@
+package io.stillframe.backup.jobs;
+
+import io.stillframe.archive.Fingerprint;
+import io.stillframe.backup.work.Output;
+import io.stillframe.backup.work.Work;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** A fingerprint: an export that hashes its pages and stores nothing. */
+final class FingerprintProcedure implements Procedure {
+    private final Term term;
+    private final JobStore store;
+    private final ReadTimes times;
+
+    FingerprintProcedure(Term term, JobStore store, ReadTimes times) {
+        this.term = term;
+        this.store = store;
+        this.times = times;
+    }
+
+    @Override
+    public CompletableFuture<Job> step(Job job, Run run) {
+        return switch (job.phase()) {
+            case PREPARING ->
+                term.cluster()
+                        .now()
+                        .thenApply(now -> job.with(Plan.toExport(0, times.choose(job.order(), now)))
+                                .in(Phase.WORKING));
+            case WORKING ->
+                run.work(new Work.Hash(job.plan().asOf()))
+                        .thenApply(done -> job.with(new Outcome(done.state(), done.at(), done.totals(), null, sum(job)))
+                                .in(Phase.ENDED));
+            default -> throw new IllegalStateException("a fingerprint is never " + job.phase());
+        };
+    }
+
+    private Fingerprint sum(Job job) {
+        return store.checkpoints(job.id()).stream()
+                .map(Output::fingerprint)
+                .map(Objects::requireNonNull)
+                .reduce(Fingerprint.EMPTY, Fingerprint::plus);
+    }
+}

@@ -1,0 +1,95 @@
+package io.stillframe.backup.jobs;
+
+import io.stillframe.archive.Window;
+import io.stillframe.backup.work.Trouble;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Clears up after ended jobs: their checkpoints, the files of their failed attempts, and at last their rows. */
+final class Janitor {
+    private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
+    private static final Duration PERIOD = Duration.ofSeconds(1);
+
+    /** A node that missed the end of the job has stopped writing by then. */
+    private static final Duration SWEEP_AFTER = Duration.ofSeconds(15);
+
+    private static final Duration SWEEP_RETRY = Duration.ofMinutes(1);
+    private static final Duration KEEP_ROWS_FOR = Duration.ofDays(14);
+    private static final int ENDED_ROWS_MAX = 500;
+
+    private final Term term;
+    private final JobStore store;
+    private final Map<Long, Long> sweepAtNanos = new HashMap<>();
+    private boolean sweeping;
+
+    Janitor(Term term, JobStore store) {
+        this.term = term;
+        this.store = store;
+    }
+
+    void start() {
+        term.leader().repeat(PERIOD, this::clearUp);
+    }
+
+    private void clearUp() {
+        List<Job> ended = store.all().stream().filter(Job::hasEnded).toList();
+        int surplus = ended.size() - ENDED_ROWS_MAX;
+        for (Job job : ended) {
+            boolean expired = surplus-- > 0 || age(job) > KEEP_ROWS_FOR.toNanos();
+            if (store.deleteCheckpoints(job.id())) {
+                continue;
+            }
+            if (expired && !isRestoreInHistory(job)) {
+                sweepAtNanos.remove(job.id());
+                store.delete(job);
+            } else if (!job.swept() && job.kind().isBackup()) {
+                sweepIfDue(job);
+            }
+        }
+    }
+
+    private long age(Job job) {
+        return term.time()
+                - (job.outcome() == null ? job.startedAt() : job.outcome().at());
+    }
+
+    /** Later backups of that history must still say that it holds part of a restore. */
+    private boolean isRestoreInHistory(Job job) {
+        Window window = job.restoreWindow();
+        long oldestExported = store.unfinished().stream()
+                .filter(other -> other.kind().isBackup() && other.phase() == Phase.FINISHING)
+                .mapToLong(other -> other.plan().from())
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return window != null
+                && window.last() >= Math.min(oldestExported, term.leader().gcThreshold());
+    }
+
+    /** One at a time, so that a hung destination takes one worker and no more. */
+    private void sweepIfDue(Job job) {
+        long nowNanos = term.cluster().loop().nanoTime();
+        long dueNanos = sweepAtNanos.computeIfAbsent(job.id(), _ -> nowNanos + SWEEP_AFTER.toNanos());
+        if (sweeping || nowNanos - dueNanos < 0) {
+            return;
+        }
+        sweeping = true;
+        sweepAtNanos.put(job.id(), nowNanos + SWEEP_RETRY.toNanos());
+        term.archives()
+                .run(job.order().collection(), archive -> archive.removeLeftovers(job.name()))
+                .whenComplete((_, failure) -> {
+                    sweeping = false;
+                    Trouble trouble = failure == null ? null : Trouble.of(failure);
+                    if (trouble != null) {
+                        LOG.info("The leftovers of job {} could not be deleted: {}", job.id(), trouble.reason());
+                    }
+                    if ((trouble == null || trouble.fatal()) && store.find(job.id()) == job) {
+                        sweepAtNanos.remove(job.id());
+                        store.put(job.afterSweep(), term.leader().changes()).commit();
+                    }
+                });
+    }
+}

@@ -1,0 +1,76 @@
+package io.stillframe.backup.jobs;
+
+import io.stillframe.archive.Window;
+import io.stillframe.backup.api.JobKind;
+import io.stillframe.backup.api.JobState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job's row in the metadata group.
+ *
+ * @param name a backup's id in its collection
+ * @param swept whether the files that its failed attempts left behind have been deleted
+ */
+public record Job(
+        long id,
+        String name,
+        Order order,
+        long startedAt,
+        Phase phase,
+        boolean paused,
+        Plan plan,
+        @Nullable Outcome outcome,
+        boolean swept) {
+
+    public JobKind kind() {
+        return order.kind();
+    }
+
+    public boolean hasEnded() {
+        return phase == Phase.ENDED;
+    }
+
+    public JobState state() {
+        if (hasEnded() && outcome != null) {
+            return outcome.state();
+        }
+        return paused ? JobState.PAUSED : JobState.RUNNING;
+    }
+
+    public @Nullable String error() {
+        return outcome == null ? null : outcome.error();
+    }
+
+    boolean succeeds() {
+        return outcome != null && outcome.state() == JobState.COMPLETE;
+    }
+
+    /** The timestamps at which a restore's span may be half loaded, and so cannot be read. */
+    @Nullable
+    Window restoreWindow() {
+        if (plan.fencedAfter() == 0) {
+            return null;
+        }
+        return new Window(plan.fencedAfter() + 1, plan.visibleAt() == 0 ? Long.MAX_VALUE : plan.visibleAt());
+    }
+
+    Job in(Phase next) {
+        return new Job(id, name, order, startedAt, next, false, plan, outcome, swept);
+    }
+
+    Job with(Plan newPlan) {
+        return new Job(id, name, order, startedAt, phase, paused, newPlan, outcome, swept);
+    }
+
+    Job with(Outcome newOutcome) {
+        return new Job(id, name, order, startedAt, phase, paused, plan, newOutcome, swept);
+    }
+
+    Job withPaused(boolean pause) {
+        return new Job(id, name, order, startedAt, phase, pause, plan, outcome, swept);
+    }
+
+    Job afterSweep() {
+        return new Job(id, name, order, startedAt, phase, paused, plan, outcome, true);
+    }
+}

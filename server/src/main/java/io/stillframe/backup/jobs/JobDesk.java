@@ -1,0 +1,167 @@
+package io.stillframe.backup.jobs;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobKind;
+import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.work.Extent;
+import io.stillframe.backup.work.ExtentSet;
+import io.stillframe.backup.work.Location;
+import io.stillframe.meta.MetaLeader;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers operators' calls about jobs. */
+final class JobDesk {
+    /** A call that starts a job waits this long for its first checks, so that most refusals come as refusals. */
+    private static final Duration CHECKS_WAIT = Duration.ofSeconds(3);
+
+    private static final Duration CHECKS_POLL = Duration.ofMillis(10);
+    private static final int COVERAGE_SPANS_MAX = 10_000;
+
+    private final Term term;
+    private final Coordinator coordinator;
+    private final JobStore store;
+    private final Protections protections;
+    private final JobView view;
+
+    JobDesk(Term term, Coordinator coordinator, JobStore store, Protections protections) {
+        this.term = term;
+        this.coordinator = coordinator;
+        this.store = store;
+        this.protections = protections;
+        this.view = new JobView(term, store, protections);
+    }
+
+    void open() {
+        MetaLeader leader = term.leader();
+        leader.handle(JobCalls.CreateBackup.class, call -> start(orderFor(call)));
+        leader.handle(JobCalls.StartRestore.class, call -> start(orderFor(call)));
+        leader.handle(JobCalls.StartFingerprint.class, call -> start(orderFor(call)));
+        leader.handle(JobCalls.ShowJob.class, call -> show(call.job()));
+        leader.handle(JobCalls.PauseJob.class, call -> setPaused(find(call.job()), true));
+        leader.handle(JobCalls.ResumeJob.class, call -> setPaused(find(call.job()), false));
+        leader.handle(JobCalls.CancelJob.class, call -> cancel(find(call.job())));
+        leader.handle(JobCalls.ShowCoverage.class, call -> completedFuture(coverage(find(call.job()))));
+        leader.handle(
+                JobCalls.ListJobs.class,
+                _ -> completedFuture(new JobCalls.JobList(
+                        store.all().stream().map(this::describe).toList())));
+    }
+
+    private static Order orderFor(JobCalls.CreateBackup call) {
+        // An incremental always holds every version in its window.
+        return new Order(
+                call.requestId(),
+                call.incremental() ? JobKind.INCREMENTAL : JobKind.FULL,
+                Location.parse(call.uri(), call.keyFile()),
+                call.asOf(),
+                call.withHistory() && !call.incremental(),
+                Span.ALL,
+                Order.BY_OPERATOR);
+    }
+
+    private static Order orderFor(JobCalls.StartRestore call) {
+        if (call.prefix().length() > Limits.KEY_BYTES_MAX) {
+            throw new StillframeException(ErrorCode.TOOLARGE, "the prefix is longer than any key");
+        }
+        Location location = Location.parse(call.uri(), call.keyFile());
+        Span span = Span.ofPrefix(call.prefix());
+        return new Order(call.requestId(), JobKind.RESTORE, location, call.asOf(), false, span, Order.BY_OPERATOR);
+    }
+
+    private static Order orderFor(JobCalls.StartFingerprint call) {
+        return new Order(call.requestId(), JobKind.FINGERPRINT, null, call.asOf(), false, Span.ALL, Order.BY_OPERATOR);
+    }
+
+    private CompletableFuture<JobInfo> start(Order order) {
+        if (order.asOf() < 0) {
+            throw new StillframeException(ErrorCode.ERR, "a timestamp cannot be negative");
+        }
+        Job job = store.all().stream()
+                .filter(earlier -> earlier.order().equals(order))
+                .findFirst()
+                .orElseGet(() -> create(order));
+        return afterChecks(job.id(), term.cluster().loop().nanoTime());
+    }
+
+    private Job create(Order order) {
+        if (order.kind() != JobKind.RESTORE && order.asOf() != JobCalls.NEWEST) {
+            protections.requireRetained(order.asOf());
+        }
+        return coordinator.create(order, term.leader().changes());
+    }
+
+    private CompletableFuture<JobInfo> afterChecks(long id, long sinceNanos) {
+        Job job = find(id);
+        Run run = coordinator.runOf(id);
+        if (job.state() == JobState.FAILED && job.plan().equals(Plan.NONE)) {
+            return Futures.failed(ErrorCode.ERR, String.valueOf(job.error()));
+        }
+        boolean checking = job.phase() == Phase.PREPARING && (run == null || !run.isSetBack());
+        if (!checking || term.cluster().loop().nanoTime() - sinceNanos > CHECKS_WAIT.toNanos()) {
+            return show(id);
+        }
+        return Futures.delay(term.cluster().loop(), CHECKS_POLL).thenCompose(_ -> afterChecks(id, sinceNanos));
+    }
+
+    private CompletableFuture<JobInfo> setPaused(Job job, boolean paused) {
+        if (job.paused() != paused || job.hasEnded()) {
+            requireSteerable(job, paused ? "paused" : "resumed");
+            coordinator.save(job.withPaused(paused));
+        }
+        return show(job.id());
+    }
+
+    private CompletableFuture<JobInfo> cancel(Job job) {
+        if (job.outcome() == null || job.outcome().state() != JobState.CANCELLED) {
+            requireSteerable(job, "cancelled");
+            coordinator.giveUp(job, JobState.CANCELLED, null);
+        }
+        return show(job.id());
+    }
+
+    private static void requireSteerable(Job job, String action) {
+        if (!job.phase().isSteerable()) {
+            String state = job.hasEnded() ? job.state().toString() : "finishing";
+            throw new StillframeException(
+                    ErrorCode.ERR, "job " + job.id() + " is " + state + ", and can no longer be " + action);
+        }
+    }
+
+    private JobCalls.Coverage coverage(Job job) {
+        if (job.hasEnded()) {
+            return new JobCalls.Coverage(List.of());
+        }
+        ExtentSet done = new ExtentSet();
+        store.checkpoints(job.id()).forEach(output -> output.extents().forEach(done::add));
+        return new JobCalls.Coverage(done.toList().stream()
+                .limit(COVERAGE_SPANS_MAX)
+                .map(Extent::span)
+                .toList());
+    }
+
+    private CompletableFuture<JobInfo> show(long id) {
+        return completedFuture(describe(find(id)));
+    }
+
+    private JobInfo describe(Job job) {
+        return view.describe(job, coordinator.runOf(job.id()));
+    }
+
+    private Job find(long id) {
+        Job job = store.find(id);
+        if (job == null) {
+            throw new StillframeException(ErrorCode.ERR, "there is no job " + id + "; `job list` shows them");
+        }
+        return job;
+    }
+}

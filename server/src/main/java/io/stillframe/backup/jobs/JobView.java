@@ -1,0 +1,70 @@
+package io.stillframe.backup.jobs;
+
+import io.stillframe.archive.Fingerprint;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.work.Location;
+import io.stillframe.backup.work.Totals;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Describes jobs for operators. */
+final class JobView {
+    private final Term term;
+    private final JobStore store;
+    private final Protections protections;
+
+    JobView(Term term, JobStore store, Protections protections) {
+        this.term = term;
+        this.store = store;
+        this.protections = protections;
+    }
+
+    JobInfo describe(Job job, @Nullable Run run) {
+        Outcome outcome = job.outcome();
+        Totals totals = outcome == null ? store.totals(job.id()) : outcome.totals();
+        Fingerprint fingerprint = outcome == null ? null : outcome.fingerprint();
+        Location location = job.order().location();
+        long until = job.hasEnded() && outcome != null ? outcome.at() : term.time();
+        long schedule = job.order().schedule();
+        return new JobInfo(
+                job.id(),
+                job.kind(),
+                job.state(),
+                location == null ? null : location.uri(),
+                job.plan().from(),
+                job.plan().asOf(),
+                job.startedAt(),
+                TimeUnit.NANOSECONDS.toMillis(Math.max(0, until - job.startedAt())) / 1e3,
+                totals.logicalBytes(),
+                job.succeeds() ? 1 : fraction(job, run),
+                run == null ? 0 : run.progress().bytesPerSecond(),
+                run == null ? null : run.progress().secondsLeft(),
+                run == null ? null : run.waitingFor(),
+                historyHeldSeconds(job),
+                job.error(),
+                job.state() == JobState.COMPLETE && job.kind().isBackup() ? job.name() : null,
+                totals.versions(),
+                job.kind().isBackup() ? totals.storedBytes() : totals.logicalBytes(),
+                totals.scannedBytes(),
+                fingerprint == null ? null : fingerprint.hex(),
+                fingerprint == null ? null : (Long) fingerprint.keys(),
+                schedule == Order.BY_OPERATOR ? null : (Long) schedule);
+    }
+
+    private double fraction(Job job, @Nullable Run run) {
+        if (run != null || job.phase() != Phase.WORKING) {
+            return run == null ? 0 : run.progress().fraction();
+        }
+        Progress whilePaused = new Progress(term, job);
+        whilePaused.restart(store.checkpoints(job.id()));
+        return whilePaused.fraction();
+    }
+
+    private long historyHeldSeconds(Job job) {
+        long now = term.time();
+        long oldest = job.hasEnded() ? now : protections.neededBy(job).orElse(now);
+        // In a young cluster nothing has been collected yet, and the threshold is no real time.
+        return TimeUnit.NANOSECONDS.toSeconds(now - Math.min(now, oldest == 0 ? job.startedAt() : oldest));
+    }
+}

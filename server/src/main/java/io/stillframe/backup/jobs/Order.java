@@ -1,0 +1,36 @@
+package io.stillframe.backup.jobs;
+
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobKind;
+import io.stillframe.backup.work.Location;
+import io.stillframe.protocol.Span;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a job was asked to do.
+ *
+ * @param location null only for a fingerprint
+ * @param asOf a timestamp, or {@link JobCalls#NEWEST}
+ * @param schedule the schedule that asked, or {@link #BY_OPERATOR}
+ */
+public record Order(
+        long requestId,
+        JobKind kind,
+        @Nullable Location location,
+        long asOf,
+        boolean withHistory,
+        Span span,
+        long schedule) {
+    public static final long BY_OPERATOR = 0;
+
+    public static Order scheduled(long schedule, JobKind kind, Location location) {
+        return new Order(0, kind, location, JobCalls.NEWEST, false, Span.ALL, schedule);
+    }
+
+    public Location collection() {
+        if (location == null) {
+            throw new IllegalStateException("a " + kind + " job has no collection");
+        }
+        return location;
+    }
+}

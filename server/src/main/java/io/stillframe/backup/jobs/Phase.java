@@ -1,0 +1,22 @@
+package io.stillframe.backup.jobs;
+
+/** A job's next step. It only ever moves down this list. */
+public enum Phase {
+    /** Checks the order and makes the plan. Nothing needs undoing yet. */
+    PREPARING,
+    /** A restore closes its span, and checks that it is empty. Keys in it may still be somebody else's. */
+    FENCING,
+    WORKING,
+    /** A restore that was given up deletes its rows. */
+    ERASING,
+    /** A restore that was given up before it wrote anything lifts its fence. */
+    UNFENCING,
+    /** The result is fixed and cannot be cancelled: a backup writes its manifest, and a restore lifts its fence. */
+    FINISHING,
+    ENDED;
+
+    /** Whether the job may be paused, cancelled or failed. */
+    boolean isSteerable() {
+        return this == PREPARING || this == FENCING || this == WORKING;
+    }
+}

@@ -1,0 +1,28 @@
+package io.stillframe.backup.jobs;
+
+import java.util.List;
+
+/**
+ * What a job settled while it prepared.
+ *
+ * @param from the start of the history that a backup holds; 0 if it holds none
+ * @param chain the backups that a restore reads
+ * @param expectedBytes about how much a restore will load
+ * @param fencedAfter a restore's fences are all stamped above this
+ * @param visibleAt a timestamp after every write of a restore, once there will be no more; until then 0
+ */
+public record Plan(long from, long asOf, List<String> chain, long expectedBytes, long fencedAfter, long visibleAt) {
+    static final Plan NONE = toExport(0, 0);
+
+    static Plan toExport(long from, long asOf) {
+        return new Plan(from, asOf, List.of(), 0, 0, 0);
+    }
+
+    Plan withExpectedBytes(long bytes) {
+        return new Plan(from, asOf, chain, bytes, fencedAfter, visibleAt);
+    }
+
+    Plan withVisibleAt(long timestamp) {
+        return new Plan(from, asOf, chain, expectedBytes, fencedAfter, timestamp);
+    }
+}

@@ -1,0 +1,14 @@
+package io.stillframe.backup.jobs;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The steps of one kind of job. */
+interface Procedure {
+    /** Carries out the job's phase, and gives its next row. It may be cut short and repeated, on any node. */
+    CompletableFuture<Job> step(Job job, Run run);
+
+    /** The phase in which a job goes on when it is cancelled, or fails, in this one. */
+    default Phase afterGivingUp(Phase phase) {
+        return Phase.ENDED;
+    }
+}

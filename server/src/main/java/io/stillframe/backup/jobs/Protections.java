@@ -1,0 +1,103 @@
+package io.stillframe.backup.jobs;
+
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobKind;
+import io.stillframe.meta.Changes;
+import io.stillframe.meta.NodeStatus;
+import io.stillframe.meta.Protection;
+import io.stillframe.meta.Setting;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Timestamps;
+import java.time.Duration;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The history that jobs keep from being collected. A job's protection follows from its row alone and is committed
+ * with it, so none can be missing, or outlive its purpose.
+ */
+public final class Protections {
+    private final Term term;
+
+    public Protections(Term term) {
+        this.term = term;
+    }
+
+    /** Why history at this timestamp can no longer be held back for want of disk space, if that is so. */
+    public @Nullable String diskObjection(long timestamp) {
+        if (timestamp >= term.time() - nanos(Setting.HISTORY_RETENTION)) {
+            return null;
+        }
+        return term.leader().nodes().stream()
+                .filter(node -> node.live() && node.disk().nearlyFull())
+                .map(NodeStatus::id)
+                .findFirst()
+                .map(node -> "it held back history while the disk of node " + node
+                        + " was nearly full. Free some space or add nodes, then take a full backup")
+                .orElse(null);
+    }
+
+    /** The oldest timestamp that the job needs. */
+    OptionalLong neededBy(Job job) {
+        Order order = job.order();
+        if (job.kind() == JobKind.RESTORE
+                || (job.hasEnded() && !(job.succeeds() && job.kind().isBackup()))) {
+            return OptionalLong.empty();
+        }
+        boolean needsHistory = job.kind() == JobKind.INCREMENTAL || order.withHistory();
+        return switch (job.phase()) {
+            // An incremental does not know its start yet, so it holds all that is left.
+            case PREPARING ->
+                needsHistory
+                        ? OptionalLong.of(term.leader().gcThreshold())
+                        : order.asOf() == JobCalls.NEWEST ? OptionalLong.empty() : OptionalLong.of(order.asOf());
+            case WORKING ->
+                OptionalLong.of(needsHistory ? job.plan().from() : job.plan().asOf());
+            default -> OptionalLong.of(job.plan().asOf());
+        };
+    }
+
+    /** Adds the job's protection to the commit of its row. Refuses a job whose history is already gone. */
+    void apply(Job job, Changes changes) {
+        String owner = "job " + job.id();
+        OptionalLong needed = neededBy(job);
+        if (needed.isEmpty()) {
+            changes.release(owner);
+            return;
+        }
+        requireRetained(needed.getAsLong());
+        // A finished backup holds on, so that an incremental can follow a full that outlasted the retention.
+        long expiresAt = job.hasEnded() ? term.time() + nanos(Setting.HISTORY_RETENTION) : Protection.NEVER;
+        changes.protect(new Protection(owner, needed.getAsLong(), expiresAt));
+    }
+
+    /** Why the job must let go of its history, if it must. */
+    @Nullable
+    String objection(Job job) {
+        OptionalLong needed = neededBy(job);
+        if (needed.isEmpty()) {
+            return null;
+        }
+        if (term.time() - job.startedAt() > nanos(Setting.HISTORY_MAX_HOLD)) {
+            return "it held back history for longer than history.max-hold ("
+                    + term.leader().settings().text(Setting.HISTORY_MAX_HOLD)
+                    + "). Raise that or export.rate, then take a full backup";
+        }
+        return job.phase().isSteerable() ? diskObjection(needed.getAsLong()) : null;
+    }
+
+    void requireRetained(long timestamp) {
+        long oldest = term.leader().gcThreshold();
+        if (timestamp < oldest) {
+            throw new StillframeException(
+                    ErrorCode.TOOOLD,
+                    Timestamps.format(timestamp) + " is older than the retained history, which starts at "
+                            + Timestamps.format(oldest) + ". Choose a later time, or raise history.retention");
+        }
+    }
+
+    private long nanos(Setting<Duration> setting) {
+        return term.leader().settings().get(setting).toNanos();
+    }
+}

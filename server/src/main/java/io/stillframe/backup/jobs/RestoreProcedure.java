@@ -1,0 +1,153 @@
+package io.stillframe.backup.jobs;
+
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.Chain;
+import io.stillframe.archive.Slice;
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.restore.Fence;
+import io.stillframe.backup.restore.SpanWalk;
+import io.stillframe.backup.work.Extent;
+import io.stillframe.backup.work.Work;
+import io.stillframe.meta.NodeStatus;
+import io.stillframe.meta.Setting;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Span;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A restore: check that the span is empty; split and fence it; check again; load; lift the fence. One that is given
+ * up after loading first replaces its fence with another, so that a late load from a frozen node cannot bring back a
+ * row that has been erased.
+ */
+final class RestoreProcedure implements Procedure {
+    /** Enough to keep each node's lanes busy, and to even out the end. */
+    private static final int SLICES_PER_NODE = 12;
+
+    private static final long SLICE_BYTES_MIN = 4 << 20;
+
+    private final Term term;
+    private final ReadTimes times;
+
+    RestoreProcedure(Term term, ReadTimes times) {
+        this.term = term;
+        this.times = times;
+    }
+
+    @Override
+    public CompletableFuture<Job> step(Job job, Run run) {
+        Plan plan = job.plan();
+        return switch (job.phase()) {
+            case PREPARING -> prepare(job, run);
+            case FENCING -> splitAndFence(job, run);
+            case WORKING ->
+                run.work(new Work.Load(job.id(), job.order().collection(), plan.chain(), plan.asOf()))
+                        .thenCompose(outcome -> afterLastWrite(job.with(outcome), Phase.FINISHING));
+            case ERASING -> erase(job, run).thenCompose(_ -> afterLastWrite(job, Phase.FINISHING));
+            case UNFENCING ->
+                plan.visibleAt() == 0 ? afterLastWrite(job, Phase.UNFENCING) : lift(job, run, loadFence(job));
+            case FINISHING -> lift(job, run, job.succeeds() ? loadFence(job) : eraseFence(job));
+            case ENDED -> throw new IllegalStateException("an ended job takes no steps");
+        };
+    }
+
+    @Override
+    public Phase afterGivingUp(Phase phase) {
+        return switch (phase) {
+            case PREPARING -> Phase.ENDED;
+            case FENCING -> Phase.UNFENCING;
+            default -> Phase.ERASING;
+        };
+    }
+
+    private CompletableFuture<Job> prepare(Job job, Run run) {
+        long asked = job.order().asOf();
+        run.waitFor("the collection");
+        return term.archives()
+                .call(job.order().collection(), archive -> archive.chain(asked == JobCalls.NEWEST ? null : asked))
+                .thenCompose(chain -> checkEmpty(job, run)
+                        .thenApply(checkedAt -> job.with(new Plan(0, chain.asOf(), chain.ids(), 0, checkedAt, 0))
+                                .in(Phase.FENCING)));
+    }
+
+    /**
+     * A fence stops traffic, so a span that is in use must be refused without one. Reading at a timestamp also seals
+     * the ranges there, which puts the fence above every running backup.
+     */
+    private CompletableFuture<Long> checkEmpty(Job job, Run run) {
+        run.waitFor("the check that no key is in use");
+        Fence none = new Fence(term.sender(), Request.NO_JOB);
+        return term.cluster().now().thenCompose(now -> {
+            long asOf = Math.max(now, times.highestInUse());
+            return walk(job, run, span -> none.requireEmpty(span, asOf)).thenApply(_ -> asOf);
+        });
+    }
+
+    private CompletableFuture<Job> splitAndFence(Job job, Run run) {
+        run.waitFor("the ranges to be split and fenced");
+        Fence fence = loadFence(job);
+        long wanted = SLICES_PER_NODE
+                * Math.max(
+                        1,
+                        term.leader().nodes().stream().filter(NodeStatus::live).count());
+        long bytesMax = term.leader().settings().get(Setting.RANGE_MAX_SIZE) / 2;
+        return term.archives()
+                .call(job.order().collection(), archive -> slice(archive, job, wanted, bytesMax))
+                .thenCompose(slices -> term.leader()
+                        .splitAndScatter(boundaries(slices))
+                        .thenCompose(_ -> walk(job, run, fence::raise))
+                        .thenCompose(_ -> walk(job, run, span -> fence.requireEmpty(span, Request.LATEST)))
+                        .thenApply(_ -> job.with(job.plan().withExpectedBytes(bytesOf(slices)))
+                                .in(Phase.WORKING)));
+    }
+
+    /** Runs on a worker. Cuts the span into about as many slices as wanted, unless they would be too large or small. */
+    private static List<Slice> slice(Archive archive, Job job, long wanted, long bytesMax) {
+        Chain chain = archive.chain(job.plan().chain(), job.plan().asOf());
+        Span span = job.order().span();
+        long spanBytes = span.equals(Span.ALL) ? chain.logicalBytes() : bytesOf(archive.slices(chain, span, bytesMax));
+        return archive.slices(chain, span, Math.min(Math.max(spanBytes / wanted, SLICE_BYTES_MIN), bytesMax));
+    }
+
+    private CompletableFuture<Boolean> erase(Job job, Run run) {
+        run.waitFor("its rows to be erased");
+        Fence fence = eraseFence(job);
+        List<Extent> everything = List.of(Extent.of(job.order().span()));
+        return walk(job, run, fence::raise)
+                .thenCompose(_ -> run.dispatch(new Work.Erase(fence.token()), everything, _ -> {}));
+    }
+
+    /** Every range must lift its fence with the same timestamp, so that is committed first. */
+    private CompletableFuture<Job> afterLastWrite(Job job, Phase next) {
+        return term.cluster()
+                .now()
+                .thenApply(now -> job.with(job.plan().withVisibleAt(now)).in(next));
+    }
+
+    private CompletableFuture<Job> lift(Job job, Run run, Fence fence) {
+        run.waitFor("its fence to be lifted");
+        return walk(job, run, span -> fence.lift(span, job.plan().visibleAt())).thenApply(_ -> job.in(Phase.ENDED));
+    }
+
+    private CompletableFuture<Void> walk(Job job, Run run, SpanWalk.Step step) {
+        Span span = job.order().span();
+        return SpanWalk.over(term.cluster().loop(), span, term.leader().routes(span), step, run::isStopped);
+    }
+
+    private Fence loadFence(Job job) {
+        return new Fence(term.sender(), job.id());
+    }
+
+    private Fence eraseFence(Job job) {
+        return new Fence(term.sender(), -job.id());
+    }
+
+    private static List<Key> boundaries(List<Slice> slices) {
+        return slices.stream().skip(1).map(slice -> slice.span().start()).toList();
+    }
+
+    private static long bytesOf(List<Slice> slices) {
+        return slices.stream().mapToLong(Slice::bytes).sum();
+    }
+}

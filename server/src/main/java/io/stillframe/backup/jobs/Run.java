@@ -1,0 +1,112 @@
+package io.stillframe.backup.jobs;
+
+import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.work.Dispatcher;
+import io.stillframe.backup.work.Extent;
+import io.stillframe.backup.work.ExtentSet;
+import io.stillframe.backup.work.Output;
+import io.stillframe.backup.work.Work;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The carrying out of one phase of one job. Any change to the job's row stops it, and its result is then ignored. */
+final class Run {
+    private final Term term;
+    private final JobStore store;
+    private final Job job;
+    private final LongSupplier serials;
+    private final Progress progress;
+    private @Nullable Dispatcher dispatcher;
+    private @Nullable String activity;
+    private @Nullable String setback;
+    private boolean stopped;
+
+    Run(Term term, JobStore store, Job job, LongSupplier serials) {
+        this.term = term;
+        this.store = store;
+        this.job = job;
+        this.serials = serials;
+        this.progress = new Progress(term, job);
+    }
+
+    /** Has the nodes do what is not yet checkpointed of the job's span, and checkpoints what they finish. */
+    CompletableFuture<Outcome> work(Work work) {
+        ExtentSet remaining = new ExtentSet();
+        remaining.add(Extent.of(job.order().span()));
+        progress.restart(store.checkpoints(job.id()));
+        for (Output output : store.checkpoints(job.id())) {
+            output.extents().forEach(remaining::remove);
+        }
+        return dispatch(work, remaining.toList(), output -> {
+                    store.checkpoint(job.id(), output);
+                    progress.add(output);
+                })
+                .thenApply(_ -> new Outcome(JobState.COMPLETE, term.time(), store.totals(job.id()), null, null));
+    }
+
+    /** Completes once the nodes have finished every extent. */
+    CompletableFuture<Boolean> dispatch(Work work, List<Extent> extents, Consumer<Output> onOutput) {
+        CompletableFuture<Boolean> finished = new CompletableFuture<>();
+        if (stopped) {
+            return finished;
+        }
+        dispatcher = new Dispatcher(
+                term.cluster(), term.leader(), job.id(), work, extents, serials, new Dispatcher.Listener() {
+                    @Override
+                    public void onOutputs(List<Output> outputs) {
+                        outputs.forEach(onOutput);
+                    }
+
+                    @Override
+                    public void onFinished() {
+                        finished.complete(true);
+                    }
+
+                    @Override
+                    public void onFailed(String reason) {
+                        finished.completeExceptionally(new StillframeException(ErrorCode.ERR, reason));
+                    }
+                });
+        return finished;
+    }
+
+    /** Says what the step waits for from here on. */
+    void waitFor(String what) {
+        activity = what;
+    }
+
+    /** Says why the step has to be tried again. */
+    void setBack(String reason) {
+        setback = reason;
+    }
+
+    boolean isSetBack() {
+        return setback != null;
+    }
+
+    @Nullable
+    String waitingFor() {
+        String ofNodes = dispatcher == null ? null : dispatcher.waitingFor();
+        return ofNodes != null ? ofNodes : setback != null ? setback : activity;
+    }
+
+    Progress progress() {
+        return progress;
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    void stop() {
+        stopped = true;
+        if (dispatcher != null) {
+            dispatcher.stop();
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package io.stillframe.backup.jobs;
+
+import io.stillframe.backup.work.Archives;
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.MetaLeader;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * What jobs and schedules work with during one term of the metadata leader.
+ *
+ * @param sender routes a request to its range's leader
+ * @param clock cluster time on this node: good for ages and timetables, but not known to be after every write
+ */
+public record Term(
+        Cluster cluster,
+        MetaLeader leader,
+        Archives archives,
+        Function<Request, CompletableFuture<Response>> sender,
+        LongSupplier clock,
+        RandomGenerator random) {
+
+    public long time() {
+        return clock.getAsLong();
+    }
+
+    /** A row key that sorts as the number does. */
+    public static String rowKey(long id) {
+        return "%012d".formatted(id);
+    }
+}

@@ -1,0 +1,5 @@
+/** Backups, restores and fingerprints as durable jobs, run beside the metadata leader on the control loop. Each step is safe to repeat, and starts only once the one before it is committed. */
+@NullMarked
+package io.stillframe.backup.jobs;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,81 @@
+package io.stillframe.backup.restore;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The requests that carry one fence's token. All are safe to repeat. Those that take a span deal with its first
+ * range, and give the key at which to go on.
+ *
+ * @param sender routes a request to its range's leader, and completes on the control loop
+ */
+public record Fence(Function<Request, CompletableFuture<Response>> sender, long token) {
+    public CompletableFuture<Optional<Key>> raise(Span span) {
+        return send(new Request.Fence(token, span), Response.Done.class).thenApply(done -> rest(span, done));
+    }
+
+    public CompletableFuture<Optional<Key>> lift(Span span, long visibleAt) {
+        return send(new Request.Unfence(token, span, visibleAt), Response.Done.class)
+                .thenApply(done -> rest(span, done));
+    }
+
+    /** Fails if it finds a live key. */
+    public CompletableFuture<Optional<Key>> requireEmpty(Span span, long asOf) {
+        return scan(span, asOf, 1).thenApply(page -> {
+            if (!page.versions().isEmpty()) {
+                throw new StillframeException(
+                        ErrorCode.ERR,
+                        "the keys to restore are in use, such as '"
+                                + page.versions().getFirst().key()
+                                + "'. Restore into an empty cluster or an unused prefix, or delete those keys first");
+            }
+            return Optional.ofNullable(page.resume());
+        });
+    }
+
+    CompletableFuture<Response.Rows> scan(Span span, long asOf, int limit) {
+        return send(new Request.Scan(span, asOf, limit, token), Response.Rows.class)
+                .thenApply(page -> page.resume() == null || span.endsAfter(page.resume())
+                        ? page
+                        : new Response.Rows(page.versions(), null));
+    }
+
+    /** Writes all the rows, range by range. */
+    CompletableFuture<Void> load(List<Version> rows) {
+        if (rows.isEmpty()) {
+            return CompletableFuture.allOf();
+        }
+        return send(new Request.Load(token, rows), Response.Done.class)
+                .thenCompose(done -> load(rows.subList(countIn(done.range(), rows), rows.size())));
+    }
+
+    private <T extends Response> CompletableFuture<T> send(Request request, Class<T> expected) {
+        return sender.apply(request).thenApply(response -> {
+            if (!expected.isInstance(response)) {
+                throw new StillframeException(ErrorCode.UNAVAILABLE, "the range has changed: " + response);
+            }
+            return expected.cast(response);
+        });
+    }
+
+    private static Optional<Key> rest(Span span, Response.Done done) {
+        return done.range().endsBefore(span) ? Optional.of(done.range().end()) : Optional.empty();
+    }
+
+    private static int countIn(Span range, List<Version> rows) {
+        int count = rows.size();
+        while (count > 0 && !range.endsAfter(rows.get(count - 1).key())) {
+            count--;
+        }
+        return count;
+    }
+}

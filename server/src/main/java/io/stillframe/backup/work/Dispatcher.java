@@ -1,0 +1,239 @@
+package io.stillframe.backup.work;
+
+import io.stillframe.backup.work.WorkCalls.AssignmentId;
+import io.stillframe.backup.work.WorkCalls.Report;
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.MetaLeader;
+import io.stillframe.meta.Setting;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Route;
+import io.stillframe.runtime.Loop;
+import io.stillframe.storage.Cursor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands out a job's extents, and moves no data. At every moment each extent is unassigned, with exactly one {@link
+ * Crew}, or finished. A node that fails, freezes or falls behind loses its extents to other replicas.
+ *
+ * <p>Each range is looked at when it is handed out and when it is finished. In between, the cost is one poll a second
+ * for each node.
+ */
+public final class Dispatcher {
+    private static final Duration TICK = Duration.ofMillis(200);
+
+    /** A replica of the wrong kind is chosen only when it has this many times less to do. */
+    private static final int WRONG_KIND_COST = 4;
+
+    /** Work moves to a node that has this many times less to do. */
+    private static final int FAR_AHEAD = 4;
+
+    /** Hears how the work goes. After {@code onFinished} or {@code onFailed} the dispatcher has stopped. */
+    public interface Listener {
+        void onOutputs(List<Output> outputs);
+
+        void onFinished();
+
+        void onFailed(String reason);
+    }
+
+    /** An extent without a crew, and the node that has just let go of it, if any. */
+    private record Unassigned(Extent extent, int avoid) {}
+
+    private final Cluster cluster;
+    private final MetaLeader leader;
+    private final long job;
+    private final Work work;
+    private final LongSupplier serials;
+    private final Listener listener;
+    private final ExtentSet unfinished = new ExtentSet();
+    private final Map<Integer, Crew> crews = new TreeMap<>();
+    private final Bench bench;
+    private final Loop.Timer ticking;
+    private List<Unassigned> unassigned = new ArrayList<>();
+    private @Nullable String blockedBy;
+    private boolean preferLeaders;
+    private boolean stopped;
+
+    /** Starts at once. The serials must rise over all the term's dispatchers. */
+    public Dispatcher(
+            Cluster cluster,
+            MetaLeader leader,
+            long job,
+            Work work,
+            List<Extent> extents,
+            LongSupplier serials,
+            Listener listener) {
+        this.cluster = cluster;
+        this.leader = leader;
+        this.job = job;
+        this.work = work;
+        this.serials = serials;
+        this.listener = listener;
+        this.bench = new Bench(cluster.loop());
+        extents.forEach(unfinished::add);
+        release(extents, RangeDescriptor.NO_NODE);
+        this.ticking = cluster.loop().repeat(TICK, this::tick);
+        cluster.loop().execute(this::tick);
+    }
+
+    /** What holds the work up, in words for an operator. */
+    public @Nullable String waitingFor() {
+        String trouble = bench.reason();
+        if (trouble != null || blockedBy != null) {
+            return trouble != null ? trouble : blockedBy;
+        }
+        for (Crew crew : crews.values()) {
+            if (crew.waitingFor() != null) {
+                return "node " + crew.node() + ": " + crew.waitingFor();
+            }
+        }
+        return null;
+    }
+
+    public void stop() {
+        stopped = true;
+        ticking.cancel();
+        crews.values().forEach(Crew::dismiss);
+        crews.clear();
+    }
+
+    private void tick() {
+        if (stopped || finishIfDone()) {
+            return;
+        }
+        preferLeaders = work.writes() || !leader.settings().get(Setting.EXPORT_FROM_FOLLOWERS);
+        for (Crew crew : List.copyOf(crews.values())) {
+            if (!leader.isLive(crew.node())) {
+                dismiss(crew, "it has stopped reporting");
+            }
+        }
+        handOut();
+        crews.values().forEach(this::relieveIfBehind);
+        crews.values().forEach(Crew::send);
+    }
+
+    private boolean finishIfDone() {
+        if (!unfinished.isEmpty()) {
+            return false;
+        }
+        stop();
+        listener.onFinished();
+        return true;
+    }
+
+    private void release(List<Extent> extents, int avoid) {
+        extents.forEach(extent -> unassigned.add(new Unassigned(extent, avoid)));
+    }
+
+    private void dismiss(Crew crew, String reason) {
+        crews.remove(crew.node());
+        bench.add(crew.node(), reason);
+        release(crew.dismiss(), crew.node());
+    }
+
+    private void handOut() {
+        List<Unassigned> waiting = unassigned;
+        unassigned = new ArrayList<>();
+        blockedBy = null;
+        waiting.forEach(next -> handOutByRange(next.extent(), next.avoid()));
+    }
+
+    private void handOutByRange(Extent extent, int avoid) {
+        Extent rest = extent;
+        while (true) {
+            Route route = leader.route(rest.start().key());
+            Key rangeEnd = route.range().span().end();
+            if (!rest.straddles(rangeEnd)) {
+                handOutInRange(rest, route, avoid);
+                return;
+            }
+            handOutInRange(rest.withEnd(Cursor.at(rangeEnd)), route, avoid);
+            rest = rest.withStart(Cursor.at(rangeEnd));
+        }
+    }
+
+    private void handOutInRange(Extent extent, Route route, int avoid) {
+        int node = cheapestReplica(route, avoid);
+        if (node == RangeDescriptor.NO_NODE) {
+            unassigned.add(new Unassigned(extent, RangeDescriptor.NO_NODE));
+            if (blockedBy == null) {
+                blockedBy = "a working replica of the keys " + extent.span();
+            }
+            return;
+        }
+        crews.computeIfAbsent(node, this::newCrew).add(extent);
+    }
+
+    private Crew newCrew(int node) {
+        return new Crew(cluster, node, new AssignmentId(job, leader.term(), serials.getAsLong()), work, new News());
+    }
+
+    private int cheapestReplica(Route route, int avoid) {
+        int cheapest = RangeDescriptor.NO_NODE;
+        for (int node : route.range().voters()) {
+            if (isAble(node, avoid)
+                    && (cheapest == RangeDescriptor.NO_NODE || cost(node, route) < cost(cheapest, route))) {
+                cheapest = node;
+            }
+        }
+        return cheapest;
+    }
+
+    private boolean isAble(int node, int avoid) {
+        return node != avoid && leader.isLive(node) && !bench.contains(node);
+    }
+
+    private long cost(int node, Route route) {
+        Crew crew = crews.get(node);
+        long load = crew == null ? 0 : crew.load();
+        return (load + 1) * ((node == route.leader()) == preferLeaders ? 1 : WRONG_KIND_COST);
+    }
+
+    /** Takes work back from a node when another replica of that work has run out, or nearly. */
+    private void relieveIfBehind(Crew crew) {
+        Extent spare = crew.spare();
+        if (spare == null) {
+            return;
+        }
+        int other = cheapestReplica(leader.route(spare.start().key()), crew.node());
+        if (other != RangeDescriptor.NO_NODE && isFarAhead(other, crew)) {
+            crew.reclaimHalf();
+        }
+    }
+
+    private boolean isFarAhead(int node, Crew behind) {
+        Crew crew = crews.get(node);
+        return (crew == null ? 0 : crew.load()) * FAR_AHEAD < behind.load();
+    }
+
+    private final class News implements Crew.Listener {
+        @Override
+        public void onReport(Crew crew, Report report) {
+            release(report.givenBack(), crew.node());
+            release(report.refused(), crew.node());
+            if (!report.outputs().isEmpty()) {
+                bench.forgive(crew.node());
+                report.outputs().forEach(output -> output.extents().forEach(unfinished::remove));
+                listener.onOutputs(report.outputs());
+                finishIfDone();
+            }
+        }
+
+        @Override
+        public void onTrouble(Crew crew, Trouble trouble) {
+            if (trouble.fatal()) {
+                stop();
+                listener.onFailed("node " + crew.node() + ": " + trouble.reason());
+            } else {
+                dismiss(crew, trouble.reason());
+            }
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package io.stillframe.backup.work;
+
+import io.stillframe.archive.Piece;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import io.stillframe.storage.Cursor;
+import java.util.Comparator;
+
+/**
+ * The versions from one cursor up to another: a span of keys whose bounds may fall inside a key's history. An end at
+ * the empty key is open. Work is never named by range, since ranges split and merge while it waits.
+ */
+public record Extent(Cursor start, Cursor end) {
+    public static final Comparator<Cursor> ORDER =
+            Comparator.comparing(Cursor::key).thenComparingLong(Cursor::afterTimestamp);
+
+    public static Extent of(Span span) {
+        return new Extent(Cursor.at(span.start()), Cursor.at(span.end()));
+    }
+
+    public static Extent of(Piece piece) {
+        return new Extent(piece.start(), piece.end());
+    }
+
+    /** The keys with any version in the extent. */
+    public Span span() {
+        return new Span(
+                start.key(), end.afterTimestamp() == 0 ? end.key() : end.key().next());
+    }
+
+    public boolean endsAfter(Cursor cursor) {
+        return end.key().isEmpty() || ORDER.compare(cursor, end) < 0;
+    }
+
+    public boolean endsAfter(Version version) {
+        return endsAfter(new Cursor(version.key(), version.timestamp() - 1));
+    }
+
+    public boolean endsBefore(Extent other) {
+        return !end.key().isEmpty() && other.endsAfter(end);
+    }
+
+    /** Whether the other extent begins just where this one ends. */
+    public boolean isFollowedBy(Extent other) {
+        return !end.key().isEmpty() && end.equals(other.start);
+    }
+
+    /** Whether cutting at the key leaves something on both sides. */
+    public boolean straddles(Key key) {
+        return start.key().isBefore(key) && endsAfter(Cursor.at(key));
+    }
+
+    public Extent withStart(Cursor newStart) {
+        return new Extent(newStart, end);
+    }
+
+    public Extent withEnd(Cursor newEnd) {
+        return new Extent(start, newEnd);
+    }
+}

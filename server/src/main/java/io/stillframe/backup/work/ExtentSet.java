@@ -1,0 +1,70 @@
+package io.stillframe.backup.work;
+
+import io.stillframe.runtime.Invariants;
+import io.stillframe.storage.Cursor;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Work that is still to do. Nothing can be added twice or removed twice, so a set that began as the whole keyspace
+ * and is now empty proves that what was removed tiles it exactly once.
+ */
+public final class ExtentSet {
+    private final NavigableMap<Cursor, Extent> byStart = new TreeMap<>(Extent.ORDER);
+
+    public void add(Extent extent) {
+        Map.Entry<Cursor, Extent> before = byStart.floorEntry(extent.start());
+        Map.Entry<Cursor, Extent> after = byStart.higherEntry(extent.start());
+        Invariants.check(
+                (before == null || !before.getValue().endsAfter(extent.start()))
+                        && (after == null || !extent.endsAfter(after.getKey())),
+                "no work is handed out twice");
+        Extent joined = extent;
+        if (before != null && before.getValue().isFollowedBy(extent)) {
+            joined = joined.withStart(before.getKey());
+        }
+        if (after != null && extent.isFollowedBy(after.getValue())) {
+            joined = joined.withEnd(after.getValue().end());
+            byStart.remove(after.getKey());
+        }
+        byStart.put(joined.start(), joined);
+    }
+
+    public void remove(Extent extent) {
+        Map.Entry<Cursor, Extent> entry = byStart.floorEntry(extent.start());
+        if (entry == null
+                || !entry.getValue().endsAfter(extent.start())
+                || entry.getValue().endsBefore(extent)) {
+            throw new IllegalStateException("Broken invariant: no work is finished twice: " + extent);
+        }
+        Extent around = entry.getValue();
+        byStart.remove(around.start());
+        if (!around.start().equals(extent.start())) {
+            byStart.put(around.start(), around.withEnd(extent.start()));
+        }
+        if (extent.endsBefore(around)) {
+            byStart.put(extent.end(), around.withStart(extent.end()));
+        }
+    }
+
+    public boolean isEmpty() {
+        return byStart.isEmpty();
+    }
+
+    /** The extents in key order, with adjacent ones joined. */
+    public List<Extent> toList() {
+        return List.copyOf(byStart.values());
+    }
+
+    Extent last() {
+        return byStart.lastEntry().getValue();
+    }
+
+    List<Extent> drain() {
+        List<Extent> all = toList();
+        byStart.clear();
+        return all;
+    }
+}
