@@ -103,6 +103,11 @@ public final class Raft {
 
     /** The host has replaced its state with a copy, and has made the log agree with it. */
     public void onCopyInstalled() {
+        // A deposed leader may not have heard of its successor yet, and its log is no longer the one that it led.
+        if (leadership != null) {
+            resign();
+        }
+        campaign = null;
         commit = Math.max(commit, host.appliedIndex());
         members = latestMembers();
         expectLeader();

@@ -102,6 +102,13 @@ public final class Simulator {
         }
     }
 
+    /** Fails the run from a place, such as a future's callback, where a throw would be swallowed. */
+    public void fail(String message, Throwable cause) {
+        after(0, () -> {
+            throw new AssertionError(message, cause);
+        });
+    }
+
     /** Mixes a value into the hash that two runs of one seed must agree on. */
     public void trace(long value) {
         traceHash = Long.rotateLeft(traceHash ^ value, 27) * 0x9e3779b97f4a7c15L;

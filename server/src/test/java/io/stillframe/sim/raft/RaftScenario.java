@@ -30,13 +30,15 @@ public final class RaftScenario {
     private final WalOptions logOptions;
     private final Duration faultGapMax;
     private final Duration requestGapMax;
+    private final double ambushRate;
     private boolean faulty = true;
 
     public RaftScenario(Simulator simulator) {
         this.simulator = simulator;
         random = simulator.random();
         network = new Datagrams(simulator, servers);
-        safety = new Safety(simulator);
+        safety = new Safety(simulator, this::maybeAmbush);
+        ambushRate = simulator.pick(List.of(0.0, 0.2, 0.6));
         logOptions = new WalOptions(1024L << random.nextInt(6), 512, 1024, 256L << random.nextInt(8));
         faultGapMax = Duration.ofMillis(400L << random.nextInt(4));
         requestGapMax = Duration.ofMillis(50L << random.nextInt(7));
@@ -104,7 +106,8 @@ public final class RaftScenario {
         boolean atLeader = !leaders.isEmpty() && random.nextBoolean();
         Server victim = atLeader ? servers.get(simulator.pick(leaders).self() - 1) : simulator.pick(servers);
         long lengthNanos = simulator.between(Duration.ofMillis(50), Duration.ofSeconds(3));
-        switch (random.nextInt(10)) {
+        switch (random.nextInt(11)) {
+            case 7 -> leaders.forEach(this::strandWithAmnesia);
             case 0, 1 ->
                 Partitions.impose(
                         simulator,
@@ -134,6 +137,33 @@ public final class RaftScenario {
                     running().stream().filter(_ -> random.nextBoolean()).forEach(other -> other.process.cutPower());
             }
         }
+    }
+
+    /** Leaves a lease resting on one follower, which then restarts out of its leader's reach and forgets its promise. */
+    private void strandWithAmnesia(Member leader) {
+        Server forgetful = simulator.pick(servers);
+        simulator.network().heal();
+        servers.stream().filter(server -> server != forgetful).forEach(server -> sever(leader, server));
+        simulator.after(Duration.ofSeconds(1).toNanos(), () -> {
+            if (faulty && forgetful.member != null && forgetful.member != leader) {
+                sever(leader, forgetful);
+                forgetful.member.process.kill();
+                start(forgetful);
+            }
+        });
+    }
+
+    /** The worst moments to lose a leader are when it has just been elected, and when it first commits. */
+    private void maybeAmbush(Member leader) {
+        if (faulty && simulator.chance(ambushRate)) {
+            simulator.network().heal();
+            servers.forEach(server -> sever(leader, server));
+        }
+    }
+
+    private void sever(Member member, Server other) {
+        simulator.network().block(member.process.machine(), other.machine);
+        simulator.network().block(other.machine, member.process.machine());
     }
 
     /** Deposed leaders get requests too. */

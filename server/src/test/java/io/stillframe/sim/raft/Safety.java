@@ -10,13 +10,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** What must hold at every moment, checked with knowledge of all members at once. */
 final class Safety {
     private final Simulator simulator;
+    private final Consumer<Member> onMilestone;
     private final NavigableMap<Long, Leadership> leaders = new TreeMap<>();
     private final Map<Slot, Content> sent = new HashMap<>();
     private final NavigableMap<Long, Commit> commits = new TreeMap<>();
+    private long newestCommittingTerm;
 
     private record Slot(long index, long term) {}
 
@@ -24,7 +27,9 @@ final class Safety {
 
     private record Commit(long entryTerm, long committedInTerm) {}
 
-    Safety(Simulator simulator) {
+    /** The listener hears of each leader at its election and at its first commit. */
+    Safety(Simulator simulator, Consumer<Member> onMilestone) {
+        this.onMilestone = onMilestone;
         this.simulator = simulator;
     }
 
@@ -36,6 +41,7 @@ final class Safety {
             return;
         }
         simulator.count("elections");
+        onMilestone.accept(member);
         simulator.log(() -> member.self() + " leads term " + term + " of " + member.raft.members());
         commits.tailMap(member.log.baseIndex(), true).forEach((index, commit) -> {
             boolean held = index <= member.log.lastIndex() && member.log.termAt(index) == commit.entryTerm();
@@ -55,6 +61,10 @@ final class Safety {
     }
 
     void onCommit(Member member) {
+        if (member.raft.leadership() != null && member.raft.term() > newestCommittingTerm) {
+            newestCommittingTerm = member.raft.term();
+            onMilestone.accept(member);
+        }
         require(member.raft.commit() <= member.log.lastIndex(), "only entries in the log are committed", member);
         for (long index = member.raft.commit(); index > member.appliedIndex(); index--) {
             long term = member.log.termAt(index);

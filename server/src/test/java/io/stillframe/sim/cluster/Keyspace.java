@@ -1,0 +1,46 @@
+package io.stillframe.sim.cluster;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** The few keys that a run fights over. Restores have their own, which lie between those of clients. */
+final class Keyspace {
+    static final Key RESTORED_PREFIX = Key.of("r/");
+    static final Span RESTORED = Span.ofPrefix(RESTORED_PREFIX);
+    static final List<Span> CLIENT_SPANS =
+            List.of(Span.ALL.withEnd(RESTORED.start()), Span.ALL.withStart(RESTORED.end()));
+
+    final List<Key> registers = new ArrayList<>();
+    final List<Key> counters = new ArrayList<>();
+    final List<List<Key>> groups = new ArrayList<>();
+    final List<Key> restored = new ArrayList<>();
+
+    /** Every key that clients use. */
+    final List<Key> all = new ArrayList<>();
+
+    Keyspace(RandomGenerator random) {
+        int size = random.nextInt(2, 9);
+        for (char letter = 'a'; letter < 'a' + size; letter++) {
+            registers.add(Key.of(letter + "/register"));
+            counters.add(Key.of(letter + "/counter"));
+            restored.add(Key.of("r/" + letter + "1"));
+            restored.add(Key.of("r/" + letter + "2"));
+            if (letter % 3 == 1) {
+                String tag = "{" + letter + "}";
+                groups.add(List.of(Key.of(tag + "counter"), Key.of(tag + "x"), Key.of(tag + "y")));
+            }
+        }
+        all.addAll(registers);
+        all.addAll(counters);
+        groups.forEach(all::addAll);
+    }
+
+    /** A key at which a range may start. */
+    Key randomBoundary(RandomGenerator random) {
+        List<Key> keys = random.nextInt(4) == 0 ? restored : all;
+        return keys.get(random.nextInt(keys.size())).group();
+    }
+}

@@ -1,0 +1,64 @@
+package io.stillframe.sim.cluster;
+
+import io.stillframe.sim.Simulator;
+import io.stillframe.wal.WalOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** What a seed chooses before its run begins. Sizes and times are tiny, so that rare paths become common. */
+record Shape(
+        int nodes,
+        int replicas,
+        int users,
+        Duration thinkTimeMax,
+        int valueBytesMax,
+        Duration faultGapMax,
+        Duration changeGapMax,
+        WalOptions log,
+        Map<String, String> settings) {
+
+    static Shape choose(Simulator simulator) {
+        int nodes = simulator.pick(List.of(3, 3, 4, 4, 4, 5, 5, 6, 7));
+        int replicas = nodes >= 5 && simulator.chance(0.4) ? 5 : 3;
+        Map<String, String> settings = new TreeMap<>();
+        settings.put("replication.factor", Integer.toString(replicas));
+        settings.put("replication.dead-after", "5s");
+        settings.put("history.retention", simulator.pick(List.of("2s", "2s", "6s", "4h")));
+        settings.put("export.page-size", simulator.pick(List.of("1KiB", "1KiB", "1MiB")));
+        settings.put("export.rate", simulator.pick(List.of("4KiB", "32KiB", "unlimited")));
+        settings.put("export.slots", simulator.pick(List.of("1", "4")));
+        settings.put("export.from", simulator.pick(List.of("followers", "followers", "leaders")));
+        settings.put("restore.rate", simulator.pick(List.of("4KiB", "unlimited")));
+        settings.put("range.max-size", simulator.pick(List.of("64KiB", "512MiB")));
+        settings.put("range.merge-after", simulator.pick(List.of("2s", "5m")));
+        return new Shape(
+                nodes,
+                replicas,
+                simulator.random().nextInt(2, 5),
+                Duration.ofMillis(simulator.pick(List.of(60, 150, 150, 1000))),
+                simulator.pick(List.of(1, 100, 1500)),
+                Duration.ofMillis(simulator.pick(List.of(600, 1500, 4000))),
+                Duration.ofMillis(simulator.pick(List.of(300, 1000, 4000))),
+                new WalOptions(
+                        simulator.pick(List.of(8L << 10, 64L << 10, 1L << 20)),
+                        2048,
+                        8192,
+                        simulator.pick(List.of(1L << 10, 1L << 20))),
+                settings);
+    }
+
+    static String address(String host) {
+        return host + ":7400";
+    }
+
+    List<String> hosts() {
+        return IntStream.rangeClosed(1, nodes).mapToObj(number -> "m" + number).toList();
+    }
+
+    List<String> addresses() {
+        return hosts().stream().map(Shape::address).toList();
+    }
+}

@@ -1,0 +1,55 @@
+package io.stillframe.sim.cluster;
+
+import io.stillframe.client.AsyncClient;
+import io.stillframe.client.ClientOptions;
+import io.stillframe.protocol.Call;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import io.stillframe.sim.SimProcess;
+import io.stillframe.sim.Simulator;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The operator's way into the cluster. Its blocking calls run the simulation until they are answered. */
+final class Terminal {
+    /** Longer than the faults last, so running out of it means that the healed cluster is stuck. */
+    static final Duration PATIENCE = Duration.ofSeconds(120);
+
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+
+    private final Simulator simulator;
+    private final List<String> addresses;
+    private final Loop loop;
+    private final AsyncClient client;
+
+    Terminal(World world) {
+        simulator = world.simulator();
+        addresses = world.shape().addresses();
+        SimProcess process = simulator.newMachine("operator").start();
+        loop = process.newLoop("client");
+        client = new AsyncClient(process, loop, ClientOptions.of(addresses).withTimeout(PATIENCE));
+    }
+
+    /** Makes the call once, to any node, without waiting. */
+    <R> CompletableFuture<R> send(Call<R> call) {
+        return client.call(simulator.pick(addresses), call, CALL_TIMEOUT);
+    }
+
+    /** Repeats the call through outages, and throws any other refusal. */
+    <R> R call(Call<R> call) {
+        return await(call.toString(), _ -> send(call));
+    }
+
+    <R> R await(String what, Function<AsyncClient, CompletableFuture<R>> request) {
+        CompletableFuture<R> answer =
+                Futures.retry(loop, PATIENCE, RETRY_PAUSE, Futures::isTransient, () -> request.apply(client));
+        simulator.await(what, PATIENCE.multipliedBy(3), answer::isDone);
+        if (answer.isCompletedExceptionally() && Futures.isTransient(answer.exceptionNow())) {
+            throw new AssertionError("No progress: " + what + " ended in " + Futures.messageOf(answer.exceptionNow()));
+        }
+        return Futures.await(answer);
+    }
+}

@@ -1,0 +1,227 @@
+package io.stillframe.sim.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stillframe.client.AsyncClient;
+import io.stillframe.client.ClientOptions;
+import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import io.stillframe.sim.SimMachine;
+import io.stillframe.sim.SimProcess;
+import io.stillframe.sim.Simulator;
+import io.stillframe.sim.history.History;
+import io.stillframe.sim.history.WriteCall;
+import io.stillframe.storage.Selection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** An application: it makes random requests through the production client, and reports them to the history. */
+final class User {
+    private static final Set<ErrorCode> OUTAGES =
+            EnumSet.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.UNKNOWN);
+    private static final Set<ErrorCode> BAD_TIMES = EnumSet.of(ErrorCode.TOOOLD, ErrorCode.FUTURE, ErrorCode.RESTORING);
+    private static final int OUTSTANDING_MAX = 6;
+
+    final SimMachine machine;
+
+    private final Simulator simulator;
+    private final RandomGenerator random;
+    private final History history;
+    private final Keyspace keys;
+    private final Shape shape;
+    private final Loop loop;
+    private final AsyncClient client;
+    private final Map<Key, Long> knownVersions = new HashMap<>();
+    private long newestSeen;
+    private int outstanding;
+    private boolean stopped;
+
+    User(World world, String name) {
+        simulator = world.simulator();
+        random = simulator.random();
+        history = world.history();
+        keys = world.keys();
+        shape = world.shape();
+        machine = simulator.newMachine(name);
+        SimProcess process = machine.start();
+        loop = process.newLoop("client");
+        Duration timeout = Duration.ofMillis(simulator.pick(List.of(300, 2_000, 20_000)));
+        client = new AsyncClient(
+                process, loop, ClientOptions.of(shape.addresses()).withTimeout(timeout));
+        loop.execute(this::act);
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    boolean isIdle() {
+        return outstanding == 0;
+    }
+
+    private void act() {
+        if (stopped) {
+            return;
+        }
+        if (outstanding < OUTSTANDING_MAX) {
+            makeRequest();
+        }
+        loop.schedule(Duration.ofNanos(random.nextLong(shape.thinkTimeMax().toNanos())), this::act);
+    }
+
+    private void makeRequest() {
+        Key register = simulator.pick(keys.registers);
+        Key counter = simulator.pick(keys.counters);
+        switch (random.nextInt(16)) {
+            case 0, 1 -> write(List.of(), Step.put(register, newValue()));
+            case 2 -> write(List.of(), Step.delete(random.nextBoolean() ? register : counter));
+            case 3 -> write(List.of(unchanged(register)), Step.put(register, newValue()));
+            case 4 -> write(List.of(), new Step.Set(register, newValue(), Step.When.IF_ABSENT, null, true));
+            case 5, 6 -> write(List.of(), newIncrement(counter));
+            case 7 -> pipeline(register, counter);
+            case 8 -> writeGroup(simulator.pick(keys.groups));
+            case 9, 10 -> read(List.of(simulator.pick(keys.all)));
+            case 11 -> read(someKeys());
+            case 12 -> read(simulator.pick(keys.groups));
+            case 13 -> readAsOf(someKeys(), someTimestamp());
+            case 14 -> scan(random.nextBoolean() ? Request.LATEST : someTimestamp());
+            default -> now();
+        }
+    }
+
+    private void pipeline(Key register, Key counter) {
+        for (int i = random.nextInt(2, 5); i > 0; i--) {
+            write(List.of(), random.nextBoolean() ? newIncrement(counter) : Step.put(register, newValue()));
+        }
+    }
+
+    private void writeGroup(List<Key> group) {
+        List<Condition> conditions = random.nextInt(3) == 0 ? List.of(unchanged(group.get(1))) : List.of();
+        Step last = random.nextInt(4) == 0 ? Step.delete(group.get(2)) : Step.put(group.get(2), newValue());
+        write(
+                conditions,
+                new Step.Read(group.get(1)),
+                newIncrement(group.get(0)),
+                Step.put(group.get(1), newValue()),
+                last);
+    }
+
+    private void write(List<Condition> conditions, Step... steps) {
+        Write write = new Write(conditions, List.of(steps), false);
+        WriteCall call = history.beginWrite(machine.name(), write, newestSeen);
+        CompletableFuture<?> answered = client.write(write).whenComplete((answer, failure) -> {
+            if (failure == null) {
+                history.endWrite(call, answer);
+                newestSeen = Math.max(newestSeen, answer.timestamp());
+                write.steps().forEach(step -> knownVersions.put(step.key(), answer.timestamp()));
+            } else {
+                history.failWrite(call, Futures.codeOf(failure));
+            }
+        });
+        track("writes", answered, false, _ -> {});
+    }
+
+    private void read(List<Key> wanted) {
+        Consumer<List<Version>> recorder = history.beginRead(wanted);
+        CompletableFuture<List<Version>> answer =
+                wanted.size() == 1 ? client.get(wanted.getFirst()).thenApply(List::of) : client.multiGet(wanted);
+        track("reads", answer, wanted.size() > 1, recorder.andThen(this::learn));
+    }
+
+    private void readAsOf(List<Key> wanted, long timestamp) {
+        track("reads as of a time", client.multiGet(wanted, timestamp), true, versions -> {
+            history.readAsOf(timestamp, versions);
+            learn(versions);
+        });
+    }
+
+    private void scan(long asOf) {
+        List<Key> bounds = Stream.generate(() -> simulator.pick(keys.all))
+                .limit(2)
+                .sorted()
+                .toList();
+        Span span = random.nextInt(4) == 0
+                ? Span.ALL
+                : new Span(bounds.getFirst(), bounds.getLast().next());
+        LongConsumer chosen = asOf == Request.LATEST ? history.beginNow("A scan", span) : _ -> {};
+        track("scans", client.scan(span, asOf, random.nextInt(1, 30)), true, page -> {
+            chosen.accept(page.timestamp());
+            Span covered = page.resume() == null ? span : span.withEnd(page.resume());
+            history.sawExactly("A scan", page.rows(), covered, Selection.stateAt(page.timestamp()));
+            learn(page.rows());
+        });
+    }
+
+    private void now() {
+        LongConsumer chosen = history.beginNow("A request for the time", Span.ALL);
+        track("requests for the time", client.now(), false, timestamp -> {
+            chosen.accept(timestamp);
+            newestSeen = Math.max(newestSeen, timestamp);
+        });
+    }
+
+    private <T> void track(String kind, CompletableFuture<T> request, boolean usesTimestamp, Consumer<T> onAnswer) {
+        outstanding++;
+        request.thenAccept(onAnswer).whenComplete((_, failure) -> {
+            outstanding--;
+            ErrorCode code = failure == null ? null : Futures.codeOf(failure);
+            simulator.count(kind + ": " + (code == null ? "answered" : code));
+            if (code != null && !OUTAGES.contains(code) && !(usesTimestamp && BAD_TIMES.contains(code))) {
+                simulator.fail(
+                        machine.name() + "'s " + kind + " must not fail with " + Futures.messageOf(failure), failure);
+            }
+        });
+    }
+
+    private void learn(List<Version> versions) {
+        for (Version version : versions) {
+            knownVersions.put(version.key(), version.isLive() ? version.timestamp() : 0);
+            newestSeen = Math.max(newestSeen, version.timestamp());
+        }
+    }
+
+    private Condition unchanged(Key key) {
+        return new Condition.HasVersion(key, knownVersions.getOrDefault(key, 0L));
+    }
+
+    private List<Key> someKeys() {
+        List<Key> chosen = new ArrayList<>();
+        for (int i = random.nextInt(1, 5); i > 0; i--) {
+            chosen.add(simulator.pick(keys.all));
+        }
+        return chosen.stream().distinct().toList();
+    }
+
+    /** Near the newest write, where sealing matters, or seconds before it, where GC does. */
+    private long someTimestamp() {
+        long offsetNanos = simulator.between(Duration.ofNanos(1), Duration.ofSeconds(8));
+        return Math.max(1, history.newestAcknowledged() + (random.nextBoolean() ? -offsetNanos : offsetNanos / 16));
+    }
+
+    /** Values and deltas are unique, so that a version shows which write made it. */
+    private byte[] newValue() {
+        return (random.nextLong() + " ".repeat(random.nextInt(shape.valueBytesMax()))).getBytes(UTF_8);
+    }
+
+    private Step newIncrement(Key key) {
+        return new Step.Increment(key, random.nextLong(1, 1L << 40));
+    }
+}

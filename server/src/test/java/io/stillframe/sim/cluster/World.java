@@ -1,0 +1,27 @@
+package io.stillframe.sim.cluster;
+
+import io.stillframe.archive.MemoryDestination;
+import io.stillframe.sim.Simulator;
+import io.stillframe.sim.history.History;
+import io.stillframe.sim.history.Ledger;
+
+/** What all the actors in one run share. */
+record World(
+        Simulator simulator,
+        Shape shape,
+        Keyspace keys,
+        Ledger ledger,
+        History history,
+        MemoryDestination destination) {
+
+    static World choose(Simulator simulator) {
+        Ledger ledger = new Ledger();
+        return new World(
+                simulator,
+                Shape.choose(simulator),
+                new Keyspace(simulator.random()),
+                ledger,
+                new History(simulator, ledger),
+                new MemoryDestination());
+    }
+}

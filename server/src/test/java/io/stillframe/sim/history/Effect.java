@@ -1,0 +1,78 @@
+package io.stillframe.sim.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.StepResult;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What a write must do if it runs at a timestamp. Written from the interface, and sharing no code with the server. */
+record Effect(boolean applied, List<StepResult> results, List<Version> versions) {
+    static Effect of(Write write, long timestamp, Ledger ledger) {
+        for (Condition condition : write.conditions()) {
+            if (!holds(condition, ledger.at(condition.key(), timestamp - 1))) {
+                return new Effect(false, List.of(), List.of());
+            }
+        }
+        Map<Key, Version> changed = new TreeMap<>();
+        List<StepResult> results = new ArrayList<>();
+        for (Step step : write.steps()) {
+            Key key = step.key();
+            byte[] before =
+                    changed.getOrDefault(key, ledger.at(key, timestamp - 1)).value();
+            switch (step) {
+                case Step.Read _ -> results.add(new StepResult(StepResult.Status.DONE, before));
+                case Step.Increment increment -> {
+                    long sum = (before == null ? 0 : Long.parseLong(new String(before, UTF_8))) + increment.delta();
+                    byte[] value = Long.toString(sum).getBytes(UTF_8);
+                    changed.put(key, new Version(key, timestamp, value));
+                    results.add(new StepResult(StepResult.Status.DONE, value));
+                }
+                case Step.Set set -> {
+                    boolean runs = runs(set, before);
+                    if (runs) {
+                        changed.put(key, new Version(key, timestamp, set.value()));
+                    }
+                    StepResult.Status status = runs ? StepResult.Status.DONE : StepResult.Status.SKIPPED;
+                    results.add(new StepResult(status, set.returnPrevious() ? before : null));
+                }
+            }
+        }
+        return new Effect(true, results, List.copyOf(changed.values()));
+    }
+
+    boolean hasResults(List<StepResult> others) {
+        for (int i = 0; i < results.size() && results.size() == others.size(); i++) {
+            StepResult mine = results.get(i);
+            if (mine.status() != others.get(i).status()
+                    || !Arrays.equals(mine.value(), others.get(i).value())) {
+                return false;
+            }
+        }
+        return results.size() == others.size();
+    }
+
+    private static boolean holds(Condition condition, Version current) {
+        return switch (condition) {
+            case Condition.HasVersion has -> has.timestamp() == (current.isLive() ? current.timestamp() : 0);
+            case Condition.UnchangedSince since -> current.timestamp() <= since.timestamp();
+        };
+    }
+
+    private static boolean runs(Step.Set set, byte[] before) {
+        return switch (set.when()) {
+            case ALWAYS -> true;
+            case IF_ABSENT -> before == null;
+            case IF_PRESENT -> before != null;
+            case IF_EQUAL -> before != null && Arrays.equals(before, set.expected());
+        };
+    }
+}

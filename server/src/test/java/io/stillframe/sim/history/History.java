@@ -1,0 +1,169 @@
+package io.stillframe.sim.history;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.StepResult;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import io.stillframe.sim.Simulator;
+import io.stillframe.storage.Selection;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * What clients asked and were told. Answers are judged only at the end, against the final ledger, so that a write that
+ * later slips in beneath an answer is caught too.
+ */
+public final class History {
+    private final Simulator simulator;
+    private final Ledger ledger;
+    private final List<WriteCall> writes = new ArrayList<>();
+    private final List<Runnable> checks = new ArrayList<>();
+
+    /** For each key, the newest version that any client has been told of. */
+    private final Map<Key, Long> newestSeen = new TreeMap<>();
+
+    private Map<Version, WriteCall> authors = new HashMap<>();
+    private long newestAcknowledged;
+
+    public History(Simulator simulator, Ledger ledger) {
+        this.simulator = simulator;
+        this.ledger = ledger;
+    }
+
+    public long newestAcknowledged() {
+        return newestAcknowledged;
+    }
+
+    public WriteCall beginWrite(String client, Write write, long seenByClient) {
+        long floor = seenByClient;
+        for (Step step : write.steps()) {
+            floor = Math.max(floor, newestSeen(step.key()));
+        }
+        WriteCall call = new WriteCall(client, write, simulator.nowNanos(), floor);
+        writes.add(call);
+        return call;
+    }
+
+    public void endWrite(WriteCall call, Response.Written answer) {
+        call.answer = answer;
+        call.endNanos = simulator.nowNanos();
+        simulator.log(call::toString);
+        for (int i = 0; i < answer.results().size(); i++) {
+            Step step = call.write.steps().get(i);
+            if (!(step instanceof Step.Read) && answer.results().get(i).status() == StepResult.Status.DONE) {
+                newestSeen.merge(step.key(), answer.timestamp(), Math::max);
+                newestAcknowledged = Math.max(newestAcknowledged, answer.timestamp());
+            }
+        }
+    }
+
+    public void failWrite(WriteCall call, ErrorCode code) {
+        call.refusal = code;
+        simulator.log(call::toString);
+    }
+
+    /** Begins a read of the newest versions, and returns what takes its answer. */
+    public Consumer<List<Version>> beginRead(List<Key> keys) {
+        List<Long> floors = keys.stream().map(this::newestSeen).toList();
+        String what = "A read begun at %.6f s".formatted(simulator.nowNanos() / 1e9);
+        return versions -> {
+            versions.forEach(version -> newestSeen.merge(version.key(), version.timestamp(), Math::max));
+            checks.add(() -> {
+                require(
+                        versions.stream().map(Version::key).toList().equals(keys),
+                        what,
+                        "has the wrong keys",
+                        versions);
+                for (int i = 0; i < keys.size(); i++) {
+                    require(isFresh(versions.get(i), floors.get(i)), what, "is older than " + floors, versions);
+                }
+                requireOneSnapshot(what, versions);
+            });
+        };
+    }
+
+    public void readAsOf(long timestamp, List<Version> versions) {
+        checks.add(() -> {
+            for (Version version : versions) {
+                Version expected = ledger.at(version.key(), timestamp);
+                boolean right = expected.equals(version) || (!expected.isLive() && !version.isLive());
+                require(right, "A read as of " + timestamp, "missed " + Ledger.describe(expected), versions);
+            }
+        });
+    }
+
+    /** Begins a call that picks a timestamp, which must cover every write so far to the span. */
+    public LongConsumer beginNow(String what, Span span) {
+        long floor = newestSeen.entrySet().stream()
+                .filter(entry -> span.contains(entry.getKey()))
+                .mapToLong(Map.Entry::getValue)
+                .max()
+                .orElse(0);
+        long startNanos = simulator.nowNanos();
+        return timestamp -> checks.add(() -> {
+            if (timestamp < floor) {
+                throw new AssertionError("%s begun at %.6f s chose %d, below the earlier write at %d"
+                        .formatted(what, startNanos / 1e9, timestamp, floor));
+            }
+        });
+    }
+
+    /** Records versions that must be exactly what the selection picks. */
+    public void sawExactly(String what, List<Version> versions, Span span, Selection selection) {
+        checks.add(() -> ledger.requireExactly(what, versions, span, selection));
+    }
+
+    /** Only client writes may have made the versions in {@code clientKeys}. */
+    public void check(List<Span> clientKeys) {
+        ledger.requireNoConflicts();
+        authors = new WriteCheck(ledger).run(writes, clientKeys);
+        checks.forEach(Runnable::run);
+    }
+
+    private long newestSeen(Key key) {
+        return newestSeen.getOrDefault(key, 0L);
+    }
+
+    /** A delete that has been collected reads as a key that never was. */
+    private boolean isFresh(Version version, long floor) {
+        if (version.timestamp() == 0 && floor > 0) {
+            return ledger.versionsOf(version.key()).tailMap(floor, true).values().stream()
+                    .anyMatch(each -> !each.isLive());
+        }
+        return version.timestamp() >= floor
+                && ledger.at(version.key(), version.timestamp()).equals(version);
+    }
+
+    /**
+     * Two versions belong to one snapshot if some timestamp sees both. Keys of different groups may instead have been
+     * current at one moment, which is disproved if one was replaced before the other's write began.
+     */
+    private void requireOneSnapshot(String what, List<Version> versions) {
+        for (Version older : versions) {
+            Map.Entry<Long, Version> next = ledger.versionsOf(older.key()).higherEntry(older.timestamp());
+            for (Version newer : versions) {
+                if (older.timestamp() > 0 && next != null && next.getKey() <= newer.timestamp()) {
+                    boolean sameGroup = older.key().group().equals(newer.key().group());
+                    boolean overlapped = authors.get(next.getValue()).endNanos > authors.get(newer).startNanos;
+                    require(!sameGroup && overlapped, what, "is not one snapshot", versions);
+                }
+            }
+        }
+    }
+
+    private static void require(boolean holds, String what, String fault, List<Version> versions) {
+        if (!holds) {
+            throw new AssertionError(what + " " + fault + ": "
+                    + versions.stream().map(Ledger::describe).toList());
+        }
+    }
+}
