@@ -1,12 +1,90 @@
 package io.stillframe.cli;
 
+import io.stillframe.meta.Units;
+import io.stillframe.protocol.Key;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The entry point. */
-@Command(name = "stillframe", mixinStandardHelpOptions = true)
+@Command(
+        name = "stillframe",
+        mixinStandardHelpOptions = true,
+        versionProvider = Main.ProductVersion.class,
+        description = "A sharded, replicated key-value store that backs itself up under full traffic.",
+        footer = {"", "Try 'stillframe demo', or 'stillframe COMMAND --help'."})
 public final class Main {
+    private Main() {}
+
     public static void main(String[] args) {
-        System.exit(new CommandLine(new Main()).execute(args));
+        System.exit(parserFor(args).execute(args));
+    }
+
+    /** Only the command that the arguments name is loaded, since building all of them slows every start. */
+    static CommandLine parserFor(String... args) {
+        CommandLine parser = new CommandLine(new Main());
+        Map<String, Supplier<Object>> commands = commands();
+        if (args.length > 0 && commands.containsKey(args[0])) {
+            commands.keySet().removeIf(name -> !name.equals(args[0]));
+        }
+        commands.forEach((name, command) -> parser.addSubcommand(name, command.get()));
+        return parser.registerConverter(Key.class, text -> Key.of(Arguments.bytes(text)))
+                .registerConverter(Duration.class, Arguments.checked(Units::parseDuration))
+                .registerConverter(Moment.class, Arguments.checked(Moment::parse))
+                .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+                .setExpandAtFiles(false) // A key may start with '@'.
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler((error, arguments) -> explainUsage(error));
+    }
+
+    private static Map<String, Supplier<Object>> commands() {
+        Map<String, Supplier<Object>> commands = new LinkedHashMap<>();
+        commands.put("local", () -> new LocalCommands());
+        commands.put("node", () -> new NodeCommands());
+        commands.put("init", () -> new InitCommand());
+        commands.put("status", () -> new StatusCommand());
+        commands.put("get", () -> new DataCommands.Get());
+        commands.put("put", () -> new DataCommands.Put());
+        commands.put("del", () -> new DataCommands.Delete());
+        commands.put("scan", () -> new ScanCommand());
+        commands.put("range", () -> new RangeCommands());
+        commands.put("config", () -> new ConfigCommands());
+        commands.put("backup", () -> new BackupCommands());
+        commands.put("restore", () -> new RestoreCommand());
+        commands.put("job", () -> new JobCommands());
+        commands.put("schedule", () -> new ScheduleCommands());
+        commands.put("fingerprint", () -> new FingerprintCommand());
+        commands.put("cert", () -> new CertCommands());
+        commands.put("completion", () -> new CompletionCommand());
+        return commands;
+    }
+
+    private static int explainUsage(ParameterException error) {
+        CommandLine command = error.getCommandLine();
+        PrintWriter err = command.getErr();
+        err.println("stillframe: " + error.getMessage());
+        UnmatchedArgumentException.printSuggestions(error, err);
+        if (command.getSubcommands().isEmpty()) {
+            err.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+        } else {
+            command.usage(err);
+        }
+        return CommandLine.ExitCode.USAGE;
+    }
+
+    /** Reads the version from the jar's manifest. */
+    static final class ProductVersion implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"stillframe " + Main.class.getPackage().getImplementationVersion()};
+        }
     }
 }

@@ -1,0 +1,201 @@
+package io.stillframe.cli;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.Manifest;
+import io.stillframe.archive.Verification;
+import io.stillframe.backup.api.JobCalls.CreateBackup;
+import io.stillframe.protocol.Json;
+import io.stillframe.protocol.Timestamp;
+import io.stillframe.protocol.Timestamps;
+import io.stillframe.protocol.Version;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ForkJoinPool;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "backup",
+        description = "Take, list and check backups.",
+        subcommands = {
+            BackupCommands.Create.class,
+            BackupCommands.ListBackups.class,
+            BackupCommands.Verify.class,
+            BackupCommands.Dump.class,
+            BackupCommands.NewKey.class
+        })
+final class BackupCommands extends Helpful {
+    @Command(name = "create", description = "Back the cluster up. The job goes on if this command is interrupted.")
+    static final class Create extends ClusterAction {
+        @Mixin
+        CollectionOptions collection;
+
+        @Option(names = "--incremental", description = "Only the changes since the collection's newest backup.")
+        boolean incremental;
+
+        @Option(
+                names = "--as-of",
+                paramLabel = "T",
+                description = "The moment to hold: " + Moment.FORMS + ". Default: now.")
+        @Nullable
+        Moment asOf;
+
+        @Option(names = "--with-history", description = "In a full backup, also every older version that is retained.")
+        boolean withHistory;
+
+        @Option(names = "--detach", description = "Return once the job has started.")
+        boolean detach;
+
+        @Override
+        void run() throws InterruptedException {
+            CreateBackup create = new CreateBackup(
+                    Remote.newRequestId(),
+                    collection.uri(),
+                    collection.keyFile(),
+                    incremental,
+                    timestampOf(asOf),
+                    withHistory);
+            JobWatch.answer(this, cluster().call(create), detach);
+        }
+    }
+
+    /** A command that reads a collection, and needs no cluster. */
+    abstract static class OnCollection extends Action {
+        @Mixin
+        CollectionOptions collection;
+
+        /** Accepted so that a script can pass it to every command. */
+        @Option(names = "--addr", hidden = true)
+        @Nullable
+        String unusedAddresses;
+
+        abstract void run(Archive archive) throws IOException;
+
+        @Override
+        final void run() throws IOException {
+            try (Archive archive = collection.open()) {
+                run(archive);
+            }
+        }
+    }
+
+    @Command(name = "list", description = "List a collection's complete backups. Needs no cluster.")
+    static final class ListBackups extends OnCollection {
+        private record Backup(
+                String id,
+                String kind,
+                @Timestamp long from,
+                @Timestamp long asOf,
+                long versions,
+                long bytes,
+                boolean encrypted,
+                String clusterId) {
+            Backup(Manifest manifest) {
+                this(
+                        manifest.id(),
+                        manifest.kind().name().toLowerCase(Locale.ROOT),
+                        manifest.from(),
+                        manifest.asOf(),
+                        manifest.versions(),
+                        manifest.storedBytes(),
+                        manifest.keyId() != null,
+                        manifest.clusterId());
+            }
+        }
+
+        @Override
+        void run(Archive archive) {
+            List<Backup> backups = archive.list(ForkJoinPool.commonPool()).stream()
+                    .map(Backup::new)
+                    .toList();
+            Table table = new Table("BACKUP", "KIND", "FROM", "AS OF", "VERSIONS", "SIZE");
+            for (Backup backup : backups) {
+                table.row(
+                        backup.id(),
+                        backup.kind() + (backup.encrypted() ? ", encrypted" : ""),
+                        Text.time(backup.from()),
+                        Timestamps.format(backup.asOf()),
+                        Text.count(backup.versions()),
+                        Text.bytes(backup.bytes()));
+            }
+            answer(Map.of("backups", backups), table::toString);
+        }
+    }
+
+    @Command(name = "verify", description = "Check checksums, key coverage and the chain. Needs no cluster.")
+    static final class Verify extends OnCollection {
+        @Option(names = "--id", paramLabel = "ID", description = "Only this backup, and those that it builds on.")
+        @Nullable
+        String id;
+
+        @Override
+        void run(Archive archive) {
+            Verification result = archive.verify(id, ForkJoinPool.commonPool());
+            answer(
+                    result,
+                    () -> new Table()
+                            .field("Backups", result.backups().size())
+                            .field("Read", Text.count(result.files()) + " files, " + Text.bytes(result.storedBytes()))
+                            .field("Versions", Text.count(result.versions()))
+                            .field(
+                                    "Problems",
+                                    result.problems().isEmpty()
+                                            ? "none"
+                                            : result.problems().size())
+                            .toString());
+            if (!result.problems().isEmpty()) {
+                throw new Failure("the collection is not sound:\n  " + String.join("\n  ", result.problems()));
+            }
+        }
+    }
+
+    @Command(name = "dump", description = "Print a line of JSON for each version in a backup. Needs no cluster.")
+    static final class Dump extends OnCollection {
+        @Option(names = "--id", required = true, paramLabel = "ID", description = "A backup from 'backup list'.")
+        String id;
+
+        @Override
+        void run(Archive archive) throws IOException {
+            Iterator<Version> versions = archive.dump(id);
+            try (JsonGenerator out = Json.MAPPER.createGenerator(streamAnswer())) {
+                out.setRootValueSeparator(null);
+                while (versions.hasNext()) {
+                    VersionJson.write(out, versions.next());
+                    out.writeRaw('\n');
+                }
+            }
+        }
+    }
+
+    @Command(
+            name = "new-key",
+            description = "Make a key for --key-file. Keep a copy: without it, no restore is possible.")
+    static final class NewKey extends Action {
+        private static final int KEY_BYTES = 32;
+
+        @Parameters(paramLabel = "FILE", description = "A file that does not exist yet.")
+        Path file;
+
+        @Override
+        void run() throws IOException {
+            byte[] key = new byte[KEY_BYTES];
+            new SecureRandom().nextBytes(key);
+            Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            Files.writeString(file, HexFormat.of().formatHex(key) + "\n", StandardOpenOption.SYNC);
+            answer(Map.of("key_file", file.toAbsolutePath().toString()), () -> "Wrote a new key to " + file + ".");
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package io.stillframe.cli;
+
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.Chain;
+import io.stillframe.archive.Fingerprint;
+import io.stillframe.backup.api.JobCalls.StartFingerprint;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Timestamp;
+import io.stillframe.protocol.Timestamps;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.concurrent.ForkJoinPool;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "fingerprint", description = "Hash the keys and values of the cluster or, given URI, of a collection.")
+final class FingerprintCommand extends ClusterAction {
+    @Parameters(arity = "0..1", paramLabel = "URI", description = CollectionOptions.URI_HELP)
+    @Nullable
+    String uri;
+
+    @Mixin
+    KeyFileOption key;
+
+    @Option(names = "--as-of", paramLabel = "T", description = "The moment: " + Moment.FORMS + ". Default: the newest.")
+    @Nullable
+    Moment asOf;
+
+    record Result(String fingerprint, long keys, @Timestamp long asOf) {}
+
+    @Override
+    void run() throws InterruptedException {
+        Result result = uri == null ? ofCluster(cluster(), timestampOf(asOf), err()) : ofCollection(uri);
+        answer(
+                result,
+                () -> new Table()
+                        .field("Fingerprint", result.fingerprint())
+                        .field("Keys", Text.count(result.keys()))
+                        .field("As of", Timestamps.format(result.asOf()))
+                        .toString());
+    }
+
+    static Result ofCluster(Remote cluster, long timestamp, PrintWriter err) throws InterruptedException {
+        JobInfo started = cluster.call(new StartFingerprint(Remote.newRequestId(), timestamp));
+        JobInfo job = JobWatch.requireComplete(JobWatch.await(cluster, started, err));
+        return new Result(Objects.requireNonNull(job.fingerprint()), Objects.requireNonNull(job.keys()), job.asOf());
+    }
+
+    private Result ofCollection(String collection) {
+        try (Archive archive = key.open(collection)) {
+            Chain chain = archive.chain(asOf == null ? null : asOf.timestamp(() -> Moment.nanosOf(Instant.now())));
+            Fingerprint fingerprint = archive.fingerprint(chain, Span.ALL, ForkJoinPool.commonPool());
+            return new Result(fingerprint.hex(), fingerprint.keys(), chain.asOf());
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package io.stillframe.cli;
+
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobKind;
+import io.stillframe.backup.api.JobState;
+import io.stillframe.protocol.Timestamps;
+import java.util.List;
+
+/** Jobs as people read them. */
+final class JobText {
+    private JobText() {}
+
+    /** The progress of an unfinished job, or the receipt of a finished one. */
+    static String details(JobInfo job) {
+        Table table = new Table()
+                .field("Job", job.job() + " (" + job.kind() + ")")
+                .field("State", job.state())
+                .field("Error", job.error())
+                .field("Collection", job.uri())
+                .field("Backup", job.id())
+                .field("Schedule", job.schedule())
+                .field("From", job.from() == 0 ? null : Timestamps.format(job.from()))
+                .field("As of", job.asOf() == 0 ? null : Timestamps.format(job.asOf()))
+                .field("Fingerprint", job.fingerprint())
+                .field("Versions", Text.count(job.versions()))
+                .field("Data", sizes(job));
+        if (!job.state().isFinal()) {
+            table.field("Progress", Text.percent(job.progress()) + ", " + pace(job))
+                    .field("Waiting for", job.waitingFor())
+                    .field("History held", Text.seconds(job.historyHeldSeconds()));
+        }
+        return table.field("Elapsed", elapsed(job)).toString();
+    }
+
+    static String table(List<JobInfo> jobs) {
+        Table table = new Table("JOB", "KIND", "STATE", "PROGRESS", "DATA", "STARTED", "COLLECTION", "NOTE");
+        for (JobInfo job : jobs) {
+            table.row(
+                    job.job(),
+                    job.kind(),
+                    job.state(),
+                    Text.percent(job.progress()),
+                    Text.bytes(job.doneBytes()),
+                    Text.time(job.startedAt()),
+                    job.uri(),
+                    job.error() != null ? job.error() : job.waitingFor());
+        }
+        return table.toString();
+    }
+
+    /** What follows the progress bar. */
+    static String brief(JobInfo job) {
+        String done = Text.bytes(job.doneBytes()) + ", ";
+        if (job.state() == JobState.PAUSED) {
+            return done + "paused";
+        }
+        return done + pace(job) + (job.waitingFor() == null ? "" : "; " + job.waitingFor());
+    }
+
+    private static String pace(JobInfo job) {
+        Long left = job.secondsLeft();
+        return Text.bytes(job.bytesPerSecond()) + "/s" + (left == null ? "" : ", " + Text.seconds(left) + " left");
+    }
+
+    private static String sizes(JobInfo job) {
+        String sizes = Text.bytes(job.doneBytes());
+        if (job.kind() != JobKind.FINGERPRINT) {
+            sizes += ", " + Text.bytes(job.bytes()) + " in the collection";
+        }
+        return job.kind() == JobKind.RESTORE ? sizes : sizes + ", " + Text.bytes(job.scannedBytes()) + " scanned";
+    }
+
+    private static String elapsed(JobInfo job) {
+        String elapsed = Text.seconds(job.elapsedSeconds());
+        if (job.state() != JobState.COMPLETE || job.elapsedSeconds() <= 0) {
+            return elapsed;
+        }
+        return elapsed + ", at " + Text.bytes((long) (job.doneBytes() / job.elapsedSeconds())) + "/s";
+    }
+}

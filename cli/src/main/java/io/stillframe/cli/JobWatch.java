@@ -1,0 +1,72 @@
+package io.stillframe.cli;
+
+import io.stillframe.backup.api.JobCalls.ShowJob;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobState;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Futures;
+import java.io.PrintWriter;
+import java.time.Duration;
+
+/** Follows a job to its end. Jobs outlive crashes of the whole cluster, so this does too. */
+final class JobWatch {
+    private static final Duration OUTAGE_MAX = Duration.ofMinutes(10);
+    private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(5);
+
+    private JobWatch() {}
+
+    /** Answers with the job as it started if {@code detach}, and otherwise with its receipt. */
+    static void answer(ClusterAction command, JobInfo started, boolean detach) throws InterruptedException {
+        if (detach) {
+            command.answer(
+                    started,
+                    () -> "Started job " + started.job() + ". Follow it with: stillframe job wait " + started.job());
+            return;
+        }
+        JobInfo ended = await(command.cluster(), started, command.err());
+        command.answer(ended, () -> JobText.details(ended));
+        requireComplete(ended);
+    }
+
+    static JobInfo await(Remote cluster, JobInfo started, PrintWriter err) throws InterruptedException {
+        JobInfo job = started;
+        Polling polling = new Polling();
+        try (ProgressBar bar = new ProgressBar(err)) {
+            while (!job.state().isFinal()) {
+                bar.show(job.progress(), "job " + job.job() + ", " + JobText.brief(job));
+                polling.pause();
+                job = refresh(cluster, job, bar);
+            }
+        }
+        return job;
+    }
+
+    static JobInfo requireComplete(JobInfo job) {
+        if (job.state() == JobState.CANCELLED) {
+            throw new Failure("job " + job.job() + " was cancelled.");
+        }
+        if (job.state() != JobState.COMPLETE) {
+            throw new Failure("job " + job.job() + " failed: " + job.error());
+        }
+        return job;
+    }
+
+    private static JobInfo refresh(Remote cluster, JobInfo job, ProgressBar bar) throws InterruptedException {
+        Polling outage = new Polling();
+        while (true) {
+            try {
+                return cluster.call(new ShowJob(job.job()), ANSWER_TIMEOUT);
+            } catch (StillframeException e) {
+                if (!Futures.isTransient(e)) {
+                    throw e;
+                }
+                if (outage.hasLasted(OUTAGE_MAX)) {
+                    throw new Failure(e.getMessage() + " The job goes on when the cluster is back; follow it with:"
+                            + " stillframe job wait " + job.job());
+                }
+                bar.show(job.progress(), "job " + job.job() + ", waiting for the cluster");
+                outage.pause();
+            }
+        }
+    }
+}

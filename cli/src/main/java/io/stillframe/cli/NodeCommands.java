@@ -1,0 +1,72 @@
+package io.stillframe.cli;
+
+import io.stillframe.meta.Admin;
+import io.stillframe.meta.NodeStatus;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "node",
+        description = "Run a node, and manage the cluster's members.",
+        subcommands = {NodeCommands.ListNodes.class, NodeCommands.Drain.class, NodeCommands.Remove.class})
+final class NodeCommands extends Helpful {
+    @Command(name = "list", description = "List the nodes.")
+    static final class ListNodes extends ClusterAction {
+        @Override
+        void run() {
+            Admin.Nodes list = cluster().call(new Admin.ListNodes());
+            answer(list, () -> StatusCommand.nodeTable(list.nodes()));
+        }
+    }
+
+    @Command(
+            name = "drain",
+            description = "Move a node's replicas and leases to other nodes, and wait until it has none.")
+    static final class Drain extends ClusterAction {
+        @Parameters(paramLabel = "ID", description = "The node's id.")
+        int id;
+
+        @Option(names = "--undo", description = "Let the node take replicas again.")
+        boolean undo;
+
+        @Option(names = "--detach", description = "Return once the drain has started.")
+        boolean detach;
+
+        @Override
+        void run() throws InterruptedException {
+            NodeStatus started = cluster().call(new Admin.DrainNode(id, undo));
+            NodeStatus node = undo || detach ? started : awaitEmpty(started);
+            answer(node, () -> "Node " + id + " is " + node.state() + " and holds " + node.replicas() + " replicas.");
+        }
+
+        private NodeStatus awaitEmpty(NodeStatus started) throws InterruptedException {
+            NodeStatus node = started;
+            Polling polling = new Polling();
+            try (ProgressBar bar = new ProgressBar(err())) {
+                while (node.replicas() > 0) {
+                    bar.show(1 - (double) node.replicas() / started.replicas(), node.replicas() + " replicas left");
+                    polling.pause();
+                    node = cluster().call(new Admin.ListNodes()).nodes().stream()
+                            .filter(other -> other.id() == id && other.state() != NodeStatus.State.ACTIVE)
+                            .findAny()
+                            .orElseThrow(() -> new Failure("node " + id + " is no longer draining. See 'node list'."));
+                }
+            }
+            return node;
+        }
+    }
+
+    @Command(name = "remove", description = "Forget a drained or dead node for good.")
+    static final class Remove extends ClusterAction {
+        @Parameters(paramLabel = "ID", description = "The node's id.")
+        int id;
+
+        @Override
+        void run() {
+            cluster().call(new Admin.RemoveNode(id));
+            answer(Map.of("removed", id), () -> "Removed node " + id + ".");
+        }
+    }
+}

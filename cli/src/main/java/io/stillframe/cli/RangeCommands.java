@@ -1,0 +1,93 @@
+package io.stillframe.cli;
+
+import io.stillframe.meta.Admin;
+import io.stillframe.meta.Admin.RangeList;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "range",
+        description = "Show, split, merge and move key ranges.",
+        subcommands = {
+            RangeCommands.ListRanges.class,
+            RangeCommands.Split.class,
+            RangeCommands.Merge.class,
+            RangeCommands.MoveLease.class
+        })
+final class RangeCommands extends Helpful {
+    /** A command that answers with the ranges that it concerns. */
+    abstract static class OnRanges extends ClusterAction {
+        abstract Call<RangeList> request();
+
+        @Override
+        final void run() {
+            RangeList list = cluster().call(request());
+            answer(list, () -> table(list.ranges()));
+        }
+    }
+
+    @Command(name = "list", description = "List the ranges in key order.")
+    static final class ListRanges extends OnRanges {
+        @Override
+        Call<RangeList> request() {
+            return new Admin.ListRanges();
+        }
+    }
+
+    @Command(name = "split", description = "Make each KEY start a range. Automatic merges leave the boundary alone.")
+    static final class Split extends OnRanges {
+        @Parameters(arity = "1..*", paramLabel = "KEY", description = Arguments.KEY_HELP)
+        List<Key> keys;
+
+        @Override
+        Call<RangeList> request() {
+            return new Admin.SplitRanges(keys);
+        }
+    }
+
+    @Command(name = "merge", description = "Remove the boundary at KEY.")
+    static final class Merge extends OnRanges {
+        @Parameters(paramLabel = "KEY", description = Arguments.KEY_HELP)
+        Key key;
+
+        @Override
+        Call<RangeList> request() {
+            return new Admin.MergeRanges(key);
+        }
+    }
+
+    @Command(name = "move-lease", description = "Move the lease of the range that holds KEY.")
+    static final class MoveLease extends OnRanges {
+        @Parameters(paramLabel = "KEY", description = Arguments.KEY_HELP)
+        Key key;
+
+        @Option(names = "--to", required = true, paramLabel = "NODE", description = "The new leader's id.")
+        int node;
+
+        @Override
+        Call<RangeList> request() {
+            return new Admin.MoveLease(key, node);
+        }
+    }
+
+    private static String table(List<Admin.RangeInfo> ranges) {
+        Table table = new Table("RANGE", "START", "END", "LEADER", "REPLICAS", "SIZE", "REQ/S");
+        for (Admin.RangeInfo range : ranges) {
+            table.row(
+                    range.id(),
+                    range.start().isEmpty() ? "(first)" : range.start(),
+                    range.end().isEmpty() ? "(last)" : range.end(),
+                    range.leader() == RangeDescriptor.NO_NODE ? null : range.leader(),
+                    Text.list(range.replicas())
+                            + (range.learners().isEmpty() ? "" : " +" + Text.list(range.learners())),
+                    Text.bytes(range.bytes()),
+                    Text.count(range.requestsPerSecond()));
+        }
+        return table.toString();
+    }
+}

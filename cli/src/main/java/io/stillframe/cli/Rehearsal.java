@@ -1,0 +1,83 @@
+package io.stillframe.cli;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.meta.Admin;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.net.NettyEnvironment;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Json;
+import io.stillframe.protocol.Locate;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Span;
+import io.stillframe.rpc.RpcServer;
+import io.stillframe.rpc.Self;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Runs typical commands against a stand-in for a node, so that the JVM can record the classes that they load. The
+ * launcher does this once, and starts later commands from that record. What the commands answer does not matter.
+ */
+final class Rehearsal {
+    private static final List<String> COMMANDS = List.of(
+            "status",
+            "range list",
+            "range split a",
+            "config set a b",
+            "job wait 1",
+            "restore a --as-of 1",
+            "get a",
+            "put a b");
+
+    private static final Duration TIME_MAX = Duration.ofSeconds(10);
+
+    private Rehearsal() {}
+
+    public static void main(String[] args) throws IOException {
+        String address = LocalPorts.HOST + ":" + LocalPorts.freeBasePort(1);
+        try (NettyEnvironment environment = NettyEnvironment.forClient(null);
+                RpcServer node = new RpcServer(environment, Self.CLIENT)) {
+            standIn(node, address).listen(address);
+            // The user's first command waits for this, so it must end even if a command does not.
+            environment.newLoop("deadline").schedule(TIME_MAX, () -> System.exit(0));
+            for (String command : COMMANDS) {
+                run(command + " --addr " + address);
+                run(command + " --json --addr " + address);
+            }
+        }
+        run("--help");
+    }
+
+    private static void run(String command) {
+        String[] words = command.split(" ", -1);
+        Main.parserFor(words).execute(words);
+    }
+
+    private static RpcServer standIn(RpcServer node, String address) {
+        reply(node, Admin.Describe.class, Admin.Description.class, "{'serving': true}");
+        reply(node, Admin.GetStatus.class, Admin.Status.class, """
+                {'meta_voters': [1], 'protections': [{}], 'warnings': [],
+                 'nodes': [{'zone': '', 'state': 'active', 'exports': {}, 'disk': {}}]}""");
+        reply(node, Admin.ListRanges.class, Admin.RangeList.class, """
+                {'ranges': [{'start': '', 'end': 'YQ==', 'replicas': [1], 'learners': []}]}""");
+        reply(node, JobCalls.ShowJob.class, JobInfo.class, "{'kind': 'full', 'state': 'complete', 'as_of': '1'}");
+        Route everything = new Route(new RangeDescriptor(2, 1, Span.ALL, List.of(1), List.of(), false), 1, 1);
+        Locate.Reply routes = new Locate.Reply(List.of(everything), Map.of(1, address));
+        return node.onCall(Locate.class, Role.READ, _ -> completedFuture(routes))
+                .onRequest((_, answer) -> answer.accept(new Response.Failure(ErrorCode.ERR, "only a rehearsal")));
+    }
+
+    private static <R, C extends Call<R>> void reply(RpcServer node, Class<C> call, Class<R> type, String json) {
+        R reply = Json.fromBytes(json.replace('\'', '"').getBytes(StandardCharsets.UTF_8), type);
+        node.onCall(call, Role.READ, _ -> completedFuture(reply));
+    }
+}

@@ -1,0 +1,132 @@
+package io.stillframe.cli;
+
+import io.stillframe.client.AsyncClient;
+import io.stillframe.client.ClientOptions;
+import io.stillframe.meta.Admin;
+import io.stillframe.net.NettyEnvironment;
+import io.stillframe.net.Tls;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.rpc.RpcCaller;
+import io.stillframe.rpc.Self;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A command's connection to a cluster. Calls block, and move to another node when one fails. For one thread. */
+final class Remote implements AutoCloseable {
+    private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration RETRY_TIME = Duration.ofSeconds(10);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+
+    private final List<String> addresses;
+    private final NettyEnvironment environment;
+    private final Loop loop;
+    private final RpcCaller caller;
+    private @Nullable AsyncClient client;
+    private @Nullable String chosen;
+    private @Nullable String lastFailed;
+
+    Remote(List<String> addresses, @Nullable Path certs) {
+        this.addresses = addresses;
+        this.environment = NettyEnvironment.forClient(certs == null ? null : Tls.load(certs));
+        this.loop = environment.newLoop("command");
+        this.caller = new RpcCaller(environment, loop, Self.CLIENT);
+    }
+
+    /** Lets the cluster recognise a repeat of a call that starts something. */
+    static long newRequestId() {
+        return new SecureRandom().nextLong();
+    }
+
+    <R> R call(Call<R> call) {
+        return call(call, CALL_TIMEOUT);
+    }
+
+    /** Every operator's call is safe to repeat. Fails at once if no node serves, since waiting would rarely help. */
+    <R> R call(Call<R> call, Duration timeout) {
+        Polling sinceFirstFailure = null;
+        while (true) {
+            String address = servingNode();
+            try {
+                return Futures.await(caller.call(address, call, timeout));
+            } catch (StillframeException e) {
+                chosen = null;
+                lastFailed = address;
+                sinceFirstFailure = sinceFirstFailure == null ? new Polling() : sinceFirstFailure;
+                if (!Futures.isTransient(e) || sinceFirstFailure.hasLasted(RETRY_TIME)) {
+                    throw e;
+                }
+                Futures.await(Futures.delay(loop, RETRY_PAUSE));
+            }
+        }
+    }
+
+    /** For a call that a node takes before it serves. */
+    <R> R callAnyNode(Call<R> call) {
+        return Futures.await(caller.callAny(addresses, call, CALL_TIMEOUT));
+    }
+
+    CompletableFuture<Admin.Description> describe(String address) {
+        return caller.call(address, new Admin.Describe(), DESCRIBE_TIMEOUT);
+    }
+
+    AsyncClient client() {
+        if (client == null) {
+            client = new AsyncClient(environment, loop, ClientOptions.of(List.of(servingNode())));
+        }
+        return client;
+    }
+
+    @Override
+    public void close() {
+        environment.close();
+    }
+
+    /** Asks all nodes at once, so that a dead or frozen one costs no time. The last that failed is the last choice. */
+    private String servingNode() {
+        if (chosen == null) {
+            CompletableFuture<String> first = new CompletableFuture<>();
+            List<CompletableFuture<String>> probes =
+                    addresses.stream().map(this::probe).toList();
+            probes.forEach(probe -> probe.thenAccept(address -> {
+                if (!address.equals(lastFailed)) {
+                    first.complete(address);
+                }
+            }));
+            Futures.all(probes).whenComplete((_, _) -> settle(first, probes));
+            chosen = Futures.await(first);
+        }
+        return chosen;
+    }
+
+    private CompletableFuture<String> probe(String address) {
+        return describe(address)
+                .thenCompose(node -> node.serving()
+                        ? CompletableFuture.completedFuture(address)
+                        : Futures.failed(ErrorCode.UNAVAILABLE, address + " does not serve yet: " + node.waitingFor()));
+    }
+
+    private static void settle(CompletableFuture<String> first, List<CompletableFuture<String>> probes) {
+        List<String> reasons = new ArrayList<>();
+        for (CompletableFuture<String> probe : probes) {
+            if (probe.isCompletedExceptionally()) {
+                reasons.add(Futures.messageOf(probe.exceptionNow()));
+            } else {
+                first.complete(probe.resultNow());
+            }
+        }
+        first.completeExceptionally(new StillframeException(
+                ErrorCode.UNAVAILABLE,
+                "no node serves:\n  " + String.join("\n  ", reasons)
+                        + "\nCheck --addr and --certs, and that the nodes are running."));
+    }
+}

@@ -1,0 +1,34 @@
+package io.stillframe.cli;
+
+import io.stillframe.backup.api.JobCalls.StartRestore;
+import io.stillframe.protocol.Key;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "restore", description = "Restore a collection into a span that has no live keys.")
+final class RestoreCommand extends ClusterAction {
+    @Mixin
+    CollectionOptions collection;
+
+    @Option(
+            names = "--as-of",
+            paramLabel = "T",
+            description = "The moment to restore: " + Moment.FORMS + ". Default: the newest in the collection.")
+    @Nullable
+    Moment asOf;
+
+    @Option(names = "--prefix", paramLabel = "P", description = "Restore only the keys that start with P.")
+    Key prefix = Key.EMPTY;
+
+    @Option(names = "--detach", description = "Return once the job has started.")
+    boolean detach;
+
+    @Override
+    void run() throws InterruptedException {
+        StartRestore restore = new StartRestore(
+                Remote.newRequestId(), collection.uri(), collection.keyFile(), timestampOf(asOf), prefix);
+        JobWatch.answer(this, cluster().call(restore), detach);
+    }
+}

@@ -1,0 +1,92 @@
+package io.stillframe.cli;
+
+import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "schedule",
+        description = "Take backups on a schedule.",
+        subcommands = {ScheduleCommands.Create.class, ScheduleCommands.ListSchedules.class, ScheduleCommands.Drop.class
+        })
+final class ScheduleCommands extends Helpful {
+    @Command(
+            name = "create",
+            description = "Schedule backups. CRON is in UTC, with five fields, or six with the seconds first.")
+    static final class Create extends ClusterAction {
+        @Mixin
+        CollectionOptions collection;
+
+        @Option(names = "--full", required = true, paramLabel = "CRON", description = "When to take full backups.")
+        String full;
+
+        @Option(names = "--incremental", paramLabel = "CRON", description = "When to take incremental backups.")
+        @Nullable
+        String incremental;
+
+        @Option(
+                names = "--keep",
+                paramLabel = "AGE",
+                description = "Delete backups that no restore to the last AGE needs, such as 7d. Default: keep all.")
+        Duration keep = Duration.ZERO;
+
+        @Override
+        void run() {
+            ScheduleInfo schedule = cluster()
+                    .call(new ScheduleCalls.CreateSchedule(
+                            Remote.newRequestId(),
+                            collection.uri(),
+                            collection.keyFile(),
+                            full,
+                            incremental,
+                            keep.toNanos()));
+            answer(schedule, () -> table(List.of(schedule)));
+        }
+    }
+
+    @Command(name = "list", description = "List schedules, with their last success and any missed backup.")
+    static final class ListSchedules extends ClusterAction {
+        @Override
+        void run() {
+            ScheduleCalls.ScheduleList list = cluster().call(new ScheduleCalls.ListSchedules());
+            answer(list, () -> table(list.schedules()));
+        }
+    }
+
+    @Command(name = "drop", description = "End a schedule. Its backups stay, and running ones go on.")
+    static final class Drop extends ClusterAction {
+        @Parameters(paramLabel = "SCHEDULE", description = "The schedule's number.")
+        long schedule;
+
+        @Override
+        void run() {
+            cluster().call(new ScheduleCalls.DropSchedule(schedule));
+            answer(Map.of("dropped", schedule), () -> "Dropped schedule " + schedule + ".");
+        }
+    }
+
+    private static String table(List<ScheduleInfo> schedules) {
+        Table table = new Table(
+                "SCHEDULE", "COLLECTION", "FULL", "INCREMENTAL", "KEEP", "NEXT FULL", "LAST SUCCESS", "JOBS", "MISSED");
+        for (ScheduleInfo schedule : schedules) {
+            table.row(
+                    schedule.schedule(),
+                    schedule.uri(),
+                    schedule.full(),
+                    schedule.incremental(),
+                    schedule.keepSeconds() == 0 ? "all" : Text.seconds(schedule.keepSeconds()),
+                    Text.time(schedule.nextFull()),
+                    Text.time(schedule.lastSuccess()),
+                    Text.list(schedule.running()),
+                    schedule.missed());
+        }
+        return table.toString();
+    }
+}

@@ -1,0 +1,69 @@
+package io.stillframe.cli;
+
+import io.stillframe.meta.Admin;
+import io.stillframe.meta.NodeStatus;
+import io.stillframe.meta.Protection;
+import java.util.List;
+import java.util.StringJoiner;
+import picocli.CommandLine.Command;
+
+@Command(name = "status", description = "Show the cluster's health.")
+final class StatusCommand extends ClusterAction {
+    @Override
+    void run() {
+        Admin.Status status = cluster().call(new Admin.GetStatus());
+        answer(status, () -> text(status));
+    }
+
+    private static String text(Admin.Status status) {
+        StringJoiner sections = new StringJoiner("\n\n").add(summary(status)).add(nodeTable(status.nodes()));
+        if (!status.protections().isEmpty()) {
+            sections.add(protectionTable(status.protections()));
+        }
+        status.warnings().forEach(warning -> sections.add("Warning: " + warning));
+        return sections.toString();
+    }
+
+    private static String summary(Admin.Status status) {
+        return new Table()
+                .field("Cluster", status.clusterId())
+                .field(
+                        "Ranges",
+                        Text.count(status.ranges()) + " (" + status.underReplicatedRanges() + " under-replicated, "
+                                + status.unavailableRanges() + " unavailable)")
+                .field("Metadata", "on nodes " + Text.list(status.metaVoters()) + ", led by " + status.metaLeader())
+                .field("History from", Text.time(status.gcThreshold()))
+                .toString();
+    }
+
+    static String nodeTable(List<NodeStatus> nodes) {
+        Table table = new Table(
+                "NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEASES", "REQ/S", "WRITE P99", "EXPORTS", "DISK FREE");
+        for (NodeStatus node : nodes) {
+            table.row(
+                    node.id(),
+                    node.addr(),
+                    node.zone().isEmpty() ? null : node.zone(),
+                    (node.live() ? "live" : "DOWN")
+                            + (node.state() == NodeStatus.State.ACTIVE ? "" : ", " + node.state()),
+                    node.replicas(),
+                    node.leases(),
+                    Text.count(node.requestsPerSecond()),
+                    Text.decimal(node.writeP99Micros() / 1000.0) + " ms",
+                    node.exports().running() + " + " + node.exports().queued() + " queued",
+                    Text.bytes(node.disk().freeBytes()));
+        }
+        return table.toString();
+    }
+
+    private static String protectionTable(List<Protection> protections) {
+        Table table = new Table("HISTORY HELD BY", "FROM", "UNTIL");
+        for (Protection protection : protections) {
+            table.row(
+                    protection.owner(),
+                    Text.time(protection.timestamp()),
+                    protection.expiresAt() == Protection.NEVER ? "released" : Text.time(protection.expiresAt()));
+        }
+        return table.toString();
+    }
+}

@@ -1,0 +1,54 @@
+package io.stillframe.cli;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/** Rows of text in aligned columns. */
+final class Table {
+    /** One long key must not push every other row off the screen. */
+    private static final int PADDED_WIDTH_MAX = 60;
+
+    private final List<List<String>> rows = new ArrayList<>();
+
+    Table(String... headings) {
+        if (headings.length > 0) {
+            rows.add(List.of(headings));
+        }
+    }
+
+    Table row(@Nullable Object... cells) {
+        rows.add(Arrays.stream(cells).map(cell -> Objects.toString(cell, "-")).toList());
+        return this;
+    }
+
+    /** Adds a labelled line, unless there is nothing to say. */
+    Table field(String label, @Nullable Object value) {
+        return value == null ? this : row(label, value);
+    }
+
+    @Override
+    public String toString() {
+        int[] widths = new int[rows.stream().mapToInt(List::size).max().orElse(0)];
+        for (List<String> row : rows) {
+            for (int column = 0; column < row.size(); column++) {
+                widths[column] = Math.clamp(row.get(column).length(), widths[column], PADDED_WIDTH_MAX);
+            }
+        }
+        StringJoiner lines = new StringJoiner("\n");
+        rows.forEach(row -> lines.add(line(row, widths)));
+        return lines.toString();
+    }
+
+    private static String line(List<String> row, int[] widths) {
+        StringBuilder line = new StringBuilder();
+        for (int column = 0; column < row.size(); column++) {
+            String cell = row.get(column);
+            line.append(cell).repeat(' ', Math.max(0, widths[column] - cell.length()) + 2);
+        }
+        return line.toString().stripTrailing();
+    }
+}
