@@ -147,11 +147,9 @@ final class LocalCluster implements AutoCloseable {
         Files.move(draft, dir.resolve(PLAN_FILE), StandardCopyOption.ATOMIC_MOVE);
     }
 
-    private Path certificates() throws IOException {
+    private Path certificates() {
         Path certs = dir.resolve("certs");
-        if (!Files.exists(certs)) {
-            Certificates.create(certs, List.of(LocalPorts.HOST, "localhost"));
-        }
+        Certificates.create(certs, List.of());
         return certs;
     }
 }

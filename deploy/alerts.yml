@@ -1,0 +1,61 @@
+# Example Prometheus rules. They assume that one scrape job, named stillframe, holds one cluster's nodes.
+# Every node reports the stillframe_cluster_* metrics, so those rules take the maximum.
+groups:
+  - name: stillframe
+    rules:
+      - alert: StillframeBackupOverdue
+        expr: time() - max by (job, schedule) (stillframe_cluster_schedule_last_success_timestamp_seconds > 0) > 3 * 3600
+        labels: { severity: page }
+        annotations:
+          summary: "Schedule {{ $labels.schedule }}'s newest backup is {{ $value | humanizeDuration }} old"
+          description: "The limit suits hourly backups. 'stillframe job list' shows what the jobs wait for."
+      - alert: StillframeBackupMissed
+        expr: max by (job, schedule) (stillframe_cluster_schedule_missed) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Schedule {{ $labels.schedule }} missed a backup"
+          description: "'stillframe schedule list' gives the reason."
+      - alert: StillframeHistoryHeldTooLong
+        expr: max by (job) (stillframe_cluster_history_held_seconds) > 24 * 3600
+        labels: { severity: ticket }
+        annotations:
+          summary: "History has been held for {{ $value | humanizeDuration }}"
+          description: "'stillframe status' names the holder. A job fails once it passes history.max-hold."
+      - alert: StillframeRangesUnderReplicated
+        expr: max by (job) (stillframe_cluster_under_replicated_ranges) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} ranges lack a replica"
+          description: "Restart the node that is down, or add one for the replicas to move to."
+      - alert: StillframeRangesUnavailable
+        expr: max by (job) (stillframe_cluster_unavailable_ranges) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} ranges have no live majority"
+      - alert: StillframeMetadataDown
+        expr: max by (job) (stillframe_metadata_up) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No node reaches a metadata leader, so backups and repairs have stopped"
+      - alert: StillframeWritesSlow
+        expr: histogram_quantile(0.99, rate(stillframe_write_duration_seconds_bucket[1m])) > 0.05
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Write p99 on {{ $labels.instance }} is {{ $value | humanizeDuration }}"
+      - alert: StillframeNodeDown
+        expr: up{job="stillframe"} == 0 or stillframe_serving == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} does not serve"
+      - alert: StillframeDiskFilling
+        expr: stillframe_disk_free_bytes / stillframe_disk_size_bytes < 0.15
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free"

@@ -1,0 +1,116 @@
+package io.stillframe.console;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
+import io.stillframe.console.ConsoleCalls.Figures;
+import io.stillframe.meta.NodeStatus;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+
+/** This node's metrics, and the cluster's, in Prometheus's text format. */
+final class Metrics {
+    private final Histogram writeSeconds = Histogram.builder()
+            .name("stillframe_write_duration_seconds")
+            .help("Time from receiving a write to answering it, for a sample of the writes that this node leads")
+            .classicOnly()
+            .classicUpperBounds(0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
+            .withoutExemplars()
+            .build();
+
+    /** Any thread may call it. */
+    void recordWrite(long nanos) {
+        writeSeconds.observe(Unit.nanosToSeconds(nanos));
+    }
+
+    /** Without figures from the metadata leader, their metrics are left out rather than repeated stale. */
+    Page scrape(boolean serving, @Nullable Figures figures) {
+        PrometheusRegistry registry = new PrometheusRegistry();
+        registry.register(writeSeconds);
+        ProcessMetrics.builder().register(registry);
+        JvmMemoryMetrics.builder().register(registry);
+        JvmGarbageCollectorMetrics.builder().register(registry);
+        gauge(registry, "serving", "Whether this node serves requests").set(serving ? 1 : 0);
+        gauge(registry, "metadata_up", "Whether the metadata leader answered this node")
+                .set(figures == null ? 0 : 1);
+        if (figures != null) {
+            addCluster(registry, figures);
+            addBackups(registry, figures);
+            if (figures.node() != null) {
+                addNode(registry, figures.node());
+            }
+        }
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(text, registry.scrape());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return Page.ok(PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+    }
+
+    private static void addNode(PrometheusRegistry registry, NodeStatus node) {
+        gauge(registry, "node_id", "This node's id").set(node.id());
+        gauge(registry, "replicas", "Replicas on this node").set(node.replicas());
+        gauge(registry, "leases", "Ranges that this node leads").set(node.leases());
+        gauge(registry, "requests_per_second", "Requests that this node serves").set((double) node.requestsPerSecond());
+        gauge(registry, "exports_running", "Exports that hold a slot on this node")
+                .set(node.exports().running());
+        gauge(registry, "exports_queued", "Ranges that wait to export on this node")
+                .set(node.exports().queued());
+        gauge(registry, "disk_size_bytes", "Size of the data's file system")
+                .set((double) node.disk().totalBytes());
+        gauge(registry, "disk_free_bytes", "Free space for the data")
+                .set((double) node.disk().freeBytes());
+        Counter.builder()
+                .name("stillframe_collected_versions_total")
+                .help("Old versions that this node has deleted")
+                .register(registry)
+                .inc(node.collectedVersions());
+    }
+
+    private static void addCluster(PrometheusRegistry registry, Figures figures) {
+        gauge(registry, "cluster_nodes", "Nodes that have not been removed").set(figures.nodes());
+        gauge(registry, "cluster_live_nodes", "Nodes that report").set(figures.liveNodes());
+        gauge(registry, "cluster_ranges", "Ranges").set(figures.ranges());
+        gauge(registry, "cluster_under_replicated_ranges", "Ranges with too few live replicas")
+                .set(figures.underReplicatedRanges());
+        gauge(registry, "cluster_unavailable_ranges", "Ranges without a live majority")
+                .set(figures.unavailableRanges());
+    }
+
+    private static void addBackups(PrometheusRegistry registry, Figures figures) {
+        gauge(registry, "export_slots", "Exports allowed at once on a node").set(figures.exportSlots());
+        gauge(registry, "cluster_history_held_seconds", "Age of the oldest history that is protected")
+                .set(figures.historyHeldSeconds());
+        Gauge jobs = gauge(registry, "cluster_jobs", "Jobs on record", "state");
+        figures.jobs().forEach(count -> jobs.labelValues(count.state()).set((double) count.count()));
+        Gauge missed = gauge(registry, "cluster_schedule_missed", "Whether a due backup was not made", "schedule");
+        Gauge lastSuccess = gauge(
+                registry,
+                "cluster_schedule_last_success_timestamp_seconds",
+                "The moment that the schedule's newest backup holds, or 0",
+                "schedule");
+        for (ConsoleCalls.ScheduleFigures schedule : figures.schedules()) {
+            String id = Long.toString(schedule.schedule());
+            missed.labelValues(id).set(schedule.missed() ? 1 : 0);
+            lastSuccess.labelValues(id).set(Unit.nanosToSeconds(schedule.lastSuccess()));
+        }
+    }
+
+    private static Gauge gauge(PrometheusRegistry registry, String name, String help, String... labels) {
+        return Gauge.builder()
+                .name("stillframe_" + name)
+                .help(help)
+                .labelNames(labels)
+                .register(registry);
+    }
+}

@@ -1,0 +1,140 @@
+package io.stillframe.console;
+
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobKind;
+import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
+import io.stillframe.console.ConsoleCalls.Backups;
+import io.stillframe.console.ConsoleCalls.Figures;
+import io.stillframe.console.ConsoleCalls.GetFigures;
+import io.stillframe.console.ConsoleCalls.GetOverview;
+import io.stillframe.console.ConsoleCalls.JobCount;
+import io.stillframe.console.ConsoleCalls.LatencySample;
+import io.stillframe.console.ConsoleCalls.Overview;
+import io.stillframe.console.ConsoleCalls.ScheduleFigures;
+import io.stillframe.meta.Admin;
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.MetaLeader;
+import io.stillframe.meta.NodeStatus;
+import io.stillframe.meta.Protection;
+import io.stillframe.meta.Setting;
+import io.stillframe.protocol.Span;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/** Summarises the cluster during one term as the metadata leader, on the control loop. */
+final class Observer {
+    private static final Duration SAMPLE_PERIOD = Duration.ofSeconds(2);
+    private static final int SAMPLES_MAX = 450;
+    private static final int JOBS_SHOWN = 12;
+
+    private final Cluster cluster;
+    private final MetaLeader leader;
+    private final LongSupplier wallNanos;
+    private final Deque<LatencySample> latency = new ArrayDeque<>();
+    private final Recent<State> state;
+
+    private record State(Admin.Status status, List<JobInfo> jobs, List<ScheduleInfo> schedules) {}
+
+    private Observer(Cluster cluster, MetaLeader leader, LongSupplier wallNanos) {
+        this.cluster = cluster;
+        this.leader = leader;
+        this.wallNanos = wallNanos;
+        this.state = new Recent<>(cluster.loop(), this::readState);
+    }
+
+    static void start(Cluster cluster, MetaLeader leader, LongSupplier wallNanos) {
+        Observer observer = new Observer(cluster, leader, wallNanos);
+        Recent<Overview> overview =
+                new Recent<>(cluster.loop(), () -> observer.state.get().thenCompose(observer::overview));
+        leader.repeat(SAMPLE_PERIOD, observer::sampleLatency);
+        leader.handle(GetOverview.class, _ -> overview.get());
+        leader.handle(GetFigures.class, call -> observer.state.get().thenApply(s -> observer.figures(s, call.node())));
+    }
+
+    private void sampleLatency() {
+        List<NodeStatus> live = leader.nodes().stream().filter(NodeStatus::live).toList();
+        long[] p99s =
+                live.stream().mapToLong(NodeStatus::writeP99Micros).sorted().toArray();
+        if (p99s.length == 0) {
+            return;
+        }
+        if (latency.size() == SAMPLES_MAX) {
+            latency.removeFirst();
+        }
+        boolean exporting = live.stream()
+                .anyMatch(node -> node.exports().running() + node.exports().queued() > 0);
+        latency.addLast(new LatencySample(nowMillis(), p99s[p99s.length - 1], p99s[p99s.length / 2], exporting));
+    }
+
+    private CompletableFuture<State> readState() {
+        return cluster.callLeader(new Admin.GetStatus())
+                .thenCompose(status -> cluster.callLeader(new JobCalls.ListJobs())
+                        .thenCombine(
+                                cluster.callLeader(new ScheduleCalls.ListSchedules()),
+                                (jobs, schedules) -> new State(status, jobs.jobs(), schedules.schedules())));
+    }
+
+    private CompletableFuture<Overview> overview(State now) {
+        List<JobInfo> jobs = now.jobs().reversed().stream()
+                .sorted(Comparator.comparing(job -> job.state().isFinal()))
+                .limit(JOBS_SHOWN)
+                .toList();
+        Long mapped = jobs.stream()
+                .filter(job -> !job.state().isFinal() && job.kind() != JobKind.FINGERPRINT)
+                .map(JobInfo::job)
+                .min(Comparator.naturalOrder())
+                .orElse(null);
+        CompletableFuture<List<Span>> done = mapped == null
+                ? CompletableFuture.completedFuture(List.of())
+                : cluster.callLeader(new JobCalls.ShowCoverage(mapped)).thenApply(JobCalls.Coverage::done);
+        return cluster.callLeader(new Admin.ListRanges())
+                .thenCombine(
+                        done,
+                        (ranges, spans) -> new Overview(
+                                nowMillis(),
+                                now.status(),
+                                leader.settings().get(Setting.EXPORT_SLOTS),
+                                Keyspace.fold(ranges.ranges(), spans),
+                                List.copyOf(latency),
+                                new Backups(jobs, now.schedules(), mapped)));
+    }
+
+    private Figures figures(State now, int node) {
+        Admin.Status status = now.status();
+        long nowNanos = wallNanos.getAsLong();
+        long oldestHeld =
+                status.protections().stream().mapToLong(Protection::timestamp).reduce(nowNanos, Math::min);
+        return new Figures(
+                status.nodes().stream().filter(n -> n.id() == node).findAny().orElse(null),
+                leader.settings().get(Setting.EXPORT_SLOTS),
+                status.nodes().size(),
+                (int) status.nodes().stream().filter(NodeStatus::live).count(),
+                status.ranges(),
+                status.underReplicatedRanges(),
+                status.unavailableRanges(),
+                (nowNanos - oldestHeld) / 1e9,
+                Stream.of(JobState.values()).map(s -> count(now.jobs(), s)).toList(),
+                now.schedules().stream()
+                        .map(s -> new ScheduleFigures(s.schedule(), s.lastSuccess(), s.missed() != null))
+                        .toList());
+    }
+
+    private static JobCount count(List<JobInfo> jobs, JobState state) {
+        return new JobCount(
+                state.toString(),
+                jobs.stream().filter(job -> job.state() == state).count());
+    }
+
+    private long nowMillis() {
+        return Duration.ofNanos(wallNanos.getAsLong()).toMillis();
+    }
+}

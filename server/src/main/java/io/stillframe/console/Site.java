@@ -1,0 +1,100 @@
+package io.stillframe.console;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.FORBIDDEN;
+import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.stillframe.meta.Admin.Description;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Json;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** What each path answers, and to whom. */
+final class Site {
+    private static final Map<String, String> FILE_TYPES = Map.of(
+            "index.html", "text/html; charset=utf-8",
+            "console.css", "text/css; charset=utf-8",
+            "console.js", "text/javascript; charset=utf-8",
+            "charts.js", "text/javascript; charset=utf-8",
+            "dom.js", "text/javascript; charset=utf-8",
+            "icon.svg", "image/svg+xml");
+
+    /** The node behind the site. Any thread may ask. */
+    interface Source {
+        CompletableFuture<Description> describe();
+
+        /** Fails within a few seconds if there is no leader. */
+        <R> CompletableFuture<R> askLeader(Call<R> call);
+    }
+
+    private final Source source;
+    private final Metrics metrics;
+    private final Executor worker;
+
+    /** @param worker renders pages, which is too slow for the loops that carry traffic */
+    Site(Source source, Metrics metrics, Executor worker) {
+        this.source = source;
+        this.metrics = metrics;
+        this.worker = worker;
+    }
+
+    /** @param role null for a caller who showed no certificate, as a load balancer's probe does */
+    CompletableFuture<Page> get(String path, @Nullable Role role) {
+        if (path.equals("/healthz")) {
+            return source.describe().thenApply(_ -> Page.text(OK, "ok"));
+        }
+        if (path.equals("/readyz")) {
+            return source.describe().thenApply(node -> readiness(node, role));
+        }
+        if (role == null) {
+            return completedFuture(Page.text(FORBIDDEN, "Connect with a client certificate of this cluster."));
+        }
+        return switch (path) {
+            case "/metrics" -> source.describe().thenCompose(this::scrape);
+            case "/api/overview" -> overview(role);
+            default -> CompletableFuture.supplyAsync(() -> file(path), worker);
+        };
+    }
+
+    private static Page readiness(Description node, @Nullable Role role) {
+        if (node.serving()) {
+            return Page.text(OK, "ready");
+        }
+        return Page.text(SERVICE_UNAVAILABLE, role == null ? "not ready" : "not ready: " + node.waitingFor());
+    }
+
+    private CompletableFuture<Page> scrape(Description node) {
+        return source.askLeader(new ConsoleCalls.GetFigures(node.id()))
+                .handleAsync((figures, _) -> metrics.scrape(node.serving(), figures), worker);
+    }
+
+    private CompletableFuture<Page> overview(Role role) {
+        boolean admin = role.compareTo(Role.ADMIN) >= 0;
+        return source.askLeader(new ConsoleCalls.GetOverview())
+                .thenApplyAsync(
+                        all -> Page.ok("application/json", Json.toBytes(admin ? all : all.withoutBackups())), worker);
+    }
+
+    private static Page file(String path) {
+        String name = path.equals("/") ? "index.html" : path.replaceFirst("^/", "");
+        String type = FILE_TYPES.get(name);
+        if (type == null) {
+            return Page.text(NOT_FOUND, "No such page. Try /, /metrics, /healthz or /readyz.");
+        }
+        try (InputStream in = Objects.requireNonNull(Site.class.getResourceAsStream(name))) {
+            return Page.ok(type, in.readAllBytes());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,129 @@
+// Polls the node for an overview of the cluster, and draws it.
+
+import { drawKeyspace, drawLatency } from "./charts.js";
+import { badge, bytes, count, duration, element, fill, millis, table, time, toMillis } from "./dom.js";
+
+const REFRESH_MILLIS = 2000;
+const NEVER = "9223372036854775807";
+const ADMINS_ONLY = "Shown to admins only.";
+
+const sum = (rows, value) => rows.reduce((total, row) => total + value(row), 0);
+const isUnfinished = (job) => job.state === "running" || job.state === "paused";
+
+function setHealth(kind, text, warnings) {
+  document.getElementById("health").className = `badge ${kind}`;
+  fill("health", text);
+  fill("warnings", ...warnings.map((warning) => element("p", "", warning)));
+}
+
+function drawHealth(status) {
+  const down = status.nodes.filter((node) => !node.live).length;
+  const warnings = [
+    status.unavailable_ranges && `Ranges without a live majority: ${count(status.unavailable_ranges)}`,
+    status.under_replicated_ranges && `Under-replicated ranges: ${count(status.under_replicated_ranges)}`,
+    down && `Nodes down: ${count(down)}`,
+    ...status.warnings,
+  ].filter(Boolean);
+  setHealth(warnings.length ? "bad" : "good", warnings.length ? "needs attention" : "healthy", warnings);
+  fill("cluster", `cluster ${status.cluster_id}`);
+}
+
+function drawSummary({ status, keyspace }) {
+  const live = status.nodes.filter((node) => node.live);
+  const figures = {
+    "Live nodes": `${live.length} of ${status.nodes.length}`,
+    Ranges: count(status.ranges),
+    Data: bytes(sum(keyspace, (cell) => cell.bytes)),
+    "Requests/s": count(sum(live, (node) => node.requests_per_second)),
+    "Write p99, slowest node": millis(Math.max(0, ...live.map((node) => node.write_p99_micros))),
+    "Exports queued": count(sum(live, (node) => node.exports.queued)),
+  };
+  const figure = ([label, value]) =>
+    element("div", "figure", element("span", "quiet", label), element("strong", "", value));
+  fill("summary", ...Object.entries(figures).map(figure));
+}
+
+function slots(running, total) {
+  const slot = (_, index) => element("span", index < running ? "slot busy" : "slot");
+  return element("span", "", ...Array.from({ length: total }, slot), ` ${running} of ${total}`);
+}
+
+function drawNodes({ status, export_slots }) {
+  fill("nodes", table(status.nodes, "No nodes.", {
+    Node: (node) => node.id + (node.id === status.meta_leader ? " (metadata leader)" : ""),
+    Address: (node) => node.addr,
+    Zone: (node) => node.zone || null,
+    State: (node) => (node.live ? badge("good", node.state) : badge("bad", "down")),
+    Replicas: (node) => count(node.replicas),
+    Leases: (node) => count(node.leases),
+    "Requests/s": (node) => count(node.requests_per_second),
+    "Write p99": (node) => millis(node.write_p99_micros),
+    "Export slots": (node) => slots(node.exports.running, export_slots),
+    Queued: (node) => count(node.exports.queued),
+    "Disk free": (node) => bytes(node.disk.free_bytes),
+  }));
+}
+
+function progress(job) {
+  const percent = `${Math.floor(job.progress * 100)}%`;
+  const bar = element("span", "bar");
+  bar.style.setProperty("--done", percent);
+  return element("span", "", bar, percent);
+}
+
+function drawBackups(backups) {
+  fill("jobs", table(backups?.jobs ?? [], backups ? "No jobs yet." : ADMINS_ONLY, {
+    Job: (job) => job.job,
+    Kind: (job) => job.kind,
+    State: (job) => badge(job.state, job.state),
+    Progress: progress,
+    Done: (job) => bytes(job.done_bytes),
+    Rate: (job) => (job.state === "running" ? `${bytes(job.bytes_per_second)}/s` : null),
+    Left: (job) => (isUnfinished(job) && job.seconds_left != null ? duration(job.seconds_left) : null),
+    "As of": (job) => time(job.as_of),
+    Collection: (job) => job.uri && element("span", "key", job.uri),
+    Note: (job) => job.error ?? job.waiting_for,
+  }));
+  fill("schedules", table(backups?.schedules ?? [], backups ? "No schedules." : ADMINS_ONLY, {
+    Schedule: (schedule) => schedule.schedule,
+    Full: (schedule) => schedule.full,
+    Incremental: (schedule) => schedule.incremental,
+    "Last success": (schedule) => time(schedule.last_success),
+    Missed: (schedule) => schedule.missed,
+  }));
+}
+
+function drawProtections({ status, now_millis }) {
+  fill("protections", table(status.protections, "None.", {
+    Owner: (protection) => protection.owner,
+    From: (protection) => time(protection.timestamp),
+    Age: (protection) => duration((now_millis - toMillis(protection.timestamp)) / 1000),
+    Until: (protection) => (protection.expires_at === NEVER ? "released" : time(protection.expires_at)),
+  }));
+}
+
+function draw(overview) {
+  drawHealth(overview.status);
+  drawSummary(overview);
+  drawLatency(overview.latency);
+  drawKeyspace(overview.keyspace, overview.backups?.mapped_job);
+  drawNodes(overview);
+  drawBackups(overview.backups);
+  drawProtections(overview);
+}
+
+async function refresh() {
+  const page = document.querySelector("main");
+  try {
+    const response = await fetch("api/overview", { signal: AbortSignal.timeout(10_000) });
+    if (!response.ok) throw new Error(await response.text());
+    draw(await response.json());
+    page.classList.remove("stale");
+  } catch (error) {
+    page.classList.add("stale");
+    setHealth("bad", "no answer", [`These figures are out of date: ${error.message}`]);
+  }
+  setTimeout(refresh, REFRESH_MILLIS);
+}
+
+refresh();
