@@ -1,6 +1,7 @@
 package io.stillframe.meta;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
 import java.util.List;
@@ -62,9 +63,19 @@ public final class Admin {
     /** Forgets a node for good. Refused while it is live and holds replicas, or while a range cannot do without it. */
     public record RemoveNode(int id) implements Call<Call.Ok> {}
 
-    public record ListRanges() implements Call<RangeList> {}
+    /** Lists ranges in key order, from the one that holds a key. */
+    public record ListRanges(Key from) implements Call<RangeList> {
+        public ListRanges() {
+            this(Key.EMPTY);
+        }
+    }
 
-    public record RangeList(List<RangeInfo> ranges) {}
+    /** If there are too many ranges for one reply, {@code next} is where to go on. */
+    public record RangeList(
+            List<RangeInfo> ranges,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Key next) {}
 
     /** One range. An empty end is open, and the leader is 0 if none is known. */
     public record RangeInfo(

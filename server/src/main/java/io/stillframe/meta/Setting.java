@@ -40,7 +40,7 @@ public final class Setting<T> {
             define("range.max-size", "512MiB", size("64KiB", "64GiB"), "A larger range splits");
     public static final Setting<Integer> RANGE_MAX_LOAD = define(
             "range.max-load",
-            "5000",
+            "2000",
             count(10, 1_000_000_000),
             "A range with more requests a second splits, if that can spread the load");
     public static final Setting<Duration> RANGE_MERGE_AFTER = define(

@@ -2,7 +2,9 @@ package io.stillframe.meta.placement;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,9 @@ public final class Round {
     private final Tally leases;
     private final Repairs repairs;
     private final long splitLoadMin;
-    private @Nullable List<Integer> idleNodes;
+    private final long replicaCountMin;
+    private final SequencedSet<Integer> emptiestFirst;
+    private final SequencedSet<Integer> coolestFirst;
 
     Round(Directory directory, Topology topology, Copysets copysets, Policy policy, long nowNanos) {
         this.directory = directory;
@@ -44,6 +48,9 @@ public final class Round {
                 nodes.stream().filter(id -> topology.node(id).live()).toList();
         replicas = new Tally(nodes, id -> held(id).dataReplicas, id -> held(id).replicaLoad, HOT_REPLICAS);
         leases = new Tally(live, id -> held(id).leases, id -> held(id).leaseLoad, HOT_LEASES);
+        emptiestFirst = receiversBy(replicas::count);
+        coolestFirst = receiversBy(replicas::load);
+        replicaCountMin = emptiestFirst.isEmpty() ? 0 : replicas.count(emptiestFirst.getFirst());
         repairs = new Repairs(topology, copysets, replicas, policy);
         splitLoadMin = (long) live.stream().mapToLong(leases::load).average().orElse(0) / BUSY_RANGES_PER_NODE;
     }
@@ -85,7 +92,13 @@ public final class Round {
 
     private void expectOn(RangeState state, List<Integer> voters) {
         replicas.shift(state.range().members(), voters, state.figures().load());
-        idleNodes = null;
+        // Cheaper than sorting again, and it gives the other idle nodes their turn.
+        for (int node : Tally.without(voters, state.range().members())) {
+            if (emptiestFirst.contains(node)) {
+                emptiestFirst.addLast(node);
+                coolestFirst.addLast(node);
+            }
+        }
     }
 
     private @Nullable Move balance(RangeState state) {
@@ -128,17 +141,19 @@ public final class Round {
     }
 
     private @Nullable List<Integer> betterCopyset(RangeState state) {
-        List<Integer> idle = idleNodes();
-        if (idle.isEmpty()) {
+        if (emptiestFirst.isEmpty()) {
             return null;
         }
         List<Integer> voters = state.voters();
         boolean stray = topology.receivers().size() >= NODES_FOR_STRICT_COPYSETS
                 && !copysets.contains(voters.stream().sorted().toList());
-        if (!stray && !replicas.mayGain(voters, replicas.count(idle.getFirst()))) {
+        if (!stray && !replicas.mayGain(voters, replicaCountMin)) {
             return null;
         }
-        List<List<Integer>> candidates = Stream.concat(voters.stream(), idle.stream())
+        Stream<Integer> idle = Stream.of(emptiestFirst, coolestFirst)
+                .flatMap(nodes -> nodes.stream().limit(IDLE_NODES_TRIED));
+        List<List<Integer>> candidates = Stream.concat(voters.stream(), idle)
+                .distinct()
                 .flatMap(id -> copysets.of(id).stream())
                 .filter(set -> canMove(state, set))
                 .toList();
@@ -155,20 +170,10 @@ public final class Round {
         return true;
     }
 
-    /** The receivers with the fewest replicas, emptiest first, and then those with the least load. */
-    private List<Integer> idleNodes() {
-        if (idleNodes == null) {
-            idleNodes = Stream.concat(leastBy(replicas::count), leastBy(replicas::load))
-                    .distinct()
-                    .toList();
-        }
-        return idleNodes;
-    }
-
-    private Stream<Integer> leastBy(ToLongFunction<Integer> measure) {
-        return topology.receivers().stream()
+    private SequencedSet<Integer> receiversBy(ToLongFunction<Integer> measure) {
+        return new LinkedHashSet<>(topology.receivers().stream()
                 .sorted(Comparator.comparingLong(measure))
-                .limit(IDLE_NODES_TRIED);
+                .toList());
     }
 
     private @Nullable Move betterLeaseholder(RangeState state) {

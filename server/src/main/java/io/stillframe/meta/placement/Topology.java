@@ -18,7 +18,7 @@ public final class Topology {
     /**
      * One node.
      *
-     * @param leaving whether its replicas belong elsewhere: it is draining, removed or long dead
+     * @param leaving whether its replicas belong elsewhere: it is draining, removed, long dead or out of disk space
      */
     public record Node(
             int id, String zone, boolean live, boolean leaving, boolean takesReplicas, boolean takesLeases) {}

@@ -1,0 +1,284 @@
+package io.stillframe.meta;
+
+import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FindNodes;
+import io.stillframe.protocol.Locate;
+import io.stillframe.protocol.Now;
+import io.stillframe.range.MetaLease;
+import io.stillframe.range.Ranges;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's part in the metadata: it reports, follows the settings, answers lookups, and leads when it is its turn. */
+public final class Agent implements Cluster, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
+
+    private static final Duration TICK = Duration.ofMillis(50);
+
+    /** In a larger cluster the metadata leader finds "now" for all, or every node would connect to every other. */
+    private static final int NODES_FOR_SHARED_TIME = 16;
+
+    private static final Duration SHARED_TIME_TIMEOUT = Duration.ofSeconds(3);
+
+    private final AgentConfig config;
+    private final Roster roster;
+    private final Ranges ranges;
+    private final Handlers handlers = new Handlers();
+    private final LeaderLink link;
+    private final Reporter reporter;
+    private final ClusterTime time;
+    private final List<Consumer<Settings>> settingsListeners = new ArrayList<>();
+    private final List<Consumer<MetaLeader>> services = new ArrayList<>();
+    private final CompletableFuture<Void> firstNews = new CompletableFuture<>();
+    private final Loop.Timer ticker;
+    private Supplier<NodeStatus.Exports> exports = () -> NodeStatus.Exports.NONE;
+    private @Nullable Leader leader;
+    private boolean stopping;
+    private boolean refusingLeases;
+
+    /** Call it on the control loop. */
+    public Agent(AgentConfig config) {
+        this.config = config;
+        roster = config.roster();
+        ranges = config.ranges();
+        link = new LeaderLink(this, roster, () -> leader, config.random());
+        reporter = new Reporter(config, this, link, this::figures, this::hear);
+        time = new ClusterTime(this, roster::nodes);
+        answerPeers();
+        answerLookups(new Locator(this, ranges, roster, link));
+        LeaderCalls.forward(this);
+        watchSettings(settings -> {
+            config.store()
+                    .setRetentionNanos(settings.get(Setting.HISTORY_RETENTION).toNanos());
+            ranges.setTransferRate(settings.get(Setting.TRANSFER_RATE));
+        });
+        ticker = loop().repeat(TICK, this::tick);
+    }
+
+    /** Starts a term as the metadata leader. */
+    public void lead(MetaLease lease) {
+        if (lease.ended().isDone()) {
+            return;
+        }
+        LOG.info("Leading the metadata group in term {}", lease.term());
+        Leader started = new Leader(this, lease, config.founding(), ranges::now);
+        LeaderCalls calls = new LeaderCalls(this, started, config.founding(), ranges);
+        calls.register();
+        started.handle(
+                Internal.GatherTime.class, call -> time.now(call.forBackup()).thenApply(Now.Reply::new));
+        services.forEach(service -> service.accept(started));
+        leader = started;
+        started.ended().thenRun(() -> leader = leader == started ? null : leader);
+        link.found(nodeId(), lease.term());
+        calls.nudgeAll();
+    }
+
+    /** Completes when the metadata leader first answers this node. */
+    public CompletableFuture<Void> firstNews() {
+        return firstNews.copy();
+    }
+
+    /** Any thread may call this. */
+    public void onRangeChanged() {
+        reporter.hurry();
+    }
+
+    /** Gives this node's leases away, before a stop. */
+    public CompletableFuture<Void> handOver() {
+        stopping = true;
+        refusingLeases = true;
+        reporter.reportNow();
+        return ranges.refuseLeases(true);
+    }
+
+    @Override
+    public void close() {
+        ticker.cancel();
+    }
+
+    @Override
+    public int nodeId() {
+        return config.self().id();
+    }
+
+    @Override
+    public String clusterId() {
+        return config.founding().clusterId();
+    }
+
+    @Override
+    public Loop loop() {
+        return config.loop();
+    }
+
+    @Override
+    public Settings settings() {
+        return roster.settings();
+    }
+
+    @Override
+    public void watchSettings(Consumer<Settings> listener) {
+        settingsListeners.add(listener);
+        listener.accept(settings());
+    }
+
+    @Override
+    public CompletableFuture<Long> now() {
+        return findNow(false);
+    }
+
+    @Override
+    public CompletableFuture<Long> nowForBackup() {
+        return findNow(true);
+    }
+
+    @Override
+    public <R, C extends Call<R>> void handle(Class<C> type, Role role, Function<C, CompletableFuture<R>> handler) {
+        handlers.add(type, handler);
+        config.server().onCall(type, role, this::answer);
+    }
+
+    @Override
+    public <R, C extends Call<R>> void forwardToLeader(Class<C> type, Role role) {
+        handle(type, role, this::callLeader);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> call(int node, Call<R> call, Duration timeout) {
+        if (node == nodeId()) {
+            return Futures.withTimeout(loop(), answer(call), timeout, "a call to this node");
+        }
+        String address = roster.addressOf(node);
+        return address == null
+                ? Futures.on(loop(), Futures.failed(ErrorCode.UNAVAILABLE, "node " + node + " has no known address"))
+                : config.caller().call(address, call, timeout);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callLeader(Call<R> call) {
+        return link.call(call);
+    }
+
+    @Override
+    public void whenLeading(Consumer<MetaLeader> service) {
+        services.add(service);
+    }
+
+    @Override
+    public void reportExports(Supplier<NodeStatus.Exports> figures) {
+        exports = figures;
+    }
+
+    private <R> CompletableFuture<R> answer(Call<R> call) {
+        return CompletableFuture.completedFuture(call).thenComposeAsync(handlers::answer, loop());
+    }
+
+    private void answerPeers() {
+        handle(
+                Internal.AskLeader.class,
+                Role.NODE,
+                request -> leader == null
+                        ? Futures.failed(ErrorCode.NOT_HERE, "this node does not lead the metadata group")
+                        : leader.answerWrapped(request));
+        handle(Internal.FindLeader.class, Role.NODE, _ -> {
+            long term = leader != null && leader.isLeading() ? leader.term() : 0;
+            return CompletableFuture.completedFuture(new Internal.LeaderHint(term, roster.metaVoters()));
+        });
+        handle(Internal.Nudge.class, Role.NODE, nudge -> {
+            roster.hint(nudge.leader());
+            link.found(nudge.leader().id(), nudge.term());
+            return reporter.reportNow().thenApply(_ -> new Call.Ok());
+        });
+        handle(
+                Internal.ChangeRange.class,
+                Role.NODE,
+                call -> ranges.change(call.rangeId(), call.change()).thenApply(Internal.Routes::new));
+        handle(Internal.ReadLeaseTime.class, Role.NODE, call -> {
+            if (call.forBackup()) {
+                config.store().expectBackup();
+            }
+            return CompletableFuture.completedFuture(ranges.leaseTime());
+        });
+    }
+
+    private void answerLookups(Locator locator) {
+        handle(Locate.class, Role.READ, locator::locate);
+        handle(Now.class, Role.READ, _ -> now().thenApply(Now.Reply::new));
+        handle(
+                FindNodes.class,
+                Role.READ,
+                call -> CompletableFuture.completedFuture(new FindNodes.Reply(locator.addresses(call.ids()))));
+        handle(
+                Internal.LocateHere.class,
+                Role.NODE,
+                call -> CompletableFuture.completedFuture(new Internal.Routes(locator.own(call.key(), call.limit()))));
+    }
+
+    private CompletableFuture<Long> findNow(boolean forBackup) {
+        boolean shared = link.hasLeader() && roster.nodes().size() > NODES_FOR_SHARED_TIME;
+        CompletableFuture<Long> now = shared
+                ? link.call(new Internal.GatherTime(forBackup), SHARED_TIME_TIMEOUT)
+                        .thenApply(Now.Reply::timestamp)
+                        .exceptionallyCompose(_ -> time.now(forBackup))
+                : time.now(forBackup);
+        return now.thenApply(timestamp -> {
+            ranges.observe(timestamp);
+            return timestamp;
+        });
+    }
+
+    private void tick() {
+        boolean refuse = stopping
+                || state() != NodeStatus.State.ACTIVE
+                || config.host().diskUse().full();
+        if (refuse != refusingLeases) {
+            refusingLeases = refuse;
+            ranges.refuseLeases(refuse);
+            reporter.hurry();
+        }
+        link.tick();
+        reporter.tick();
+    }
+
+    private NodeStatus.State state() {
+        return Objects.requireNonNullElse(roster.member(nodeId()), config.self())
+                .state();
+    }
+
+    private Internal.NodeFigures figures(long load) {
+        return new Internal.NodeFigures(
+                load,
+                config.host().writeP99Micros(),
+                config.store().collectedVersions(),
+                exports.get(),
+                config.host().diskUse(),
+                !refusingLeases);
+    }
+
+    private void hear(Internal.News news) {
+        ranges.observe(news.clock());
+        config.store().raiseGcThreshold(news.gcThreshold());
+        Settings before = settings();
+        roster.update(news.view());
+        if (settings() != before) {
+            settingsListeners.forEach(listener -> listener.accept(settings()));
+        }
+        if (state() == NodeStatus.State.REMOVED) {
+            config.host().onRemoved();
+        }
+        firstNews.complete(null);
+    }
+}

@@ -1,0 +1,6 @@
+package io.stillframe.meta;
+
+import java.util.List;
+
+/** What a node keeps on disk, so that it can find its peers and serve while the metadata group is down. */
+public record ClusterView(Settings settings, List<Member> members, List<Integer> metaVoters) {}

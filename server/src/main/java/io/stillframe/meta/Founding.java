@@ -1,0 +1,22 @@
+package io.stillframe.meta;
+
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Span;
+import java.util.List;
+
+/** How a cluster began: all that a founder needs to create its first replicas. */
+public record Founding(String clusterId, List<Member> founders) {
+    static final long FIRST_RANGE_ID = 2;
+
+    public List<RangeDescriptor> firstRanges() {
+        List<Integer> voters = founders.stream().map(Member::id).toList();
+        return List.of(
+                new RangeDescriptor(RangeDescriptor.META_ID, 1, Span.ALL, voters, List.of(), false),
+                new RangeDescriptor(FIRST_RANGE_ID, 1, Span.ALL, voters, List.of(), false));
+    }
+
+    public ClusterView firstView() {
+        return new ClusterView(
+                Settings.DEFAULTS, founders, firstRanges().getFirst().voters());
+    }
+}

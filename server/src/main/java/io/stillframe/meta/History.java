@@ -1,0 +1,32 @@
+package io.stillframe.meta;
+
+import java.time.Duration;
+
+/**
+ * Raises the cluster's GC threshold. Protections are rows of the same log, checked against the threshold in the same
+ * order as they commit, so neither can overtake the other.
+ */
+final class History {
+    static final String THRESHOLD = "gc-threshold";
+
+    /** The threshold moves in steps of this share of the retention, so that an idle cluster seldom writes. */
+    private static final int STEPS_PER_RETENTION = 200;
+
+    private History() {}
+
+    static void advance(Rows rows, Duration retention, long now) {
+        Rows.Batch changes = rows.changes();
+        long wanted = now - retention.toNanos();
+        for (Protection protection : rows.protections()) {
+            if (protection.expiresAt() <= now) {
+                changes.release(protection.owner());
+            } else {
+                wanted = Math.min(wanted, protection.timestamp());
+            }
+        }
+        if (wanted - rows.gcThreshold() > retention.toNanos() / STEPS_PER_RETENTION) {
+            changes.set(THRESHOLD, wanted);
+        }
+        changes.commit();
+    }
+}

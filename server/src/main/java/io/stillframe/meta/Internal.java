@@ -1,0 +1,95 @@
+package io.stillframe.meta;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.stillframe.meta.placement.RangeFigures;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Now;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Route;
+import io.stillframe.range.RangeChange;
+import io.stillframe.range.Ranges;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What nodes ask each other about metadata. */
+final class Internal {
+    private Internal() {}
+
+    /** Carries a call to the metadata leader. Any other node refuses it, so that it is never passed on in a circle. */
+    record AskLeader(String kind, JsonNode call) implements Call<LeaderAnswer> {}
+
+    /** A refusal travels as an answer, with its reason as the reply, so that it is not taken for a lost connection. */
+    record LeaderAnswer(JsonNode reply, @Nullable ErrorCode refusal) {}
+
+    record FindLeader() implements Call<LeaderHint> {}
+
+    /** The term is 0 unless the node that answers is the leader. */
+    record LeaderHint(long term, List<Member> metaVoters) {}
+
+    /** Tells a node that the leader has news. It answers once it has reported, and so heard the news. */
+    record Nudge(Member leader, long term) implements Call<Call.Ok> {}
+
+    /**
+     * A node's sign of life.
+     *
+     * @param membersVersion the highest {@link Member#version} that it has
+     * @param replicaDigest sums up which replicas it has; see {@link Holdings#digestOf}
+     * @param changed those of the ranges that it leads on which there is news
+     */
+    record Report(
+            int node,
+            String address,
+            String zone,
+            long clock,
+            long membersVersion,
+            NodeFigures figures,
+            long replicaDigest,
+            List<RangeReport> changed)
+            implements Call<News> {}
+
+    record NodeFigures(
+            long requestsPerSecond,
+            long writeP99Micros,
+            long collectedVersions,
+            NodeStatus.Exports exports,
+            DiskUse disk,
+            boolean takesLeases) {
+        static final NodeFigures NONE = new NodeFigures(0, 0, 0, NodeStatus.Exports.NONE, DiskUse.UNKNOWN, false);
+    }
+
+    /** There are no figures until the range has been measured. */
+    record RangeReport(Route route, @Nullable RangeFigures figures) {}
+
+    /**
+     * The answer to a report.
+     *
+     * @param view has only the members that changed
+     * @param expectedReplicas the ranges that the directory has on the node, if the digests differ
+     */
+    record News(
+            long term,
+            long clock,
+            long gcThreshold,
+            ClusterView view,
+            @Nullable List<Long> expectedReplicas) {}
+
+    /** Asks whether the directory has something newer than these replicas. */
+    record CheckReplicas(List<Route> replicas) implements Call<NewerRanges> {}
+
+    record NewerRanges(List<Newer> ranges) {}
+
+    record Newer(long replicaRangeId, RangeDescriptor current) {}
+
+    record ChangeRange(long rangeId, RangeChange change) implements Call<Routes> {}
+
+    /** Asks a node only about its own replicas. */
+    record LocateHere(Key key, int limit) implements Call<Routes> {}
+
+    record Routes(List<Route> routes) {}
+
+    record ReadLeaseTime(boolean forBackup) implements Call<Ranges.LeaseTime> {}
+
+    record GatherTime(boolean forBackup) implements Call<Now.Reply> {}
+}

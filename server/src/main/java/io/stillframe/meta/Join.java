@@ -1,0 +1,8 @@
+package io.stillframe.meta;
+
+import io.stillframe.protocol.Call;
+
+/** Asks any member for a node id. Safe to repeat. */
+public record Join(String token, String address, String zone) implements Call<Join.Joined> {
+    public record Joined(int nodeId, Founding founding, ClusterView view) {}
+}

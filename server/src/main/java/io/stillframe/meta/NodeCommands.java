@@ -1,0 +1,130 @@
+package io.stillframe.meta;
+
+import io.stillframe.meta.placement.Directory;
+import io.stillframe.meta.placement.RangeState;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.StillframeException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.function.Supplier;
+
+/** The operator's commands on nodes, and the cluster's health. */
+final class NodeCommands {
+    private final Directory directory;
+    private final Members members;
+    private final Supplier<Settings> settings;
+
+    /** How many ranges are short of live voters, and how many of those have no majority. */
+    record Shortfall(int underReplicated, int unavailable) {}
+
+    NodeCommands(Directory directory, Members members, Supplier<Settings> settings) {
+        this.directory = directory;
+        this.members = members;
+        this.settings = settings;
+    }
+
+    /** A replaced node is listed until its replicas have been rebuilt. */
+    List<NodeStatus> list() {
+        return members.all().stream()
+                .map(this::describe)
+                .filter(node ->
+                        node.state().mayReturn() || (node.state() == NodeStatus.State.REPLACED && node.replicas() > 0))
+                .toList();
+    }
+
+    NodeStatus drain(int id, boolean undo) {
+        Member member = members.get(id);
+        if (!member.state().mayReturn()) {
+            throw refusal("node %d has been %s".formatted(id, member.state()));
+        }
+        int factor = settings.get().get(Setting.REPLICATION_FACTOR);
+        long others = members.all().stream()
+                .filter(other -> other.id() != id && other.state() == NodeStatus.State.ACTIVE)
+                .count();
+        if (!undo && others < factor) {
+            throw refusal("only %d other nodes would be left for %d replicas of each range; add a node first"
+                    .formatted(others, factor));
+        }
+        members.setState(id, undo ? NodeStatus.State.ACTIVE : NodeStatus.State.DRAINING);
+        return describe(members.get(id));
+    }
+
+    void remove(int id) {
+        if (members.get(id).state() == NodeStatus.State.REMOVED) {
+            return;
+        }
+        SortedSet<Long> held = directory.holdings(id).rangeIds();
+        if (members.isLive(id) && !held.isEmpty()) {
+            throw refusal("node %d is live and holds %d replicas; run `stillframe node drain %d` first"
+                    .formatted(id, held.size(), id));
+        }
+        for (long rangeId : held) {
+            RangeState state = Objects.requireNonNull(directory.get(rangeId));
+            if (2 * liveVoters(state) <= state.voters().size()) {
+                throw refusal("range %d has no majority without node %d; bring back its nodes %s first"
+                        .formatted(rangeId, id, state.voters()));
+            }
+        }
+        members.setState(id, NodeStatus.State.REMOVED);
+    }
+
+    /** Only a range with a voter that is down can be unavailable, but any can have too few voters. */
+    Shortfall shortfall() {
+        int factor = settings.get().get(Setting.REPLICATION_FACTOR);
+        int underReplicated = 0;
+        int unavailable = 0;
+        for (RangeState state : directory.from(Key.EMPTY)) {
+            int live = liveVoters(state);
+            underReplicated += live < factor ? 1 : 0;
+            unavailable += 2 * live <= state.voters().size() ? 1 : 0;
+        }
+        return new Shortfall(underReplicated, unavailable);
+    }
+
+    static List<String> warnings(List<NodeStatus> nodes) {
+        List<String> warnings = new ArrayList<>();
+        for (NodeStatus node : nodes) {
+            if (!node.live()) {
+                warnings.add(
+                        "node %d at %s is down, with %d replicas".formatted(node.id(), node.addr(), node.replicas()));
+            } else if (node.disk().nearlyFull()) {
+                warnings.add("node %d has only %d MiB of disk left"
+                        .formatted(node.id(), node.disk().freeBytes() >> 20));
+            }
+        }
+        return warnings;
+    }
+
+    private int liveVoters(RangeState state) {
+        int live = 0;
+        for (int voter : state.voters()) {
+            live += members.isLive(voter) ? 1 : 0;
+        }
+        return live;
+    }
+
+    private NodeStatus describe(Member member) {
+        int id = member.id();
+        Internal.NodeFigures figures = members.figures(id);
+        return new NodeStatus(
+                id,
+                member.address(),
+                member.zone(),
+                members.isLive(id),
+                member.state(),
+                directory.holdings(id).rangeIds().size(),
+                directory.holdings(id).leases(),
+                figures.requestsPerSecond(),
+                figures.writeP99Micros(),
+                figures.collectedVersions(),
+                figures.exports(),
+                figures.disk());
+    }
+
+    private static StillframeException refusal(String reason) {
+        return new StillframeException(ErrorCode.ERR, reason);
+    }
+}

@@ -1,0 +1,179 @@
+package io.stillframe.meta;
+
+import io.stillframe.meta.placement.Directory;
+import io.stillframe.meta.placement.Move;
+import io.stillframe.meta.placement.Planner;
+import io.stillframe.meta.placement.Policy;
+import io.stillframe.meta.placement.RangeState;
+import io.stillframe.meta.placement.Round;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Shows ranges to the planner and runs the moves that it picks, one at a time for each range. Ranges on which there is
+ * news come first; the rest are swept at a fixed pace, which bounds the leader's work however many there are.
+ */
+final class Placer {
+    private static final Logger LOG = LoggerFactory.getLogger(Placer.class);
+
+    private static final int SWEPT_PER_SECOND = 10_000;
+    private static final int NEWS_PER_ROUND = 1_000;
+    private static final int RUNNING_MAX = 512;
+    private static final Duration REST_AFTER_MOVE = Duration.ofSeconds(10);
+    private static final Duration REST_AFTER_OPERATOR = Duration.ofMinutes(10);
+    private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
+    private static final Duration IDLE_PAUSE = Duration.ofMillis(250);
+
+    private final Loop loop;
+    private final Directory directory;
+    private final Members members;
+    private final Operations operations;
+    private final Supplier<Settings> settings;
+    private final Planner planner;
+    private final MoveBudget budget = new MoveBudget();
+    private final SequencedSet<Long> news = new LinkedHashSet<>();
+    private final Map<Long, Running> running = new LinkedHashMap<>();
+    private final Map<Long, Rest> resting = new HashMap<>();
+    private Key sweepAt = Key.EMPTY;
+    private long lastRoundNanos;
+    private long lastBusyNanos;
+
+    private record Running(Move move, CompletableFuture<Void> done) {}
+
+    /** A rest always holds off balancing; a complete one also holds off splits and repairs. */
+    private record Rest(long untilNanos, boolean complete) {}
+
+    Placer(Loop loop, Catalog catalog, Members members, Operations operations, Supplier<Settings> settings) {
+        this.loop = loop;
+        this.directory = catalog.directory();
+        this.members = members;
+        this.operations = operations;
+        this.settings = settings;
+        planner = new Planner(directory);
+        lastRoundNanos = loop.nanoTime();
+        lastBusyNanos = lastRoundNanos;
+        catalog.onNews(news::add);
+    }
+
+    /** Called often. Plans a round at once while there is work, and less often in a larger or an idle cluster. */
+    void tick() {
+        long elapsedNanos = loop.nanoTime() - lastRoundNanos;
+        long pauseNanos = running.isEmpty() && news.isEmpty()
+                ? IDLE_PAUSE.toNanos()
+                : Math.min(IDLE_PAUSE.toNanos(), members.all().size() * 250_000L);
+        if (elapsedNanos >= pauseNanos) {
+            lastRoundNanos = loop.nanoTime();
+            planRound((int) (Math.min(elapsedNanos, IDLE_PAUSE.toNanos()) * SWEPT_PER_SECOND / 1_000_000_000));
+        }
+    }
+
+    /** Whether nothing has moved for long enough that every range with news has been looked at. */
+    boolean isQuietSince(long sinceNanos) {
+        long quietNanos = loop.nanoTime() - Math.max(sinceNanos, lastBusyNanos);
+        return running.isEmpty() && quietNanos > 2 * IDLE_PAUSE.toNanos();
+    }
+
+    /** Runs an operator's move in place of any other, and keeps balancing from undoing it for a while. */
+    CompletableFuture<Void> command(RangeState state, Move move) {
+        standAside(state.id());
+        return start(state, move, () -> {}, REST_AFTER_OPERATOR);
+    }
+
+    /** Ends any move of the range, and starts none for balance for a while. */
+    void standAside(long rangeId) {
+        Running current = running.get(rangeId);
+        if (current != null) {
+            current.done()
+                    .completeExceptionally(
+                            new StillframeException(ErrorCode.ERR, "another command has taken over range " + rangeId));
+        }
+        rest(rangeId, REST_AFTER_OPERATOR, false);
+    }
+
+    private void planRound(int sweepCount) {
+        Settings now = settings.get();
+        Policy policy = new Policy(
+                now.get(Setting.REPLICATION_FACTOR),
+                now.get(Setting.RANGE_MAX_SIZE),
+                now.get(Setting.RANGE_MERGE_AFTER),
+                now.get(Setting.BALANCE));
+        Round round = planner.round(members.topology(now.get(Setting.DEAD_AFTER)), policy, loop.nanoTime());
+        running.forEach((id, move) -> {
+            RangeState state = directory.get(id);
+            if (state != null) {
+                round.expect(state, move.move());
+            }
+        });
+        resting.values().removeIf(rest -> rest.untilNanos() - loop.nanoTime() < 0);
+        consider(directory.metaGroup(), round);
+        for (int i = 0; i < NEWS_PER_ROUND && !news.isEmpty(); i++) {
+            consider(directory.get(news.removeFirst()), round);
+        }
+        List<RangeState> swept =
+                directory.from(sweepAt).stream().limit(Math.max(1, sweepCount)).toList();
+        sweepAt = swept.isEmpty() ? Key.EMPTY : swept.getLast().span().end();
+        swept.forEach(state -> consider(state, round));
+    }
+
+    private void consider(@Nullable RangeState state, Round round) {
+        if (state == null || running.size() >= RUNNING_MAX || running.containsKey(state.id())) {
+            return;
+        }
+        Rest rest = resting.get(state.id());
+        Move move = rest != null && rest.complete() ? null : round.plan(state, rest != null);
+        if (move == null || (move instanceof Move.MergeLeft && !claimLeftOf(state))) {
+            return;
+        }
+        Runnable giveBack = budget.take(state, move);
+        if (giveBack != null) {
+            LOG.debug("Range {} {}: {}", state.id(), state.voters(), move);
+            round.expect(state, move);
+            start(state, move, giveBack, move instanceof Move.Split ? Duration.ZERO : REST_AFTER_MOVE);
+        }
+    }
+
+    /** A merge needs the left-hand range to stay where it is, and not to merge with its own neighbour meanwhile. */
+    private boolean claimLeftOf(RangeState right) {
+        RangeState left = directory.endingAt(right.span().start());
+        if (left == null || running.containsKey(left.id())) {
+            return false;
+        }
+        rest(left.id(), REST_AFTER_FAILURE, false);
+        return true;
+    }
+
+    private CompletableFuture<Void> start(RangeState state, Move move, Runnable giveBack, Duration restAfter) {
+        CompletableFuture<Void> done = operations.run(state, move);
+        running.put(state.id(), new Running(move, done));
+        return done.whenComplete((_, failure) -> {
+            running.remove(state.id());
+            giveBack.run();
+            lastBusyNanos = loop.nanoTime();
+            rest(state.id(), failure == null ? restAfter : REST_AFTER_FAILURE, failure != null);
+            if (failure != null) {
+                LOG.info("Range {} gave up {}: {}", state.id(), move, Futures.messageOf(failure));
+            }
+        });
+    }
+
+    /** A rest is never cut short by a later one. */
+    private void rest(long rangeId, Duration duration, boolean complete) {
+        Rest next = new Rest(loop.nanoTime() + duration.toNanos(), complete);
+        resting.merge(rangeId, next, (old, _) -> old.untilNanos() - next.untilNanos() > 0 ? old : next);
+    }
+}

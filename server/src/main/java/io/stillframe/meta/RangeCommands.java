@@ -1,0 +1,193 @@
+package io.stillframe.meta;
+
+import io.stillframe.meta.placement.Directory;
+import io.stillframe.meta.placement.Move;
+import io.stillframe.meta.placement.RangeState;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The operator's commands on ranges. */
+final class RangeCommands {
+    private static final int LIST_BYTES_MAX = 4 << 20;
+    private static final int LIST_BYTES_PER_RANGE = 160;
+    private static final int SCATTERED_PER_NODE = 4;
+    private static final Duration SCATTER_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration PAUSE = Duration.ofMillis(50);
+
+    private final Loop loop;
+    private final Directory directory;
+    private final Members members;
+    private final Operations operations;
+    private final Placer placer;
+
+    RangeCommands(Loop loop, Directory directory, Members members, Operations operations, Placer placer) {
+        this.loop = loop;
+        this.directory = directory;
+        this.members = members;
+        this.operations = operations;
+        this.placer = placer;
+    }
+
+    Admin.RangeList list(Key from) {
+        List<Admin.RangeInfo> page = new ArrayList<>();
+        long bytes = 0;
+        for (RangeState state : directory.from(from)) {
+            if (bytes > LIST_BYTES_MAX) {
+                return new Admin.RangeList(page, state.span().start());
+            }
+            page.add(describe(state));
+            bytes += LIST_BYTES_PER_RANGE + 3L * state.span().start().length();
+        }
+        return new Admin.RangeList(page, null);
+    }
+
+    CompletableFuture<Admin.RangeList> split(List<Key> keys) {
+        keys.forEach(RangeCommands::checkBoundary);
+        List<Key> sorted = List.copyOf(new TreeSet<>(keys));
+        return operations.splitAll(sorted, true).thenApply(_ -> rangesOf(sorted));
+    }
+
+    /** Spreads a few empty ranges first, since the many that split off them then need not move at all. */
+    CompletableFuture<Void> splitAndScatter(List<Key> keys) {
+        List<Key> sorted = keys.stream()
+                .map(Key::group)
+                .filter(key -> !key.isEmpty())
+                .distinct()
+                .sorted()
+                .toList();
+        int step = Math.ceilDiv(
+                sorted.size() + 1, SCATTERED_PER_NODE * members.all().size());
+        List<Key> few = IntStream.range(0, sorted.size())
+                .filter(i -> (i + 1) % step == 0)
+                .mapToObj(sorted::get)
+                .toList();
+        return operations
+                .splitAll(few, false)
+                .thenCompose(_ -> few.isEmpty() ? CompletableFuture.<Void>completedFuture(null) : awaitQuiet())
+                .thenCompose(_ -> operations.splitAll(sorted, false));
+    }
+
+    CompletableFuture<Admin.RangeList> merge(Key boundary) {
+        return rangeAt(boundary)
+                .thenCompose(right -> {
+                    RangeState left = directory.endingAt(boundary);
+                    if (left != null) {
+                        placer.standAside(left.id());
+                    }
+                    return placer.command(right, new Move.MergeLeft((left == null ? right : left).voters()));
+                })
+                .thenApply(_ -> rangesOf(List.of(boundary)));
+    }
+
+    CompletableFuture<Admin.RangeList> moveLease(Key key, int node) {
+        Member member = members.get(node);
+        if (member.state() != NodeStatus.State.ACTIVE) {
+            throw refusal("node %d is %s, so it takes no leases".formatted(node, member.state()));
+        }
+        return awaitWilling(node)
+                .thenCompose(_ -> rangeAt(key))
+                .thenCompose(state -> state.voters().contains(node)
+                        ? CompletableFuture.<Void>completedFuture(null)
+                        : placer.command(state, new Move.Relocate(votersWith(state, member), true)))
+                .thenCompose(_ -> rangeAt(key))
+                .thenCompose(state -> placer.command(state, new Move.MoveLease(node)))
+                .thenApply(_ -> rangesOf(List.of(key)));
+    }
+
+    /** The new node takes the place of a voter in its own zone if there is one, and otherwise of the fullest. */
+    private List<Integer> votersWith(RangeState state, Member added) {
+        int dropped = Collections.max(
+                state.voters(),
+                Comparator.<Integer, Boolean>comparing(node -> !members.isLive(node))
+                        .thenComparing(node -> members.get(node).zone().equals(added.zone()))
+                        .thenComparingInt(
+                                node -> directory.holdings(node).rangeIds().size()));
+        return state.voters().stream()
+                .map(node -> node == dropped ? added.id() : node)
+                .toList();
+    }
+
+    /** A node that has just restarted, or has just met a new leader, is given time to report. */
+    private CompletableFuture<Void> awaitWilling(int node) {
+        return await(
+                LOOKUP_TIMEOUT,
+                () -> members.figures(node).takesLeases(),
+                "node " + node + " is down, stopping or out of disk space; see `stillframe status`");
+    }
+
+    private CompletableFuture<Void> awaitQuiet() {
+        long sinceNanos = loop.nanoTime();
+        return await(SCATTER_TIMEOUT, () -> placer.isQuietSince(sinceNanos), "ranges are still moving")
+                .exceptionally(_ -> null);
+    }
+
+    private CompletableFuture<RangeState> rangeAt(Key key) {
+        return await(LOOKUP_TIMEOUT, () -> directory.at(key) != null, "the range of " + key + " has not reported")
+                .thenApply(_ -> Objects.requireNonNull(directory.at(key)));
+    }
+
+    private CompletableFuture<Void> await(Duration timeout, BooleanSupplier condition, String otherwise) {
+        return Futures.<Void>retry(
+                loop,
+                timeout,
+                PAUSE,
+                _ -> true,
+                () -> condition.getAsBoolean()
+                        ? CompletableFuture.completedFuture(null)
+                        : Futures.failed(ErrorCode.UNAVAILABLE, otherwise));
+    }
+
+    private Admin.RangeList rangesOf(List<Key> keys) {
+        return new Admin.RangeList(
+                keys.stream()
+                        .flatMap(key -> Stream.ofNullable(directory.at(key)))
+                        .map(this::describe)
+                        .toList(),
+                null);
+    }
+
+    private Admin.RangeInfo describe(RangeState state) {
+        RangeDescriptor range = state.range();
+        return new Admin.RangeInfo(
+                range.id(),
+                range.span().start(),
+                range.span().end(),
+                members.isLive(state.leader()) ? state.leader() : RangeDescriptor.NO_NODE,
+                range.voters().stream().sorted().toList(),
+                range.learners(),
+                range.pinned(),
+                state.figures().bytes(),
+                state.figures().load());
+    }
+
+    private static void checkBoundary(Key key) {
+        if (key.isEmpty() || key.length() > Limits.KEY_BYTES_MAX) {
+            throw refusal("a key has 1 to %d bytes, not %d".formatted(Limits.KEY_BYTES_MAX, key.length()));
+        }
+        if (!key.group().equals(key)) {
+            throw refusal("%s is inside the group %s, which no split may divide; split at %s instead"
+                    .formatted(key, key.group(), key.group()));
+        }
+    }
+
+    private static StillframeException refusal(String reason) {
+        return new StillframeException(ErrorCode.ERR, reason);
+    }
+}

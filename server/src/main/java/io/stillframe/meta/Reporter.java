@@ -1,0 +1,121 @@
+package io.stillframe.meta;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.range.ReplicaStatus;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tells the metadata leader once a second that this node is alive, and sooner when one of its ranges changes. */
+final class Reporter {
+    private static final Logger LOG = LoggerFactory.getLogger(Reporter.class);
+
+    private static final long PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    /** Keeps a report, and the commit that it causes, small even if every bound is a key of the largest size. */
+    private static final int RANGES_PER_REPORT = 256;
+
+    private final AgentConfig config;
+    private final LeaderLink link;
+    private final RangeGauges gauges;
+    private final Retirer retirer;
+    private final LongFunction<Internal.NodeFigures> figures;
+    private final Consumer<Internal.News> onNews;
+    private CompletableFuture<Void> nextReport = new CompletableFuture<>();
+    private volatile boolean urgent = true;
+    private boolean reporting;
+    private long lastReportNanos;
+    private long term;
+
+    Reporter(
+            AgentConfig config,
+            Cluster cluster,
+            LeaderLink link,
+            LongFunction<Internal.NodeFigures> figures,
+            Consumer<Internal.News> onNews) {
+        this.config = config;
+        this.link = link;
+        this.figures = figures;
+        this.onNews = onNews;
+        gauges = new RangeGauges(config.loop(), config.store(), config.worker(), this::hurry);
+        retirer = new Retirer(cluster, config.ranges());
+    }
+
+    /** Asks for a report at the next tick. Any thread may call this. */
+    void hurry() {
+        urgent = true;
+    }
+
+    /** Completes once a report that began after this call has ended. */
+    CompletableFuture<Void> reportNow() {
+        CompletableFuture<Void> report = nextReport;
+        hurry();
+        tick();
+        return report;
+    }
+
+    void tick() {
+        long nowNanos = config.loop().nanoTime();
+        boolean due = urgent
+                || nowNanos - lastReportNanos >= PERIOD_NANOS
+                || config.roster().takeMissedAddress();
+        if (reporting || !due || !link.hasLeader()) {
+            return;
+        }
+        reporting = true;
+        urgent = false;
+        lastReportNanos = nowNanos;
+        CompletableFuture<Void> ended = nextReport;
+        nextReport = new CompletableFuture<>();
+        Futures.on(config.loop(), config.ranges().replicas())
+                .thenCompose(this::report)
+                .whenComplete((_, failure) -> {
+                    reporting = false;
+                    if (failure != null) {
+                        failed(failure);
+                    }
+                    ended.complete(null);
+                });
+    }
+
+    private CompletableFuture<Void> report(List<ReplicaStatus> replicas) {
+        gauges.update(replicas, config.roster().settings());
+        List<Internal.RangeReport> changed = gauges.news(RANGES_PER_REPORT);
+        Internal.Report report = new Internal.Report(
+                config.self().id(),
+                config.self().address(),
+                config.self().zone(),
+                config.ranges().now(),
+                config.roster().membersVersion(),
+                figures.apply(gauges.load()),
+                Retirer.digest(replicas),
+                changed);
+        return link.call(report, TIMEOUT).thenAccept(news -> {
+            if (news.term() != term) {
+                term = news.term();
+                gauges.reportAllAgain();
+                hurry();
+            }
+            gauges.delivered(changed);
+            if (changed.size() == RANGES_PER_REPORT) {
+                hurry();
+            }
+            onNews.accept(news);
+            retirer.check(replicas, news.expectedReplicas());
+        });
+    }
+
+    private void failed(Throwable failure) {
+        if (Futures.codeOf(failure) == ErrorCode.UNKNOWN) {
+            link.doubt();
+        } else {
+            LOG.warn("The metadata leader refused this node's report: {}", Futures.messageOf(failure));
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.stillframe.meta;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A node's copy of the membership and the settings. The control loop changes it; any thread reads it. */
+public final class Roster {
+    private final Consumer<ClusterView> save;
+    private volatile NavigableMap<Integer, Member> members = new TreeMap<>();
+    private volatile Settings settings;
+    private volatile List<Integer> metaVoters;
+    private volatile boolean missedAddress;
+    private long membersVersion;
+
+    /** {@code save} is given the whole view after each change, and must not block. */
+    public Roster(ClusterView saved, Consumer<ClusterView> save) {
+        this.save = save;
+        settings = saved.settings();
+        metaVoters = saved.metaVoters();
+        putAll(saved.members());
+        membersVersion = highestVersion(saved.members());
+    }
+
+    /** Null if the node is unknown, or will never be back. */
+    public @Nullable String addressOf(int node) {
+        Member member = members.get(node);
+        if (member == null) {
+            missedAddress = true;
+        }
+        return member != null && member.state().mayReturn() ? member.address() : null;
+    }
+
+    /** The addresses of the metadata group's voters. */
+    public List<String> seeds() {
+        return metaVoters().stream().map(Member::address).toList();
+    }
+
+    Settings settings() {
+        return settings;
+    }
+
+    @Nullable
+    Member member(int node) {
+        return members.get(node);
+    }
+
+    /** The nodes that may be running, by id. */
+    List<Integer> nodes() {
+        return members.values().stream()
+                .filter(member -> member.state().mayReturn())
+                .map(Member::id)
+                .toList();
+    }
+
+    List<Member> metaVoters() {
+        return metaVoters.stream()
+                .flatMap(id -> Stream.ofNullable(members.get(id)))
+                .toList();
+    }
+
+    long membersVersion() {
+        return membersVersion;
+    }
+
+    /** Whether anyone has asked for an unknown node since the last call, which makes it worth asking for news. */
+    boolean takeMissedAddress() {
+        boolean missed = missedAddress;
+        missedAddress = false;
+        return missed;
+    }
+
+    /** Takes in the leader's news, which holds every member changed after {@link #membersVersion()}. */
+    void update(ClusterView news) {
+        boolean newSettings = news.settings().version() > settings.version();
+        if (newSettings || !news.members().isEmpty() || !news.metaVoters().equals(metaVoters)) {
+            settings = newSettings ? news.settings() : settings;
+            metaVoters = news.metaVoters();
+            putAll(news.members());
+            membersVersion = Math.max(membersVersion, highestVersion(news.members()));
+            save.accept(new ClusterView(settings, List.copyOf(members.values()), metaVoters));
+        }
+    }
+
+    /** Notes a member heard of from a peer. It gets version 0, so that the leader still sends all that came before. */
+    void hint(Member member) {
+        Member known = members.get(member.id());
+        if (known == null
+                || (known.version() < member.version() && !known.address().equals(member.address()))) {
+            putAll(List.of(
+                    new Member(member.id(), member.token(), member.address(), member.zone(), member.state(), 0)));
+        }
+    }
+
+    private void putAll(List<Member> changed) {
+        NavigableMap<Integer, Member> next = new TreeMap<>(members);
+        changed.forEach(member -> next.put(member.id(), member));
+        members = next;
+    }
+
+    private static long highestVersion(List<Member> members) {
+        return members.stream().mapToLong(Member::version).max().orElse(0);
+    }
+}

@@ -1,0 +1,193 @@
+package io.stillframe.node;
+
+import io.stillframe.meta.DiskUse;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Environment;
+import io.stillframe.runtime.Loop;
+import io.stillframe.storage.Store;
+import io.stillframe.storage.Stores;
+import io.stillframe.wal.LogDirectory;
+import io.stillframe.wal.Wal;
+import io.stillframe.wal.WalOptions;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A node's folder on this machine, locked for as long as it is open. */
+final class DataDirectory implements NodeDisk, AutoCloseable {
+    private static final String OWNER = "owner";
+    private static final String DAMAGED = "damaged";
+
+    private final Path root;
+
+    /** Holds all that belongs to one node id, so that one rename sets it aside. */
+    private final Path data;
+
+    private final long memoryBytes;
+    private final FileChannel lock;
+    private volatile @Nullable Store store;
+
+    private DataDirectory(Path root, long memoryBytes, FileChannel lock) {
+        this.root = root;
+        this.data = root.resolve("data");
+        this.memoryBytes = memoryBytes;
+        this.lock = lock;
+    }
+
+    static DataDirectory open(Path path, long memoryBytes) throws IOException {
+        Path root = Files.createDirectories(path).toRealPath();
+        FileChannel lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (!tryLock(lock)) {
+            lock.close();
+            throw new StillframeException(
+                    ErrorCode.ERR, "another node is running in " + root + "; stop it, or use another --dir");
+        }
+        DataDirectory directory = new DataDirectory(root, memoryBytes, lock);
+        directory.createData();
+        return directory;
+    }
+
+    @Override
+    public byte @Nullable [] read(Item item) throws IOException {
+        Path path = pathOf(item);
+        if (Files.exists(path)) {
+            return Files.readAllBytes(path);
+        }
+        if (item == Item.IDENTITY && Files.exists(data.resolve("store"))) {
+            throw new NodeFiles.DamagedIdentityException(new NoSuchFileException(path.toString()));
+        }
+        return null;
+    }
+
+    @Override
+    public void write(Item item, byte[] content) throws IOException {
+        replace(pathOf(item), _ -> content);
+    }
+
+    /** The owner file names its own inode and time of birth, which no copy of it can have. */
+    @Override
+    public boolean isCopy() throws IOException {
+        Path owner = data.resolve(OWNER);
+        return !Files.exists(owner) || !Arrays.equals(Files.readAllBytes(owner), fileIdentity(owner));
+    }
+
+    @Override
+    public void claim() throws IOException {
+        replace(data.resolve(OWNER), DataDirectory::fileIdentity);
+    }
+
+    @Override
+    public Store openStore(Environment environment, Loop timers, Executor writer) {
+        Store opened = Stores.open(data.resolve("store"), memoryBytes, environment, timers, writer);
+        store = opened;
+        return opened;
+    }
+
+    @Override
+    public Wal openLog(Environment environment, Loop rangeLoop) throws IOException {
+        return Wal.open(environment, rangeLoop, LogDirectory.at(data.resolve("log")), WalOptions.DEFAULT);
+    }
+
+    @Override
+    public DiskUse use() throws IOException {
+        FileStore disk = Files.getFileStore(root);
+        return new DiskUse(disk.getTotalSpace(), disk.getUsableSpace());
+    }
+
+    /** Leaves a note for the next start, since the process is about to end. */
+    void noteDamage(String evidence) throws IOException {
+        replace(data.resolve(DAMAGED), _ -> evidence.getBytes(StandardCharsets.UTF_8));
+    }
+
+    @Nullable
+    String notedDamage() throws IOException {
+        Path note = data.resolve(DAMAGED);
+        return Files.exists(note) ? Files.readString(note) : null;
+    }
+
+    /** Moves the data to a new folder beside it, and returns that. Nothing is ever deleted. */
+    Path setAside() throws IOException {
+        int number = 1;
+        while (Files.exists(root.resolve("set-aside-" + number))) {
+            number++;
+        }
+        Path aside = Files.move(data, root.resolve("set-aside-" + number), StandardCopyOption.ATOMIC_MOVE);
+        createData();
+        return aside;
+    }
+
+    void closeStore() {
+        Store open = store;
+        store = null;
+        if (open != null) {
+            open.close();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+
+    private Path pathOf(Item item) {
+        return switch (item) {
+            case IDENTITY -> data.resolve("identity.json");
+            case PEERS -> root.resolve("peers.json");
+        };
+    }
+
+    private void createData() throws IOException {
+        Files.createDirectories(data);
+        sync(root);
+        sync(Objects.requireNonNullElse(root.getParent(), root));
+    }
+
+    private static boolean tryLock(FileChannel file) throws IOException {
+        try {
+            return file.tryLock() != null;
+        } catch (OverlappingFileLockException heldByThisProcess) {
+            return false;
+        }
+    }
+
+    private static byte[] fileIdentity(Path file) throws IOException {
+        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+        // Where the file system keeps no time of birth, Java reports the time of the last change in its place.
+        return (Files.getAttribute(file, "unix:ino") + " "
+                        + attributes.creationTime().to(TimeUnit.SECONDS))
+                .getBytes(StandardCharsets.UTF_8);
+    }
+
+    private interface Content {
+        byte[] of(Path newFile) throws IOException;
+    }
+
+    private static void replace(Path file, Content content) throws IOException {
+        Path temporary = file.resolveSibling(file.getFileName() + ".new");
+        Files.deleteIfExists(temporary);
+        Files.write(
+                temporary, content.of(Files.createFile(temporary)), StandardOpenOption.SYNC, StandardOpenOption.WRITE);
+        Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+        sync(Objects.requireNonNull(file.getParent()));
+    }
+
+    private static void sync(Path folder) throws IOException {
+        try (FileChannel channel = FileChannel.open(folder)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,228 @@
+package io.stillframe.node;
+
+import io.stillframe.meta.Admin;
+import io.stillframe.meta.ClusterView;
+import io.stillframe.meta.Founding;
+import io.stillframe.meta.Join;
+import io.stillframe.meta.Member;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.rpc.RpcCaller;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gets a node with an empty disk into a cluster, and forms one when an operator says so.
+ *
+ * <p>Only the lowest address of a join list ever forms a cluster, and only after a majority of the list have said that
+ * they are in none. Writing its own identity file is the one step that decides it; everyone else, the other founders
+ * included, learns by asking. So {@code init} can be repeated, raced or interrupted, and one list gives one cluster.
+ */
+final class Enrolment {
+    private static final Logger LOG = LoggerFactory.getLogger(Enrolment.class);
+
+    private static final Duration POLL_PAUSE = Duration.ofMillis(200);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
+    private static final int CONTACTS_PER_POLL = 5;
+    private static final int ASKERS_REMEMBERED = 64;
+
+    private final NodeConfig config;
+    private final Loop loop;
+    private final RpcCaller caller;
+    private final NodeFiles files;
+    private final RandomGenerator random;
+    private final Candidate self;
+    private final List<String> contacts;
+    private final boolean wasMemberBefore;
+    private final SequencedSet<String> askers = new LinkedHashSet<>();
+    private final CompletableFuture<NodeFiles.Saved> enrolled = new CompletableFuture<>();
+    private Identity identity;
+    private boolean decided;
+    private CompletableFuture<Admin.Formed> forming = CompletableFuture.failedFuture(new IllegalStateException());
+    private volatile String waitingFor = "`stillframe init`, or a cluster at one of the --join addresses";
+
+    /** Asks a node whether it is in a cluster. */
+    record Probe(String from) implements Call<Standing> {}
+
+    record Standing(Candidate node, @Nullable Founding founding) {}
+
+    record FormCluster() implements Call<Admin.Formed> {}
+
+    Enrolment(NodeConfig config, Loop loop, RpcCaller caller, NodeFiles files, NodeFiles.Saved saved) {
+        this.config = config;
+        this.loop = loop;
+        this.caller = caller;
+        this.files = files;
+        random = config.environment().newRandom();
+        identity = saved.identity();
+        self = new Candidate(identity.token(), config.address(), config.zone());
+        wasMemberBefore = saved.view() != null;
+        Stream<String> formerPeers = Stream.ofNullable(saved.view())
+                .flatMap(view -> view.members().stream())
+                .filter(member -> member.state().mayReturn())
+                .map(Member::address);
+        contacts = Stream.concat(config.join().stream().sorted(), formerPeers)
+                .distinct()
+                .toList();
+        decided = identity.founding() != null;
+        if (decided) {
+            enrolled.complete(saved);
+        }
+        poll();
+    }
+
+    /** Completes once the node's id is on its disk. */
+    CompletableFuture<NodeFiles.Saved> enrolled() {
+        return enrolled;
+    }
+
+    String waitingFor() {
+        return waitingFor;
+    }
+
+    Standing answer(Probe probe) {
+        if (!decided && askers.size() < ASKERS_REMEMBERED) {
+            askers.add(probe.from());
+        }
+        return new Standing(self, identity.founding());
+    }
+
+    CompletableFuture<Admin.Formed> init() {
+        if (decided || config.join().isEmpty()) {
+            return form();
+        }
+        String former = Collections.min(config.join());
+        return existingCluster(
+                probeAll(config.join()),
+                _ -> caller.call(former, new FormCluster(), CALL_TIMEOUT)
+                        .exceptionallyCompose(failure -> Futures.failed(
+                                Futures.codeOf(failure),
+                                former + ", which forms the cluster for this join list: "
+                                        + Futures.messageOf(failure))));
+    }
+
+    CompletableFuture<Admin.Formed> form() {
+        if (decided) {
+            return enrolled.thenApply(_ ->
+                    new Admin.Formed(Objects.requireNonNull(identity.founding()).clusterId(), true));
+        }
+        if (forming.isDone()) {
+            List<String> others =
+                    Stream.concat(contacts.stream(), askers.stream()).distinct().toList();
+            forming = existingCluster(probeAll(others), this::found);
+        }
+        return forming;
+    }
+
+    private CompletableFuture<Admin.Formed> existingCluster(
+            CompletableFuture<Map<String, Standing>> probed,
+            Function<Map<String, Standing>, CompletableFuture<Admin.Formed>> ifNone) {
+        return probed.thenCompose(answers -> answers.values().stream()
+                .flatMap(standing -> Stream.ofNullable(standing.founding()))
+                .findFirst()
+                .map(founding -> CompletableFuture.completedFuture(new Admin.Formed(founding.clusterId(), true)))
+                .orElseGet(() -> ifNone.apply(answers)));
+    }
+
+    private CompletableFuture<Admin.Formed> found(Map<String, Standing> answers) {
+        if (decided) {
+            return form();
+        }
+        if (wasMemberBefore) {
+            return Futures.failed(
+                    ErrorCode.ERR,
+                    "this node is waiting to rejoin its cluster; start that cluster's other nodes,"
+                            + " or use an empty --dir to form a new one");
+        }
+        List<String> silent = contacts.stream()
+                .filter(address -> !answers.containsKey(address))
+                .toList();
+        if (!contacts.isEmpty() && 2 * silent.size() >= contacts.size()) {
+            return Futures.failed(
+                    ErrorCode.UNAVAILABLE,
+                    "a majority of the join list must be running, but these do not answer: "
+                            + String.join(", ", silent));
+        }
+        List<Candidate> candidates = Stream.concat(
+                        Stream.of(self), answers.values().stream().map(Standing::node))
+                .toList();
+        Founding founding = new Founding(Identity.randomName(random), Candidate.founders(candidates));
+        enrol(founding.founders().getFirst().id(), founding, founding.firstView());
+        return enrolled.thenApply(_ -> new Admin.Formed(founding.clusterId(), false));
+    }
+
+    private void poll() {
+        if (decided || contacts.isEmpty()) {
+            return;
+        }
+        // A long list is mostly asked at its start, where the node that forms the cluster is.
+        List<String> some = new ArrayList<>(contacts.subList(0, Math.min(CONTACTS_PER_POLL, contacts.size())));
+        some.add(contacts.get(random.nextInt(contacts.size())));
+        probeAll(some).thenCompose(this::joinAny).whenComplete((_, failure) -> {
+            if (failure != null && !Futures.messageOf(failure).equals(waitingFor)) {
+                waitingFor = Futures.messageOf(failure);
+                LOG.info("Could not join yet: {}", waitingFor);
+            }
+            loop.schedule(POLL_PAUSE, this::poll);
+        });
+    }
+
+    private CompletableFuture<Void> joinAny(Map<String, Standing> answers) {
+        List<String> members = new ArrayList<>();
+        answers.forEach((address, standing) -> {
+            Founding founding = standing.founding();
+            if (founding != null) {
+                members.add(address);
+                founding.founders().stream()
+                        .filter(founder -> founder.token().equals(self.token()))
+                        .forEach(founder -> enrol(founder.id(), founding, founding.firstView()));
+            }
+        });
+        if (decided || members.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Join join = new Join(self.token(), self.address(), self.zone());
+        return caller.call(members.get(random.nextInt(members.size())), join, CALL_TIMEOUT)
+                .thenAccept(joined -> enrol(joined.nodeId(), joined.founding(), joined.view()));
+    }
+
+    private void enrol(int nodeId, Founding founding, ClusterView view) {
+        if (!decided) {
+            decided = true;
+            files.enrol(identity.as(nodeId, founding), view)
+                    .thenApply(saved -> {
+                        identity = saved;
+                        return new NodeFiles.Saved(saved, view);
+                    })
+                    .whenComplete(Futures.into(enrolled));
+        }
+    }
+
+    /** The answers of those that answer, by address. */
+    private CompletableFuture<Map<String, Standing>> probeAll(List<String> addresses) {
+        Map<String, Standing> answers = new TreeMap<>();
+        return CompletableFuture.allOf(addresses.stream()
+                        .distinct()
+                        .map(address -> caller.call(address, new Probe(self.address()), PROBE_TIMEOUT)
+                                .thenAccept(standing -> answers.put(address, standing)))
+                        .toArray(CompletableFuture[]::new))
+                .handle((_, _) -> answers);
+    }
+}

@@ -1,0 +1,90 @@
+package io.stillframe.node;
+
+import io.stillframe.archive.Destinations;
+import io.stillframe.client.ClientOptions;
+import io.stillframe.gateway.Gateway;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.net.NettyEnvironment;
+import io.stillframe.net.Tls;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of a node on the real machine, with its threads and its ports. */
+final class Incarnation {
+    private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
+
+    private static final int NETWORK_THREADS_MAX = 8;
+    private static final int HALT_EXIT_STATUS = 1;
+    private static final long HAND_OVER_SECONDS_MAX = 10;
+
+    /** Time for clients to be redirected to the new leaseholders, and for answers on their way to get out. */
+    private static final Duration LINGER = Duration.ofMillis(200);
+
+    private final Deque<Runnable> closers = new ArrayDeque<>();
+    private final Node node;
+
+    Incarnation(NodeOptions options, Endpoints endpoints, DataDirectory directory, NodeConfig.Listener listener) {
+        Tls tls = options.certsDir() == null ? null : Tls.load(options.certsDir(), Role.NODE);
+        int networkThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, NETWORK_THREADS_MAX);
+        NettyEnvironment environment = new NettyEnvironment(networkThreads, tls, cause -> halt(directory, cause));
+        closers.push(directory::closeStore);
+        closers.push(environment::close);
+        try {
+            node = Node.start(new NodeConfig(
+                    environment,
+                    directory,
+                    endpoints.listen(0),
+                    endpoints.advertised(),
+                    options.join(),
+                    options.zone(),
+                    Destinations::open,
+                    listener));
+            closers.push(node::close);
+            ClientOptions self = ClientOptions.of(endpoints.advertised());
+            closers.push(
+                    Gateway.start(environment, endpoints.listen(NodeOptions.RESP_PORT_OFFSET), tls, self, node)::close);
+        } catch (RuntimeException failure) {
+            close();
+            throw failure;
+        }
+    }
+
+    Node node() {
+        return node;
+    }
+
+    void handOver() {
+        Executor lingering = CompletableFuture.delayedExecutor(LINGER.toMillis(), TimeUnit.MILLISECONDS);
+        node.handOver()
+                .orTimeout(HAND_OVER_SECONDS_MAX, TimeUnit.SECONDS)
+                .handleAsync((_, failure) -> failure == null, lingering)
+                .join();
+    }
+
+    void close() {
+        while (!closers.isEmpty()) {
+            closers.pop().run();
+        }
+    }
+
+    /** After an uncaught failure nothing in memory can be trusted, so there is no orderly stop. */
+    private static void halt(DataDirectory directory, Throwable cause) {
+        try {
+            LOG.error("Stopping the node at once", cause);
+            if (Damage.explains(cause)) {
+                directory.noteDamage(String.valueOf(cause.getMessage()));
+            }
+        } catch (IOException failure) {
+            LOG.error("Could not note the damage for the next start", failure);
+        } finally {
+            Runtime.getRuntime().halt(HALT_EXIT_STATUS);
+        }
+    }
+}

@@ -1,0 +1,255 @@
+package io.stillframe.node;
+
+import io.stillframe.meta.Admin;
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.Founding;
+import io.stillframe.meta.Roster;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.range.MetaLease;
+import io.stillframe.range.RangeHostConfig;
+import io.stillframe.range.Ranges;
+import io.stillframe.rpc.PeerLinks;
+import io.stillframe.rpc.RpcCaller;
+import io.stillframe.rpc.RpcServer;
+import io.stillframe.rpc.Self;
+import io.stillframe.runtime.Environment;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A whole node but for its Redis and HTTP ports. It takes its threads, clock, network and disk as arguments, so the
+ * simulator runs the same wiring as production. It listens at once, and then loads its identity, joins a cluster if it
+ * is in none, and opens its replicas.
+ */
+public final class Node implements Self {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+    private static final Duration INIT_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration INIT_PAUSE = Duration.ofMillis(50);
+
+    /** The metadata group is off the data path, so a node that cannot find its leader counts as serving after this. */
+    private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(10);
+
+    private final NodeConfig config;
+    private final Loop loop;
+    private final NodeFiles files;
+    private final RpcServer server;
+    private final RpcCaller caller;
+    private final CompletableFuture<Enrolment> enrolment;
+    private final CompletableFuture<Services> services = new CompletableFuture<>();
+    private final CompletableFuture<Void> serving = new CompletableFuture<>();
+    private volatile @Nullable Identity identity;
+    private volatile @Nullable Replicas replicas;
+    private volatile boolean stopping;
+
+    private Node(NodeConfig config) {
+        this.config = config;
+        Environment environment = config.environment();
+        loop = environment.newLoop("control");
+        files = new NodeFiles(config.disk(), environment.newWorkers("files", 1), loop);
+        server = new RpcServer(environment, this);
+        caller = new RpcCaller(environment, loop, this);
+        enrolment = files.load(Identity.blank(environment.newRandom()))
+                .thenApplyAsync(saved -> new Enrolment(config, loop, caller, files, saved), loop);
+    }
+
+    /** Returns once it listens, and goes on starting in the background. */
+    public static Node start(NodeConfig config) {
+        Node node = new Node(config);
+        node.listen();
+        node.loop.execute(node::boot);
+        return node;
+    }
+
+    /** Completes once the node has an id, has opened its replicas, and has looked for the metadata leader. */
+    public CompletableFuture<Void> serving() {
+        return serving.copy();
+    }
+
+    /** Completes, on the control loop, with the node's view of the cluster once it has one. */
+    public CompletableFuture<Cluster> cluster() {
+        return services.thenApplyAsync(Services::agent, loop);
+    }
+
+    /** Null until the replicas are open. */
+    public @Nullable Ranges ranges() {
+        Replicas open = replicas;
+        return open == null ? null : open.ranges();
+    }
+
+    public Admin.Description describe() {
+        String waitingFor = waitingFor();
+        return new Admin.Description(nodeId(), identity == null ? null : clusterId(), waitingFor == null, waitingFor);
+    }
+
+    /** Gives the node's leases away, so that stopping it stalls nobody. */
+    public CompletableFuture<Void> handOver() {
+        stopping = true;
+        return services.isDone()
+                ? services.thenComposeAsync(started -> started.agent().handOver(), loop)
+                : CompletableFuture.completedFuture(null);
+    }
+
+    /** Stops everything but the store and the environment, which belong to the caller. Waits, so not for a loop. */
+    public void close() {
+        stopping = true;
+        server.close();
+        caller.close();
+        services.thenAcceptAsync(Services::close, loop);
+        // Queued behind any opening that is under way, so that nothing opens after it.
+        Futures.await(files.run(() -> this));
+        Replicas open = replicas;
+        if (open != null) {
+            open.close();
+        }
+    }
+
+    @Override
+    public String clusterId() {
+        Identity known = identity;
+        return known == null || known.founding() == null
+                ? NO_CLUSTER
+                : known.founding().clusterId();
+    }
+
+    @Override
+    public int nodeId() {
+        Identity known = identity;
+        return known == null ? RangeDescriptor.NO_NODE : known.nodeId();
+    }
+
+    @Override
+    public long now() {
+        Ranges ranges = ranges();
+        return ranges == null ? 0 : ranges.now();
+    }
+
+    private @Nullable String waitingFor() {
+        if (stopping || serving.isDone()) {
+            return stopping ? "its stop" : null;
+        }
+        if (identity != null) {
+            return services.isDone() ? "the metadata leader" : "its data to open";
+        }
+        return enrolment.state() == Future.State.SUCCESS ? enrolment.resultNow().waitingFor() : "its disk";
+    }
+
+    private void listen() {
+        server.onCall(Admin.Describe.class, Role.READ, _ -> CompletableFuture.completedFuture(describe()))
+                .onCall(Admin.Init.class, Role.ADMIN, _ -> init())
+                .onCall(Enrolment.FormCluster.class, Role.NODE, _ -> enrolment.thenComposeAsync(Enrolment::form, loop))
+                .onCall(
+                        Enrolment.Probe.class,
+                        Role.NODE,
+                        probe -> enrolment.thenApplyAsync(it -> it.answer(probe), loop))
+                .listen(config.listen());
+    }
+
+    private CompletableFuture<Admin.Formed> init() {
+        CompletableFuture<Admin.Formed> usable = enrolment
+                .thenComposeAsync(Enrolment::init, loop)
+                .thenCompose(formed -> serving.thenCompose(_ -> awaitLeaders()).thenApply(_ -> formed));
+        return Futures.withTimeout(loop, usable, INIT_TIMEOUT, "waiting for the cluster to serve");
+    }
+
+    private CompletableFuture<Long> awaitLeaders() {
+        Cluster cluster = services.resultNow().agent();
+        return Futures.retry(
+                loop,
+                INIT_TIMEOUT,
+                INIT_PAUSE,
+                Futures::isTransient,
+                () -> cluster.callLeader(new Admin.ListSettings()).thenCompose(_ -> cluster.now()));
+    }
+
+    private void boot() {
+        enrolment
+                .thenCompose(Enrolment::enrolled)
+                .thenCompose(this::openReplicas)
+                .thenAccept(this::startServices)
+                .exceptionally(failure -> {
+                    failedToStart(Futures.unwrap(failure));
+                    return null;
+                });
+    }
+
+    private CompletableFuture<Replicas> openReplicas(NodeFiles.Saved saved) {
+        identity = saved.identity();
+        LOG.info("This is node {} of cluster {}", nodeId(), clusterId());
+        Founding founding = Objects.requireNonNull(saved.identity().founding());
+        Roster roster = new Roster(Objects.requireNonNullElse(saved.view(), founding.firstView()), files::saveView);
+        PeerLinks links = new PeerLinks(config.environment(), loop, this, roster::addressOf);
+        return files.run(() -> {
+            if (stopping) {
+                throw new StillframeException(ErrorCode.UNAVAILABLE, "the node is stopping");
+            }
+            Replicas open = Replicas.open(config, files, saved.identity(), roster, links, new RangeEvents());
+            replicas = open;
+            return open;
+        });
+    }
+
+    private void startServices(Replicas open) {
+        if (stopping) {
+            return;
+        }
+        Services started = new Services(config, loop, files, server, caller, this, open);
+        services.complete(started);
+        Futures.withTimeout(loop, started.agent().firstNews(), FIRST_CONTACT_TIMEOUT, "finding the metadata leader")
+                .whenComplete((_, _) -> {
+                    LOG.info("Node {} is serving at {}", nodeId(), config.address());
+                    serving.complete(null);
+                });
+    }
+
+    private void failedToStart(Throwable cause) {
+        if (stopping) {
+            return;
+        }
+        if (Damage.explains(cause)) {
+            config.listener().onUnusableDisk(String.valueOf(cause.getMessage()));
+        } else {
+            LOG.error("The node could not start", cause);
+            config.listener().onCannotRun("the node could not start: " + Futures.messageOf(cause));
+        }
+    }
+
+    /** Takes events from the range loop, which may come before the services have started. */
+    private final class RangeEvents implements RangeHostConfig.Listener {
+        @Override
+        public void onMetaLease(MetaLease lease) {
+            // The task is run by the loop itself, so that a failure in it stops the node and is not lost in a future.
+            services.thenAccept(started -> loop.execute(() -> started.agent().lead(lease)));
+        }
+
+        @Override
+        public void onRangeChanged(long rangeId) {
+            if (services.isDone()) {
+                services.resultNow().agent().onRangeChanged();
+            }
+        }
+
+        @Override
+        public void onVouchedFor() {
+            files.run(() -> {
+                config.disk().claim();
+                return this;
+            });
+        }
+
+        @Override
+        public void onStaleDisk(String evidence) {
+            config.listener().onUnusableDisk(evidence);
+        }
+    }
+}

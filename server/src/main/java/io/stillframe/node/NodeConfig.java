@@ -1,0 +1,32 @@
+package io.stillframe.node;
+
+import io.stillframe.archive.Destination;
+import io.stillframe.runtime.Environment;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * What a {@link Node} is made of, in production and in the simulator alike.
+ *
+ * @param address the {@code host:port} by which others reach it
+ * @param destinations opens a backup collection's URI
+ */
+public record NodeConfig(
+        Environment environment,
+        NodeDisk disk,
+        String listen,
+        String address,
+        List<String> join,
+        String zone,
+        Function<String, Destination> destinations,
+        Listener listener) {
+
+    /** Hears why the node cannot go on, on one of its threads. Its owner must then stop it. */
+    public interface Listener {
+        /** The disk is older than peers remember, or damaged. Set its data aside, and start a new node. */
+        void onUnusableDisk(String evidence);
+
+        /** An operator has removed the node, or it could not start. */
+        void onCannotRun(String reason);
+    }
+}

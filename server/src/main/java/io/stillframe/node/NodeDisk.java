@@ -1,0 +1,40 @@
+package io.stillframe.node;
+
+import io.stillframe.meta.DiskUse;
+import io.stillframe.runtime.Environment;
+import io.stillframe.runtime.Loop;
+import io.stillframe.storage.Store;
+import io.stillframe.wal.Wal;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** All that a node keeps. Every method may block. */
+public interface NodeDisk {
+    /** The node's small files. */
+    enum Item {
+        /** Who the node is. It is set aside together with the data. */
+        IDENTITY,
+        /** Peers' addresses and the settings. It stays when the data is set aside, so that the node can rejoin. */
+        PEERS
+    }
+
+    /** Null if it was never written. */
+    byte @Nullable [] read(Item item) throws IOException;
+
+    /** Replaces it, durably and all at once. */
+    void write(Item item, byte[] content) throws IOException;
+
+    /** Whether these files are a copy of the ones last claimed, and so may be older than those. */
+    boolean isCopy() throws IOException;
+
+    /** Records that these very files are the node's. */
+    void claim() throws IOException;
+
+    /** The disk's owner closes the store, once the environment's threads have ended. */
+    Store openStore(Environment environment, Loop timers, Executor writer);
+
+    Wal openLog(Environment environment, Loop rangeLoop) throws IOException;
+
+    DiskUse use() throws IOException;
+}

@@ -1,0 +1,145 @@
+package io.stillframe.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Futures;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a node on this machine until it is stopped. If its disk proves old or damaged, it starts again as a new node. */
+public final class NodeProcess implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+
+    private static final long DEFAULT_MEMORY_BYTES_MIN = 128L << 20;
+    private static final long DEFAULT_MEMORY_BYTES_MAX = 4L << 30;
+
+    private final NodeOptions options;
+    private final Endpoints endpoints;
+    private final DataDirectory directory;
+    private final CompletableFuture<Void> closing = new CompletableFuture<>();
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private volatile Run run;
+
+    /** Why a run ends. */
+    private sealed interface Ending {
+        record Closed() implements Ending {}
+
+        record UnusableDisk(String evidence) implements Ending {}
+
+        record CannotRun(String reason) implements Ending {}
+    }
+
+    private record Run(Incarnation incarnation, CompletableFuture<Ending> ending) {}
+
+    private NodeProcess(NodeOptions options, Endpoints endpoints, DataDirectory directory) throws IOException {
+        this.options = options;
+        this.endpoints = endpoints;
+        this.directory = directory;
+        try {
+            String damage = directory.notedDamage();
+            if (damage != null) {
+                setAside(directory, damage);
+            }
+            run = startRun();
+        } catch (IOException | RuntimeException failure) {
+            directory.close();
+            throw failure;
+        }
+    }
+
+    /** Returns once the node listens. Throws {@link StillframeException} if the options or the directory will not do. */
+    public static NodeProcess start(NodeOptions options) {
+        Endpoints endpoints = Endpoints.of(options);
+        try {
+            NodeProcess process =
+                    new NodeProcess(options, endpoints, DataDirectory.open(options.dir(), memoryBytes(options)));
+            Thread.ofPlatform().name("supervisor").start(process::supervise);
+            return process;
+        } catch (IOException failure) {
+            throw cannotUse(options, failure);
+        }
+    }
+
+    public Admin.Description describe() {
+        return run.incarnation().node().describe();
+    }
+
+    /** Blocks until the node has stopped. Throws {@link StillframeException} unless it was asked to. */
+    public void awaitStop() {
+        Futures.await(stopped);
+    }
+
+    /** Hands the node's leases over, and stops it. */
+    @Override
+    public void close() {
+        closing.complete(null);
+        stopped.exceptionally(_ -> null).join();
+    }
+
+    private Run startRun() {
+        CompletableFuture<Ending> ending = new CompletableFuture<>();
+        closing.thenRun(() -> ending.complete(new Ending.Closed()));
+        NodeConfig.Listener listener = new NodeConfig.Listener() {
+            @Override
+            public void onUnusableDisk(String evidence) {
+                ending.complete(new Ending.UnusableDisk(evidence));
+            }
+
+            @Override
+            public void onCannotRun(String reason) {
+                ending.complete(new Ending.CannotRun(reason));
+            }
+        };
+        return new Run(new Incarnation(options, endpoints, directory, listener), ending);
+    }
+
+    private void supervise() {
+        try (directory) {
+            while (awaitEnd() instanceof Ending.UnusableDisk(String evidence)) {
+                setAside(directory, evidence);
+                run = startRun();
+            }
+        } catch (IOException failure) {
+            stopped.completeExceptionally(cannotUse(options, failure));
+        } catch (RuntimeException failure) {
+            stopped.completeExceptionally(failure);
+        } finally {
+            stopped.complete(null);
+        }
+    }
+
+    private Ending awaitEnd() {
+        Ending ending = run.ending().join();
+        if (ending instanceof Ending.Closed) {
+            run.incarnation().handOver();
+        }
+        run.incarnation().close();
+        if (ending instanceof Ending.CannotRun(String reason)) {
+            throw new StillframeException(ErrorCode.ERR, reason);
+        }
+        return ending;
+    }
+
+    private static void setAside(DataDirectory directory, String evidence) throws IOException {
+        LOG.warn("This node's data cannot be used: {}", evidence);
+        LOG.warn("It is now in {}, which may be deleted. Rejoining as a new node", directory.setAside());
+    }
+
+    private static long memoryBytes(NodeOptions options) {
+        long machineBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return options.memoryBytes() > 0
+                ? options.memoryBytes()
+                : Math.clamp(machineBytes / 8, DEFAULT_MEMORY_BYTES_MIN, DEFAULT_MEMORY_BYTES_MAX);
+    }
+
+    private static StillframeException cannotUse(NodeOptions options, IOException failure) {
+        return new StillframeException(
+                ErrorCode.ERR, "cannot use " + options.dir() + " as a data directory: " + failure);
+    }
+}

@@ -1,0 +1,54 @@
+package io.stillframe.node;
+
+import io.stillframe.meta.Roster;
+import io.stillframe.range.Peers;
+import io.stillframe.range.RangeHost;
+import io.stillframe.range.RangeHostConfig;
+import io.stillframe.rpc.PeerLinks;
+import io.stillframe.runtime.Environment;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import io.stillframe.storage.Store;
+import io.stillframe.wal.Wal;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** A node's open store and log, the replicas on them, and the links to their peers. */
+record Replicas(
+        Identity identity, Roster roster, Store store, Loop rangeLoop, Wal log, PeerLinks links, RangeHost ranges) {
+
+    /** Waits for the disk. */
+    static Replicas open(
+            NodeConfig config,
+            NodeFiles files,
+            Identity identity,
+            Roster roster,
+            PeerLinks links,
+            RangeHostConfig.Listener listener)
+            throws IOException {
+        Environment environment = config.environment();
+        Loop rangeLoop = environment.newLoop("ranges");
+        Executor writer = environment.newWorkers("writer", 1);
+        Store store = config.disk().openStore(environment, rangeLoop, writer);
+        if (identity.replicasToCreate()) {
+            RangeHost.found(store, Objects.requireNonNull(identity.founding()).firstRanges());
+            files.write(identity.withReplicasCreated());
+        }
+        boolean isCopy = config.disk().isCopy();
+        Wal log = config.disk().openLog(environment, rangeLoop);
+        Peers peers = (node, lane, frame) -> links.send(node, lane.ordinal(), frame);
+        RangeHost ranges = RangeHost.start(new RangeHostConfig(
+                identity.nodeId(), environment, rangeLoop, writer, log, store, peers, isCopy, listener));
+        return new Replicas(identity, roster, store, rangeLoop, log, links, ranges);
+    }
+
+    /** Waits, so not for a loop or a worker. */
+    void close() {
+        ranges.close();
+        links.close();
+        Futures.await(CompletableFuture.runAsync(() -> {}, rangeLoop));
+        log.close();
+    }
+}

@@ -1,0 +1,114 @@
+package io.stillframe.node;
+
+import io.stillframe.backup.BackupService;
+import io.stillframe.client.AsyncClient;
+import io.stillframe.client.ClientOptions;
+import io.stillframe.meta.Agent;
+import io.stillframe.meta.AgentConfig;
+import io.stillframe.meta.DiskUse;
+import io.stillframe.meta.Member;
+import io.stillframe.meta.NodeStatus;
+import io.stillframe.range.RangeHost;
+import io.stillframe.range.Ranges;
+import io.stillframe.rpc.RpcCaller;
+import io.stillframe.rpc.RpcServer;
+import io.stillframe.rpc.Self;
+import io.stillframe.runtime.Environment;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.Objects;
+
+/** What runs on a node once it has an id: its replicas, its metadata agent and its part in backups. */
+final class Services implements AgentConfig.Host {
+    private static final Duration DISK_CHECK_PERIOD = Duration.ofMillis(500);
+    private static final Duration LATENCY_WINDOW = Duration.ofSeconds(5);
+
+    private final NodeConfig config;
+    private final NodeFiles files;
+    private final Replicas replicas;
+    private final Agent agent;
+    private final AsyncClient client;
+    private final BackupService backups;
+    private final FrontDoor frontDoor;
+    private boolean checkingDisk;
+
+    /** Call it on the control loop. */
+    Services(
+            NodeConfig config,
+            Loop loop,
+            NodeFiles files,
+            RpcServer server,
+            RpcCaller caller,
+            Self self,
+            Replicas replicas) {
+        this.config = config;
+        this.files = files;
+        this.replicas = replicas;
+        Environment environment = config.environment();
+        Identity identity = replicas.identity();
+        RangeHost ranges = replicas.ranges();
+        agent = new Agent(new AgentConfig(
+                new Member(
+                        identity.nodeId(),
+                        identity.token(),
+                        config.address(),
+                        config.zone(),
+                        NodeStatus.State.ACTIVE,
+                        0),
+                Objects.requireNonNull(identity.founding()),
+                replicas.roster(),
+                loop,
+                environment.newWorkers("sizer", 1),
+                environment.newRandom(),
+                server,
+                caller,
+                ranges,
+                replicas.store(),
+                this));
+        client = new AsyncClient(environment, loop, ClientOptions.of(config.address()), self);
+        backups = BackupService.start(environment, agent, ranges, client::send, config.destinations());
+        frontDoor = new FrontDoor(identity.nodeId(), ranges, loop, backups.writeLatencyNanos());
+        server.onPeerFrame(ranges::receive).onRequest(frontDoor::serve);
+        loop.repeat(DISK_CHECK_PERIOD, this::checkDisk);
+        loop.repeat(LATENCY_WINDOW, frontDoor::endWindow);
+    }
+
+    Agent agent() {
+        return agent;
+    }
+
+    Ranges ranges() {
+        return replicas.ranges();
+    }
+
+    /** Call it on the control loop. */
+    void close() {
+        agent.close();
+        backups.close();
+        client.close();
+    }
+
+    @Override
+    public DiskUse diskUse() {
+        return frontDoor.disk();
+    }
+
+    @Override
+    public long writeP99Micros() {
+        return frontDoor.writeP99Micros();
+    }
+
+    @Override
+    public void onRemoved() {
+        config.listener()
+                .onCannotRun("node %d has been removed from the cluster; to add this machine again, use an empty --dir"
+                        .formatted(agent.nodeId()));
+    }
+
+    private void checkDisk() {
+        if (!checkingDisk) {
+            checkingDisk = true;
+            files.run(config.disk()::use).thenAccept(frontDoor::setDisk).whenComplete((_, _) -> checkingDisk = false);
+        }
+    }
+}
