@@ -26,7 +26,7 @@ public final class ByteRate {
     public void set(long newBytesPerSecond) {
         refill();
         bytesPerSecond = newBytesPerSecond;
-        tokens = bytesPerSecond == UNLIMITED ? 0 : Math.min(tokens, burstBytes());
+        tokens = bytesPerSecond == UNLIMITED ? 0 : Math.min(tokens, (double) burstBytes());
     }
 
     /** The largest piece of work that keeps the flow even. */
@@ -47,7 +47,7 @@ public final class ByteRate {
     public void charge(long bytes) {
         if (bytesPerSecond != UNLIMITED) {
             refill();
-            tokens = Math.min(tokens - bytes, burstBytes());
+            tokens = Math.min(tokens - bytes, (double) burstBytes());
         }
     }
 
@@ -55,7 +55,7 @@ public final class ByteRate {
         long nowNanos = loop.nanoTime();
         if (bytesPerSecond != UNLIMITED) {
             double earned = (nowNanos - refilledAtNanos) / NANOS_PER_SECOND * bytesPerSecond;
-            tokens = Math.min(tokens + earned, burstBytes());
+            tokens = Math.min(tokens + earned, (double) burstBytes());
         }
         refilledAtNanos = nowNanos;
     }

@@ -1,0 +1,108 @@
+package io.stillframe;
+
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.constructors;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import io.stillframe.backup.admission.Admission;
+import io.stillframe.backup.admission.Permit;
+import io.stillframe.range.SealedData;
+import io.stillframe.storage.Store;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The rules that make the export order, and the layering, a property of the build. */
+class ArchitectureTest {
+    private static final JavaClasses PRODUCT = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("io.stillframe");
+
+    /** From the top down. */
+    private static final List<List<String>> LAYERS = List.of(
+            List.of("node"),
+            List.of("gateway", "console", "backup"),
+            List.of("archive", "meta"),
+            List.of("range"),
+            List.of("raft", "wal", "storage"),
+            List.of("client", "rpc", "net", "runtime", "protocol"));
+
+    @Test
+    void onlyAPermitReadsAnExportPage() {
+        noClasses()
+                .that()
+                .doNotBelongToAnyOf(Permit.class)
+                .should()
+                .accessTargetWhere(target(name("read")).and(target(owner(assignableTo(SealedData.class)))))
+                .check(PRODUCT);
+    }
+
+    @Test
+    void backupsCannotOpenSnapshotsOfTheirOwn() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.stillframe.backup..")
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(Store.class)
+                .check(PRODUCT);
+    }
+
+    @Test
+    void onlyAdmissionMakesPermits() {
+        constructors()
+                .that()
+                .areDeclaredIn(Permit.class)
+                .should()
+                .onlyBeCalled()
+                .byClassesThat()
+                .belongToAnyOf(Admission.class)
+                .check(PRODUCT);
+    }
+
+    @Test
+    void foregroundCodeCannotReachTheExportQueue() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(
+                        "io.stillframe.backup", "io.stillframe.backup.admission", "io.stillframe.backup.export")
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(Admission.class, Permit.class)
+                .check(PRODUCT);
+    }
+
+    @Test
+    void dependenciesPointDownward() {
+        for (int layer = 1; layer < LAYERS.size(); layer++) {
+            noClasses()
+                    .that()
+                    .resideInAnyPackage(packages(LAYERS.subList(layer, layer + 1)))
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAnyPackage(packages(LAYERS.subList(0, layer)))
+                    .check(PRODUCT);
+        }
+    }
+
+    @Test
+    void noBackupPackagesDependOnEachOtherInACircle() {
+        slices().matching("io.stillframe.backup.(*)..")
+                .should()
+                .beFreeOfCycles()
+                .check(PRODUCT);
+    }
+
+    private static String[] packages(List<List<String>> layers) {
+        return layers.stream()
+                .flatMap(List::stream)
+                .map(name -> "io.stillframe." + name + "..")
+                .toArray(String[]::new);
+    }
+}

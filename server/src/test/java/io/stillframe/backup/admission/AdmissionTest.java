@@ -1,0 +1,201 @@
+package io.stillframe.backup.admission;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import io.stillframe.range.SealedData;
+import io.stillframe.runtime.Loop;
+import io.stillframe.sim.SimProcess;
+import io.stillframe.sim.Simulator;
+import io.stillframe.storage.Cursor;
+import io.stillframe.storage.Page;
+import io.stillframe.storage.PageLimits;
+import io.stillframe.storage.Selection;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AdmissionTest {
+    private static final int MIB = 1 << 20;
+    private static final long MILLISECOND = 1_000_000;
+
+    private final Simulator simulator = new Simulator(1);
+    private final SimProcess node = simulator.newMachine("node").start();
+    private final Loop loop = node.newLoop("control");
+    private final Garbage data = new Garbage();
+    private final Map<Long, Integer> pagesByJob = new HashMap<>();
+    private final Admission admission =
+            new Admission(loop, node.newWorkers("export", 8), data, fixed(ByteRate.UNLIMITED));
+
+    /** A range in which every page scans its limit, and a little more, and finds nothing to return. */
+    private static final class Garbage implements SealedData {
+        long scannedBytes;
+        int lastLimit;
+
+        @Override
+        public Page read(Cursor cursor, Key end, Selection selection, PageLimits limits) {
+            lastLimit = limits.scannedBytes();
+            scannedBytes += lastLimit + 100;
+            return new Page(List.of(), cursor, lastLimit + 100);
+        }
+
+        @Override
+        public CompletableFuture<Span> awaitSealed(Key key, long timestamp) {
+            return CompletableFuture.completedFuture(Span.ALL);
+        }
+
+        @Override
+        public Key middleKey(Span span) {
+            return null;
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {16 << 10, 1 << 20, 200 << 20})
+    void everySecondsScannedBytesStayWithinTenPercentOfTheRate(long rate) {
+        configure(fixed(rate));
+        export(1, 4);
+        export(2, 4);
+        simulator.runFor(ofMillis(100));
+
+        for (int second = 0; second < 10; second++) {
+            assertThat(scannedInASecond()).isBetween(rate * 9 / 10, rate * 11 / 10);
+        }
+    }
+
+    @Test
+    void noMorePagesRunThanThereAreSlots() {
+        node.machine().stallDisk(ofSeconds(10).toNanos());
+        export(1, 300);
+        simulator.runFor(ofSeconds(1));
+
+        assertThat(admission.running()).isEqualTo(4);
+        assertThat(admission.waiting(1)).isEqualTo(296);
+    }
+
+    @Test
+    void aJobWithOnePageQueuedGetsAsManyTurnsAsAJobWithHundreds() {
+        configure(fixed(MIB));
+        export(1, 300);
+        export(2, 1);
+        simulator.runFor(ofSeconds(10));
+
+        assertThat(pagesByJob.get(2L)).isGreaterThan(pagesByJob.get(1L) * 9 / 10);
+    }
+
+    @Test
+    void aNewRateAndPageSizeReachPagesThatAreAlreadyWaiting() {
+        configure(fixed(1));
+        export(1, 4);
+        simulator.runFor(ofSeconds(5));
+        long before = data.scannedBytes;
+
+        configure(new ExportLimits(4, ByteRate.UNLIMITED, 4096, false));
+        simulator.runFor(ofMillis(100));
+
+        assertThat(data.scannedBytes).isGreaterThan(before + 10 * 4096);
+        assertThat(data.lastLimit).isEqualTo(4096);
+    }
+
+    @Test
+    void askingForAPermitWhileReadingFailsAtOnce() {
+        List<CompletableFuture<Object>> results = new ArrayList<>();
+        loop.execute(() -> results.add(admission.submit(1, _ -> admission.submit(1, AdmissionTest::read))));
+        simulator.runFor(ofSeconds(1));
+
+        assertThat(results.getFirst().exceptionNow()).hasMessageContaining("holding no snapshot and no range");
+        assertThat(admission.running()).isZero();
+    }
+
+    @Test
+    void askingForAPermitOnAnotherEventLoopFailsAtOnce() {
+        List<CompletableFuture<?>> results = new ArrayList<>();
+        results.add(CompletableFuture.runAsync(() -> admission.submit(1, AdmissionTest::read), node.newLoop("range")));
+        simulator.runFor(ofSeconds(1));
+
+        assertThat(results.getFirst().exceptionNow()).hasMessageContaining("holding no snapshot and no range");
+    }
+
+    @Test
+    void aPermitCannotBeKeptForLater() {
+        List<Permit> kept = new ArrayList<>();
+        loop.execute(() -> admission.submit(1, kept::add));
+        simulator.runFor(ofSeconds(1));
+
+        assertThatIllegalStateException().isThrownBy(() -> read(kept.getFirst()));
+    }
+
+    @Test
+    void theAdaptiveThrottleUsesTheCeilingWhileWritesAreUndisturbed() {
+        startAdaptiveExport(_ -> 2 * MILLISECOND);
+
+        assertThat(scannedInASecond()).isGreaterThan(190L * MIB);
+    }
+
+    @Test
+    void theAdaptiveThrottleStaysNearTheRateThatWritesCanBear() {
+        startAdaptiveExport(rate -> rate > 80 * MIB ? 20 * MILLISECOND : 2 * MILLISECOND);
+
+        assertThat(scannedInASecond()).isBetween(45L * MIB, 85L * MIB);
+    }
+
+    @Test
+    void theAdaptiveThrottleNeverStarvesABackup() {
+        startAdaptiveExport(rate -> rate > 0 ? simulator.nowNanos() / 10 : MILLISECOND);
+
+        assertThat(scannedInASecond()).isBetween(AdaptiveRate.FLOOR_BYTES_PER_SECOND, 36_000_000L);
+    }
+
+    /** Runs writes, whose latency depends on the export rate, for a while without an export and then with one. */
+    private void startAdaptiveExport(LongUnaryOperator latencyAtRate) {
+        configure(new ExportLimits(4, 200 * MIB, MIB, true));
+        loop.repeat(
+                ofMillis(2),
+                () -> admission.recordWriteLatency(
+                        latencyAtRate.applyAsLong(data.scannedBytes == 0 ? 0 : admission.bytesPerSecond())));
+        simulator.runFor(ofSeconds(5));
+        export(1, 4);
+        simulator.runFor(ofSeconds(10));
+    }
+
+    private long scannedInASecond() {
+        long before = data.scannedBytes;
+        simulator.runFor(ofSeconds(1));
+        return data.scannedBytes - before;
+    }
+
+    private void configure(ExportLimits limits) {
+        loop.execute(() -> admission.configure(limits));
+    }
+
+    private void export(long job, int lanes) {
+        for (int i = 0; i < lanes; i++) {
+            loop.execute(() -> readForever(job));
+        }
+    }
+
+    private void readForever(long job) {
+        admission.submit(job, AdmissionTest::read).thenRun(() -> {
+            pagesByJob.merge(job, 1, Integer::sum);
+            readForever(job);
+        });
+    }
+
+    private static Page read(Permit permit) {
+        return permit.read(Cursor.at(Key.EMPTY), Key.EMPTY, Selection.stateAt(1));
+    }
+
+    private static ExportLimits fixed(long bytesPerSecond) {
+        return new ExportLimits(4, bytesPerSecond, MIB, false);
+    }
+}
