@@ -10,7 +10,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "node",
         description = "Run a node, and manage the cluster's members.",
-        subcommands = {NodeCommands.ListNodes.class, NodeCommands.Drain.class, NodeCommands.Remove.class})
+        subcommands = {
+            NodeStartCommand.class,
+            NodeCommands.ListNodes.class,
+            NodeCommands.Drain.class,
+            NodeCommands.Remove.class
+        })
 final class NodeCommands extends Helpful {
     @Command(name = "list", description = "List the nodes.")
     static final class ListNodes extends ClusterAction {

@@ -1,0 +1,68 @@
+package io.stillframe.cli;
+
+import io.stillframe.node.NodeOptions;
+import io.stillframe.node.NodeProcess;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "start",
+        description = "Run one node in the foreground. SIGTERM stops it gracefully.",
+        footer = {"", "STILLFRAME_HEAP sets the Java heap, such as 8g."})
+final class NodeStartCommand extends Action {
+    @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The node's data directory.")
+    Path dir;
+
+    @Option(
+            names = "--listen",
+            required = true,
+            paramLabel = "HOST:PORT",
+            description = "The native protocol's address. Redis is on the next port, and HTTP on the one after.")
+    String listen;
+
+    @Option(names = "--advertise", paramLabel = "HOST", description = "The host by which others reach this node.")
+    @Nullable
+    String advertise;
+
+    @Option(
+            names = "--join",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "A few of the cluster's nodes; the same list on every node.")
+    @Nullable
+    List<String> join;
+
+    @Option(names = "--zone", paramLabel = "ZONE", description = "The failure domain. Replicas spread across zones.")
+    String zone = "";
+
+    @Option(names = "--certs", paramLabel = "DIR", description = "Require TLS, with the node certificate in DIR.")
+    @Nullable
+    Path certs;
+
+    @Option(names = "--insecure", description = "Allow an address other than loopback without TLS.")
+    boolean insecure;
+
+    @Option(
+            names = "--memory",
+            paramLabel = "SIZE",
+            converter = Arguments.Size.class,
+            description = "Memory for the store's caches and buffers, outside the Java heap, such as 4GiB.")
+    long memoryBytes;
+
+    private record Listening(long pid, String addr, String dir) {}
+
+    @Override
+    void run() throws InterruptedException {
+        Path absoluteDir = dir.toAbsolutePath();
+        NodeProcess node = NodeProcess.start(new NodeOptions(
+                absoluteDir, listen, advertise, join == null ? List.of() : join, zone, insecure, certs, memoryBytes));
+        Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop-node"));
+        answer(
+                new Listening(ProcessHandle.current().pid(), listen, absoluteDir.toString()),
+                () -> "Listening on " + listen + ", with data in " + absoluteDir + ".");
+        node.awaitStop();
+    }
+}
