@@ -8,8 +8,10 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.stillframe.runtime.ByteBudget;
+import io.stillframe.runtime.Loop;
 import java.net.ConnectException;
 import java.nio.channels.ClosedChannelException;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection over a Netty channel. Frames flow once the other end's role is known. */
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+    /** A reader that stops would otherwise hold its share of the send buffers for ever. */
+    private static final Duration WRITE_STALL_MAX = Duration.ofSeconds(30);
+
     private final NettyLoop loop;
     private final SendQueue queue;
     private final @Nullable Function<Connection, Network.Receiver> acceptor;
@@ -28,6 +33,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     // The rest belongs to the loop.
     private Network.@Nullable Receiver receiver;
     private @Nullable Channel channel;
+    private Loop.Timer writeStall = () -> {};
     private boolean established;
     private boolean heard;
     private boolean ended;
@@ -43,8 +49,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         this.acceptor = acceptor;
     }
 
-    static NettyConnection dialled(NettyLoop loop, ByteBudget unsent, Network.Receiver receiver) {
-        return new NettyConnection(loop, unsent, receiver, null);
+    /** It shares no budget, or what is queued for one frozen node could stop replication to the others. */
+    static NettyConnection dialled(NettyLoop loop, Network.Receiver receiver) {
+        return new NettyConnection(loop, new ByteBudget(Long.MAX_VALUE), receiver, null);
     }
 
     static NettyConnection accepted(
@@ -129,8 +136,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
+        writeStall.cancel();
         if (context.channel().isWritable()) {
             requestFlush();
+        } else {
+            writeStall = loop.schedule(WRITE_STALL_MAX, () -> close("it stopped reading"));
         }
     }
 
@@ -174,6 +184,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             return;
         }
         ended = true;
+        writeStall.cancel();
         queue.discard();
         if (channel != null) {
             channel.close();

@@ -48,7 +48,7 @@ final class NettyNetwork implements Network {
     @Override
     public Connection connect(String address, Loop loop, Receiver receiver) {
         NettyLoop nettyLoop = (NettyLoop) loop;
-        NettyConnection connection = NettyConnection.dialled(nettyLoop, unsent, receiver);
+        NettyConnection connection = NettyConnection.dialled(nettyLoop, receiver);
         resolver.execute(() -> {
             try {
                 InetSocketAddress resolved = Addresses.resolve(address);

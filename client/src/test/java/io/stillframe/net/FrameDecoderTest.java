@@ -1,0 +1,94 @@
+package io.stillframe.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
+import io.stillframe.protocol.Limits;
+import io.stillframe.runtime.ByteBudget;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+
+class FrameDecoderTest {
+    private final ByteBudget budget = new ByteBudget(1 << 20);
+    private final List<byte[]> frames = new ArrayList<>();
+
+    @Property(tries = 300)
+    void framesSurviveAnyCuttingOfTheStream(
+            @ForAll @Size(max = 20) List<byte[]> sent, @ForAll @IntRange(min = 1, max = 99) int step) {
+        ByteBuf stream = Unpooled.buffer();
+        sent.forEach(frame -> stream.writeInt(frame.length).writeBytes(frame));
+        EmbeddedChannel channel = open();
+        while (stream.isReadable()) {
+            channel.writeInbound(stream.readBytes(Math.min(step, stream.readableBytes())));
+        }
+
+        assertThat(frames).containsExactlyElementsOf(sent);
+    }
+
+    @Property
+    void noiseIsReadOrRefused(@ForAll byte[] noise) {
+        assertThat(catchThrowable(() -> open().writeInbound(Unpooled.wrappedBuffer(noise))))
+                .matches(failure ->
+                        failure == null || (failure instanceof DecoderException && failure.getCause() == null));
+    }
+
+    @Example
+    void anOversizedFrameIsRefusedFromItsHeader() {
+        assertThatThrownBy(() -> open().writeInbound(Unpooled.copyInt(Limits.FRAME_BYTES_MAX + 1)))
+                .hasMessageContaining("size limit");
+    }
+
+    @Example
+    void halfReceivedFramesShareOneBudget() {
+        EmbeddedChannel first = open();
+        first.writeInbound(Unpooled.copyInt(Limits.FRAME_BYTES_MAX), Unpooled.wrappedBuffer(new byte[700_000]));
+
+        assertThatThrownBy(
+                        () -> open().writeInbound(Unpooled.copyInt(1 << 20), Unpooled.wrappedBuffer(new byte[700_000])))
+                .hasMessageContaining("too many large frames");
+        first.close();
+        assertThat(budget.heldBytes()).isZero();
+    }
+
+    @Example
+    void aConnectionThatNeverSpeaksIsCutOff() {
+        EmbeddedChannel channel = open();
+
+        assertThatThrownBy(() -> idle(channel)).hasMessageContaining("no whole frame");
+    }
+
+    @Example
+    void restingBetweenFramesIsAllowedButNotWithinOne() {
+        EmbeddedChannel channel = open();
+        channel.writeInbound(Unpooled.copyInt(0));
+        idle(channel);
+        channel.writeInbound(Unpooled.copyInt(8), Unpooled.copyInt(1));
+
+        assertThatThrownBy(() -> idle(channel)).hasMessageContaining("no whole frame");
+    }
+
+    private EmbeddedChannel open() {
+        frames.clear();
+        return new EmbeddedChannel(new FrameDecoder(budget, Duration.ofSeconds(10), frames::add));
+    }
+
+    private static void idle(EmbeddedChannel channel) {
+        for (int period = 0; period < 2; period++) {
+            channel.advanceTimeBy(11, TimeUnit.SECONDS);
+            channel.runScheduledPendingTasks();
+            channel.checkException();
+        }
+    }
+}

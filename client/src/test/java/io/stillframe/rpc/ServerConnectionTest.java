@@ -1,0 +1,204 @@
+package io.stillframe.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.net.Connection;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.net.NettyEnvironment;
+import io.stillframe.net.Network;
+import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.Codec;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Messages;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+
+class ServerConnectionTest implements AutoCloseable {
+    private static final Key KEY = Key.of("key");
+    private static final Response DONE = new Response.Done(1, Span.ALL);
+
+    private record Identity(String clusterId, int nodeId, long now) implements Self {}
+
+    private final NettyEnvironment environment = NettyEnvironment.forClient(null);
+    private final RpcServer server =
+            new RpcServer(environment, new Identity("blue", 1, 99)).onRequest((_, reply) -> reply.accept(DONE));
+
+    /** The caller's side of a connection, without a network. */
+    private final class Wire implements Connection {
+        final List<byte[]> answers = new ArrayList<>();
+        final Network.Receiver node = server.accept(this);
+        private final Role role;
+        int frameBytesMax = Integer.MAX_VALUE;
+        boolean closed;
+
+        Wire(Role role) {
+            this.role = role;
+        }
+
+        Wire greet(Hello hello) {
+            node.onFrame(hello.toFrame());
+            Hello.read(answers.removeLast());
+            return this;
+        }
+
+        /** The code of the request's immediate refusal, or null if it has none. */
+        ErrorCode refusalOf(Request request) {
+            node.onFrame(Frames.request(1, request));
+            if (answers.isEmpty()) {
+                return null;
+            }
+            ByteReader in = new ByteReader(answers.removeLast());
+            assertThat(List.of(FrameKind.read(in), in.readVarint(), in.readLong()))
+                    .containsExactly(FrameKind.RESPONSE, 1L, 99L);
+            return Codec.readResponse(in) instanceof Response.Failure failure ? failure.code() : null;
+        }
+
+        @Override
+        public boolean send(byte[] frame) {
+            return frame.length <= frameBytesMax && answers.add(frame);
+        }
+
+        @Override
+        public Role peerRole() {
+            return role;
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+        }
+    }
+
+    @Override
+    public void close() {
+        environment.close();
+    }
+
+    @Provide
+    Arbitrary<Request> requests() {
+        return Messages.requests();
+    }
+
+    @Property(tries = 20_000)
+    void aDamagedFrameGetsOneAnswerAndNeverThrows(
+            @ForAll("requests") Request request, @ForAll int at, @ForAll byte value) {
+        Wire wire = client(Role.NODE);
+        byte[] frame = Frames.request(1, request);
+        frame[Math.floorMod(at, frame.length)] = value;
+
+        wire.node.onFrame(frame);
+
+        assertThat(wire.answers).hasSize(1);
+        assertThat(server.requestBudget.heldBytes()).isZero();
+    }
+
+    @Property
+    void noiseInPlaceOfAHelloGetsOneAnswerAndNeverThrows(@ForAll byte[] noise) {
+        Wire wire = new Wire(Role.READ);
+        wire.node.onFrame(noise);
+
+        assertThat(wire.answers).hasSize(1);
+    }
+
+    @Example
+    void anIncompatibleCallerIsToldWhy() {
+        Hello.Support newer = new Hello.Support(3, 2);
+
+        assertThatThrownBy(() -> new Wire(Role.NODE).greet(new Hello(newer, Hello.FORMAT, "", 0, 0, 0)))
+                .hasMessageContaining("protocol versions 1 to 1 and the caller 2 to 3");
+        assertThatThrownBy(() -> new Wire(Role.NODE).greet(new Hello(Hello.PROTOCOL, newer, "blue", 2, 0, 0)))
+                .hasMessageContaining("data format");
+        assertThatThrownBy(() -> new Wire(Role.NODE).greet(Hello.of(new Identity("green", 2, 0), 0)))
+                .hasMessageContaining("cluster blue and the caller to green");
+    }
+
+    @Example
+    void aNewerCallerThatStillSupportsThisVersionIsWelcome() {
+        Hello.Support newer = new Hello.Support(2, 1);
+
+        assertThat(new Wire(Role.NODE).greet(new Hello(newer, newer, "blue", 2, 0, 0)).closed)
+                .isFalse();
+    }
+
+    @Example
+    void onlyANodeMayOpenAPeerLink() {
+        assertThatThrownBy(() -> new Wire(Role.ADMIN).greet(Hello.of(new Identity("blue", 2, 0), 1)))
+                .hasMessageContaining("node role");
+    }
+
+    @Example
+    void eachRequestNeedsItsRole() {
+        assertThat(client(Role.READ).refusalOf(new Request.Scan(Span.ALL, 1, 1, Request.NO_JOB)))
+                .isNull();
+        assertThat(client(Role.READ).refusalOf(put(1))).isEqualTo(ErrorCode.NOPERM);
+        assertThat(client(Role.WRITE).refusalOf(put(1))).isNull();
+        for (Request restoring : List.of(
+                new Request.Scan(Span.ALL, 1, 1, 5),
+                new Request.Fence(5, Span.ALL),
+                new Request.Load(5, List.of(Version.absent(KEY))),
+                new Request.Unfence(5, Span.ALL, 1))) {
+            assertThat(client(Role.ADMIN).refusalOf(restoring)).isEqualTo(ErrorCode.NOPERM);
+            assertThat(client(Role.NODE).refusalOf(restoring)).isNull();
+        }
+    }
+
+    @Example
+    void bytesInFlightAreBoundedForEachConnectionAndOverall() {
+        List<Consumer<Response>> held = new ArrayList<>();
+        server.onRequest((_, reply) -> held.add(reply));
+
+        assertThat(List.of(fill(), fill(), fill())).containsExactly(15, 15, 1);
+        held.forEach(reply -> reply.accept(DONE));
+        assertThat(fill()).isEqualTo(15);
+    }
+
+    @Example
+    void anUndeliverableAnswerNeverSaysThatAWriteDidNothing() {
+        Wire wire = client(Role.WRITE);
+        wire.frameBytesMax = 200;
+        Version large = new Version(KEY, 1, new byte[1_000]);
+        server.onRequest((request, reply) -> reply.accept(
+                request instanceof Request.Get
+                        ? new Response.Values(List.of(large))
+                        : new Response.Done(1, Span.ofPrefix(Key.of(large.value())))));
+
+        assertThat(wire.refusalOf(new Request.Get(List.of(KEY), 0))).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(wire.refusalOf(put(1))).isEqualTo(ErrorCode.UNKNOWN);
+        wire.frameBytesMax = 0;
+        wire.refusalOf(put(1));
+        assertThat(wire.closed).isTrue();
+    }
+
+    /** How many of the largest writes a new connection gets in before it is refused. */
+    private int fill() {
+        Wire wire = client(Role.WRITE);
+        int accepted = 0;
+        while (wire.refusalOf(put(4 << 20)) != ErrorCode.OVERLOADED) {
+            accepted++;
+        }
+        return accepted;
+    }
+
+    private Wire client(Role role) {
+        return new Wire(role).greet(Hello.of(Self.CLIENT, 0));
+    }
+
+    private static Request put(int valueBytes) {
+        Write write = new Write(List.of(), List.of(Step.put(KEY, new byte[valueBytes])), false);
+        return new Request.Attempt(1, 1, 1, 1, 1, new long[0], write);
+    }
+}

@@ -1,0 +1,143 @@
+package io.stillframe.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ClientReadTest extends ModelTestBase {
+    @Test
+    void splitsAreFollowedWhileTheDirectoryIsDown() {
+        cluster.directoryUp = false;
+        cluster.split("g", 2);
+        cluster.split("p", 3);
+        Stream.of("a", "h", "z").forEach(key -> cluster.put(key, key));
+
+        assertThat(await(client.multiGet(keys("z", "a", "missing", "h", "a"))))
+                .extracting(ModelTestBase::text)
+                .containsExactly("z", "a", null, "h", "a");
+    }
+
+    @Test
+    void aFrozenFirstAddressIsSkipped() {
+        cluster.lead("key", 2);
+        cluster.node(1).pause(Duration.ofMinutes(1).toNanos());
+        long startNanos = simulator.nowNanos();
+
+        await(new AsyncClient(process, process.newLoop("second"), OPTIONS).get(KEY));
+
+        assertThat(since(startNanos)).isLessThan(Duration.ofMillis(500));
+    }
+
+    @Test
+    void aMultiGetOfUnchangedKeysSealsNothing() {
+        cluster.split("m", 2);
+        await(client.multiGet(keys("a", "z")));
+
+        assertThat(cluster.received)
+                .filteredOn(Request.Get.class::isInstance)
+                .isNotEmpty()
+                .allMatch(request -> ((Request.Get) request).asOf() == Request.LATEST);
+    }
+
+    @Test
+    void aMultiGetNeverSeesALaterWriteWithoutAnEarlierOne() {
+        cluster.split("m", 2);
+        int[] step = {0};
+        cluster.interceptor = (node, request, reply) -> {
+            step[0]++;
+            cluster.put("a", "" + step[0]);
+            cluster.put("z", "" + step[0]);
+            reply.accept(cluster.answer(node, request));
+        };
+
+        for (int i = 0; i < 50; i++) {
+            int stepBefore = step[0];
+            List<Version> found = await(client.multiGet(keys("a", "z")));
+            int first = Integer.parseInt(text(found.get(0)));
+            int second = Integer.parseInt(text(found.get(1)));
+            assertThat(first - second).isBetween(0, 1);
+            assertThat(second).isGreaterThanOrEqualTo(stepBefore);
+        }
+    }
+
+    @Test
+    void everyPageOfAScanComesFromOneSnapshot() {
+        List<String> names = IntStream.range(100, 200).mapToObj(i -> "k" + i).toList();
+        names.forEach(name -> cluster.put(name, "old"));
+        List<Version> rows = new ArrayList<>();
+
+        ScanPage page = await(client.scan(Span.ALL, 7));
+        rows.addAll(page.rows());
+        while (page.resume() != null) {
+            names.forEach(name -> cluster.put(name, "new"));
+            cluster.split(page.resume() + "x", simulator.pick(List.of(1, 2, 3)));
+            assertThat(page.rows()).hasSize(7);
+            page = await(client.scan(Span.ALL.withStart(page.resume()), page.timestamp(), 7));
+            rows.addAll(page.rows());
+        }
+
+        assertThat(rows).extracting(row -> row.key().toString()).isEqualTo(names);
+        assertThat(rows).extracting(ModelTestBase::text).containsOnly("old");
+    }
+
+    @Test
+    void aSnapshotAsksRangesThatTheCacheDoesNotKnowOf() {
+        cluster.split("m", 1);
+        await(client.now());
+
+        assertThat(cluster.received).contains(new Request.Time(Key.EMPTY), new Request.Time(Key.of("m")));
+        assertThat(cluster.nowCalls).isZero();
+    }
+
+    @Test
+    void callersShareAClusterWideNowButNeverAnOlderOne() {
+        IntStream.range(10, 40).forEach(i -> cluster.split("k" + i, 1));
+        await(client.now());
+        cluster.nowCalls = 0;
+
+        CompletableFuture<Long> early = client.now();
+        simulator.await("the first call", Duration.ofSeconds(5), () -> cluster.nowCalls == 1);
+        long acknowledged = cluster.put("a", "v");
+        List<CompletableFuture<Long>> late =
+                Stream.generate(client::now).limit(100).toList();
+
+        assertThat(await(early)).isLessThan(acknowledged);
+        assertThat(await(Futures.all(late))).allMatch(timestamp -> timestamp >= acknowledged);
+        assertThat(cluster.nowCalls).isLessThanOrEqualTo(3);
+    }
+
+    @Test
+    void aUsersFutureTimestampIsRefusedButTheClustersOwnIsWaitedFor() {
+        long now = await(client.now());
+        assertThat(refusalOf(client.getAsOf(KEY, now + Duration.ofSeconds(5).toNanos())))
+                .isEqualTo(ErrorCode.FUTURE);
+
+        cluster.clockOffsetNanos -= Duration.ofSeconds(2).toNanos();
+        assertThat(await(client.getAsOf(KEY, now))).isEqualTo(Version.absent(KEY));
+    }
+
+    @Test
+    void badRequestsFailWithoutBeingSent() {
+        assertThat(refusalOf(client.get(Key.EMPTY))).isEqualTo(ErrorCode.ERR);
+        assertThat(refusalOf(client.multiGet(List.of()))).isEqualTo(ErrorCode.ERR);
+        assertThat(refusalOf(client.scan(Span.ALL, 0))).isEqualTo(ErrorCode.ERR);
+        assertThat(refusalOf(client.put(KEY, new byte[5 << 20]))).isEqualTo(ErrorCode.TOOLARGE);
+        assertThat(cluster.received).isEmpty();
+    }
+
+    private static List<Key> keys(String... names) {
+        return Stream.of(names).map(Key::of).toList();
+    }
+}
