@@ -147,7 +147,7 @@ final class Lifecycle implements Replica.Events, Applier.Listener {
     @Override
     public void onMergeImpossible(Replica left) {
         LOG.warn("Range {} lacks the range that it merged with here, and will be copied again", left.id);
-        hollow(left.descriptor());
+        askForCopy(left);
     }
 
     /** Throws a replica's data away once the writer has finished with it. */
@@ -156,10 +156,15 @@ final class Lifecycle implements Replica.Events, Applier.Listener {
             return;
         }
         if (!replica.held && replica.dispatchedIndex == replica.appliedIndex()) {
-            hollow(replica.descriptor());
+            askForCopy(replica);
         } else {
             node.loop.schedule(Duration.ofMillis(1), () -> discard(replica));
         }
+    }
+
+    /** An idle leader learns that a follower is hollow only from the answer to a probe, so this asks for one. */
+    private void askForCopy(Replica replica) {
+        hollow(replica.descriptor()).raft.doubtLeader();
     }
 
     /** Makes an empty replica that claims the range's span, in place of any that is here. It keeps the log. */
@@ -168,9 +173,6 @@ final class Lifecycle implements Replica.Events, Applier.Listener {
         RangeState old = existing == null ? null : existing.state();
         RangeState fresh = RangeState.hollow(range);
         Replica replica = existing == null ? open(fresh) : existing;
-        if (replica.raft.leadership() != null) {
-            replica.raft.resign();
-        }
         replica.replaceState(fresh);
         range.members().forEach(replica::track);
         node.onWriter(() -> node.rangeStore.replace(old, fresh), () -> {});

@@ -1,0 +1,57 @@
+package io.stillframe.range;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Version;
+import io.stillframe.range.state.Fences;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FenceTest {
+    private static final long JOB = 9;
+    private static final Span SPAN = Span.ofPrefix(Key.of("r"));
+    private static final Request.Load LOAD =
+            new Request.Load(JOB, List.of(new Version(Key.of("r1"), 0, new byte[] {'x'})));
+
+    private final TestCluster cluster = new TestCluster();
+
+    @Test
+    void nobodyReadsOrWritesHalfARestore() {
+        cluster.ask(new Request.Fence(JOB, SPAN));
+        cluster.change("", cluster.splitAt("r0"));
+        long during = ((Response.Done) cluster.ask(LOAD)).timestamp();
+
+        assertThat(cluster.ask(TestCluster.latest("r1"))).isEqualTo(Fences.REFUSAL);
+        assertThat(cluster.ask(cluster.attempt(Step.delete(Key.of("r1"))))).isEqualTo(Fences.REFUSAL);
+        assertThat(cluster.put("s", "outside the span")).isPositive();
+
+        cluster.ask(new Request.Unfence(JOB, SPAN.withStart(Key.of("r0")), during + 1));
+        assertThat(cluster.get("r1")).isEqualTo("x");
+        assertThat(cluster.ask(new Request.Get(List.of(Key.of("r1")), during))).isEqualTo(Fences.REFUSAL);
+    }
+
+    @Test
+    void lateRequestsOfAFinishedRestoreChangeNothing() {
+        long fenced = ((Response.Done) cluster.ask(new Request.Fence(JOB, SPAN))).timestamp();
+        cluster.ask(new Request.Unfence(JOB, SPAN, fenced + 1));
+        cluster.put("r1", "newer");
+
+        assertThat(cluster.ask(new Request.Fence(JOB, SPAN))).isEqualTo(Fences.REFUSAL);
+        assertThat(cluster.ask(LOAD)).isEqualTo(Fences.REFUSAL);
+        assertThat(cluster.get("r1")).isEqualTo("newer");
+    }
+
+    @Test
+    void aCancelledRestoreShutsOutItsOwnLateLoads() {
+        cluster.ask(new Request.Fence(JOB, SPAN));
+        cluster.ask(new Request.Fence(-JOB, SPAN));
+
+        assertThat(cluster.ask(LOAD)).isEqualTo(Fences.REFUSAL);
+        assertThat(cluster.ask(new Request.Fence(JOB, SPAN))).isEqualTo(Fences.REFUSAL);
+    }
+}

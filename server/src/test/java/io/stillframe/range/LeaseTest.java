@@ -1,0 +1,109 @@
+package io.stillframe.range;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.protocol.Response;
+import io.stillframe.sim.SimFolder;
+import io.stillframe.storage.MemoryDisk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LeaseTest {
+    private final TestCluster cluster = new TestCluster();
+
+    @Test
+    void aLeaderThatIsCutOffStopsReadingBeforeAnotherWrites() {
+        cluster.put("k", "old");
+        cluster.cutOff(1);
+        TestNode successor = cluster.leader("k");
+
+        assertThat(successor.id).isNotEqualTo(1);
+        assertThat(cluster.holdsLease(cluster.node(1), "k")).isFalse();
+    }
+
+    @Test
+    void aLeaseIsNotRevivedWhenAPausedLeaderWakes() {
+        cluster.put("k", "old");
+        cluster.node(1).process.pause(Duration.ofSeconds(3).toNanos());
+        cluster.await("a new leader", () -> cluster.leader("k").id != 1);
+        cluster.put("k", "new");
+
+        boolean revived =
+                cluster.simulator.runUntil(() -> cluster.holdsLease(cluster.node(1), "k"), Duration.ofSeconds(5));
+        assertThat(revived).isFalse();
+    }
+
+    @Test
+    void aLeaderStopsServingTheRightHalfOnceItProposesASplit() {
+        cluster.put("z", "old");
+        cluster.node(1).holdWriter();
+        cluster.startChange("", cluster.splitAt("m"));
+        cluster.await("the others to elect a leader for the right half", () -> cluster.leader("z").id != 1);
+        cluster.put("z", "new");
+
+        assertThat(cluster.await(cluster.send(cluster.node(1), TestCluster.latest("z"))))
+                .isInstanceOf(Response.Redirect.class);
+        assertThat(cluster.holdsLease(cluster.node(1), "a")).isTrue();
+    }
+
+    @Test
+    void aLeaseIsNotMovedToAFollowerThatIsDown() {
+        cluster.cutOff(2);
+        cluster.run(1500);
+
+        assertThatThrownBy(() -> cluster.moveLease("k", 2)).hasMessageContaining("down, stopping or behind");
+        assertThat(cluster.leader("k").id).isEqualTo(1);
+    }
+
+    @Test
+    void aLeaderWhoseDiskIsStuckLosesItsLease() {
+        cluster.node(1).machine.stallDisk(Duration.ofSeconds(30).toNanos());
+        cluster.await("a new leader", () -> cluster.leader("k").id != 1);
+        cluster.put("k", "written");
+
+        assertThat(cluster.get("k")).isEqualTo("written");
+    }
+
+    @Test
+    void aStoppingNodeHandsItsLeasesOver() {
+        cluster.change("", cluster.splitAt("m"));
+        cluster.await(cluster.node(1).ranges.refuseLeases(true));
+
+        assertThat(cluster.leader("a").id).isNotEqualTo(1);
+        assertThat(cluster.leader("z").id).isNotEqualTo(1);
+    }
+
+    @Test
+    void oneWallClockThatJumpsAheadStampsNothing() {
+        long before = cluster.put("k", "1");
+        cluster.node(1).machine.setWallError(Duration.ofHours(5));
+        cluster.run(1000);
+
+        assertThat(cluster.put("k", "2") - before)
+                .isBetween(1L, Duration.ofSeconds(5).toNanos());
+    }
+
+    @Test
+    void aNodeOnAnOldDiskNoticesAndDoesNotVote() {
+        TestNode node = cluster.node(2);
+        SimFolder oldLog = node.logFolder.copy();
+        MemoryDisk oldStore = node.storeDisk.copy();
+        cluster.cutOff(3);
+        cluster.put("k", "on nodes 1 and 2 only");
+        node.losePower();
+        node.logFolder = oldLog;
+        node.storeDisk = oldStore;
+        cluster.heal();
+        cluster.cutOff(1);
+        node.start(List.of(), true);
+
+        boolean elected = cluster.simulator.runUntil(
+                () -> cluster.holdsLease(cluster.node(3), "k") || cluster.holdsLease(node, "k"), Duration.ofSeconds(8));
+        assertThat(elected).isFalse();
+        cluster.heal();
+        cluster.await("the old disk to be noticed", () -> node.staleEvidence != null);
+        assertThat(cluster.get("k")).isEqualTo("on nodes 1 and 2 only");
+    }
+}

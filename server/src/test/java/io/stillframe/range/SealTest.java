@@ -1,0 +1,115 @@
+package io.stillframe.range;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Version;
+import io.stillframe.storage.Cursor;
+import io.stillframe.storage.Page;
+import io.stillframe.storage.PageLimits;
+import io.stillframe.storage.Selection;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SealTest {
+    private final TestCluster cluster = new TestCluster();
+
+    @Test
+    void aFollowerExportsAWriteCommittedAtExactlyTheTimestamp() {
+        long timestamp = cluster.put("k", "at T");
+        cluster.put("k", "later");
+
+        assertThat(cluster.export(cluster.node(2), "", timestamp))
+                .extracting(Version::timestamp)
+                .containsExactly(timestamp);
+    }
+
+    @Test
+    void aFollowerThatIsNotSealedRefusesToExport() {
+        cluster.cutOff(2);
+        long timestamp = cluster.put("k", "missed by node 2");
+
+        assertThatThrownBy(() -> firstPage(2, "", timestamp)).hasMessageContaining("no sealed replica");
+    }
+
+    @Test
+    void aRemovedReplicaRefusesToExportAndFreesItsKeys() {
+        long timestamp = cluster.put("k", "v");
+        cluster.addVoter("k", 4);
+        cluster.change("k", new RangeChange.RemoveReplica(2));
+        cluster.await(
+                "the keys to go",
+                () -> !cluster.node(2).store.latest(Key.of("k")).isLive());
+
+        assertThatThrownBy(() -> firstPage(2, "", timestamp)).hasMessageContaining("no sealed replica");
+        assertThat(cluster.export(cluster.node(4), "", timestamp)).hasSize(1);
+    }
+
+    @Test
+    void aRemovedReplicaCanComeBack() {
+        cluster.addVoter("k", 4);
+        cluster.cutOff(2);
+        cluster.change("k", new RangeChange.RemoveReplica(2));
+        long timestamp = cluster.put("k", "while away");
+        cluster.heal();
+        cluster.addVoter("k", 2);
+
+        assertThat(cluster.export(cluster.node(2), "", timestamp)).hasSize(1);
+    }
+
+    @Test
+    void aMergedRangeWritesAboveWhatItsRightHalfExported() {
+        cluster.change("", cluster.splitAt("m"));
+        cluster.moveLease("z", 2);
+        cluster.put("z", "before");
+        long sealed = cluster.node(2).ranges.now();
+        List<Version> exported = cluster.export(cluster.node(3), "m", sealed);
+
+        cluster.change("", new RangeChange.Merge(Key.of("m")));
+
+        assertThat(cluster.put("z", "after")).isGreaterThan(sealed);
+        assertThat(cluster.export(cluster.node(3), "m", sealed)).isEqualTo(exported);
+    }
+
+    @Test
+    void aMergeIsGivenUpAndTheRangeThawedIfAReplicaMissesTheFreeze() {
+        cluster.change("", cluster.splitAt("m"));
+        cluster.put("z", "1");
+        cluster.cutOff(3);
+
+        assertThatThrownBy(() -> cluster.change("", new RangeChange.Merge(Key.of("m"))))
+                .hasMessageContaining("could not finish");
+        cluster.put("z", "2");
+        assertThat(cluster.descriptor("z").span().start()).isEqualTo(Key.of("m"));
+    }
+
+    @Test
+    void aReplicaWhoseDataIsDiscardedGetsItAgain() {
+        long timestamp = cluster.put("k", "v");
+        cluster.node(2).ranges.discardData(2);
+        cluster.run(2000);
+
+        assertThat(cluster.export(cluster.node(2), "", timestamp)).hasSize(1);
+    }
+
+    @Test
+    void aReadOfTheFutureIsRefusedAndMovesNoClock() {
+        long now = cluster.node(1).ranges.now();
+        long future = now + Duration.ofHours(1).toNanos();
+
+        Response response = cluster.ask(new Request.Get(List.of(Key.of("k")), future));
+
+        assertThat(((Response.Failure) response).code()).isEqualTo(ErrorCode.FUTURE);
+        assertThat(cluster.put("k", "v")).isLessThan(now + Duration.ofSeconds(1).toNanos());
+    }
+
+    private Page firstPage(int node, String start, long asOf) {
+        SealedData data = cluster.node(node).ranges.sealedData();
+        return data.read(Cursor.at(Key.of(start)), Key.EMPTY, Selection.stateAt(asOf), new PageLimits(1 << 20, 100));
+    }
+}

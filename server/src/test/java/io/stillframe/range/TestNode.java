@@ -1,0 +1,96 @@
+package io.stillframe.range;
+
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.runtime.Loop;
+import io.stillframe.sim.SimFolder;
+import io.stillframe.sim.SimMachine;
+import io.stillframe.sim.SimProcess;
+import io.stillframe.sim.Simulator;
+import io.stillframe.storage.MemoryDisk;
+import io.stillframe.storage.Store;
+import io.stillframe.wal.Wal;
+import io.stillframe.wal.WalOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/** The range layer of one simulated node, with nothing above it. */
+final class TestNode implements RangeHostConfig.Listener {
+    final int id;
+    final SimMachine machine;
+    SimFolder logFolder = new SimFolder();
+    MemoryDisk storeDisk = new MemoryDisk();
+    SimProcess process;
+    Store store;
+    RangeHost ranges;
+    String staleEvidence;
+
+    private final Simulator simulator;
+    private final Peers peers;
+    private Executor writer;
+    private List<Runnable> heldWrites;
+
+    TestNode(int id, Simulator simulator, Peers peers) {
+        this.id = id;
+        this.simulator = simulator;
+        this.peers = peers;
+        this.machine = simulator.newMachine("n" + id);
+    }
+
+    void start(List<RangeDescriptor> founding, boolean directoryMoved) {
+        process = machine.start();
+        Loop loop = process.newLoop("range");
+        writer = process.newWorkers("writer", 1);
+        store = storeDisk.open(process, loop, writer);
+        if (!founding.isEmpty()) {
+            RangeHost.found(store, founding);
+        }
+        try {
+            Wal wal = Wal.open(process, loop, logFolder.mount(), WalOptions.DEFAULT);
+            ranges = RangeHost.start(
+                    new RangeHostConfig(id, process, loop, this::write, wal, store, peers, directoryMoved, this));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    void losePower() {
+        process.cutPower();
+        logFolder.losePower(simulator.random());
+        storeDisk.crash(simulator.random());
+    }
+
+    /** Stops this node from applying entries, while it goes on logging and acknowledging them. */
+    void holdWriter() {
+        heldWrites = new ArrayList<>();
+    }
+
+    void releaseWriter() {
+        heldWrites.forEach(writer::execute);
+        heldWrites = null;
+    }
+
+    private void write(Runnable task) {
+        if (heldWrites == null) {
+            writer.execute(task);
+        } else {
+            heldWrites.add(task);
+        }
+    }
+
+    @Override
+    public void onMetaLease(MetaLease lease) {}
+
+    @Override
+    public void onRangeChanged(long rangeId) {}
+
+    @Override
+    public void onVouchedFor() {}
+
+    @Override
+    public void onStaleDisk(String evidence) {
+        staleEvidence = evidence;
+    }
+}
