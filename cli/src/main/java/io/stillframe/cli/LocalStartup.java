@@ -74,7 +74,7 @@ final class LocalStartup {
                 if (ready.test(description)) {
                     return description;
                 }
-                obstacle = description.waitingFor();
+                obstacle = "it is waiting for " + description.waitingFor();
             } catch (StillframeException e) {
                 obstacle = e.getMessage();
             }

@@ -5,7 +5,9 @@ import io.stillframe.meta.Admin.RangeList;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,8 +28,13 @@ final class RangeCommands extends Helpful {
 
         @Override
         final void run() {
-            RangeList list = cluster().call(request());
-            answer(list, () -> table(list.ranges()));
+            RangeList page = cluster().call(request());
+            List<Admin.RangeInfo> ranges = new ArrayList<>(page.ranges());
+            while (page.next() != null) {
+                page = cluster().call(new Admin.ListRanges(page.next()));
+                ranges.addAll(page.ranges());
+            }
+            answer(Map.of("ranges", ranges), () -> table(ranges));
         }
     }
 

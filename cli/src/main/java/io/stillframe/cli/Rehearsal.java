@@ -29,14 +29,7 @@ import java.util.Map;
  */
 final class Rehearsal {
     private static final List<String> COMMANDS = List.of(
-            "status",
-            "range list",
-            "range split a",
-            "config set a b",
-            "job wait 1",
-            "restore a --as-of 1",
-            "get a",
-            "put a b");
+            "status", "range list", "config list", "backup create a --as-of 1", "job wait 1", "get a", "put a b");
 
     private static final Duration TIME_MAX = Duration.ofSeconds(10);
 
@@ -69,7 +62,10 @@ final class Rehearsal {
                  'nodes': [{'zone': '', 'state': 'active', 'exports': {}, 'disk': {}}]}""");
         reply(node, Admin.ListRanges.class, Admin.RangeList.class, """
                 {'ranges': [{'start': '', 'end': 'YQ==', 'replicas': [1], 'learners': []}]}""");
-        reply(node, JobCalls.ShowJob.class, JobInfo.class, "{'kind': 'full', 'state': 'complete', 'as_of': '1'}");
+        reply(node, Admin.ListSettings.class, Admin.SettingList.class, "{'settings': [{}]}");
+        String job = "{'kind': 'full', 'state': 'complete', 'as_of': '1'}";
+        reply(node, JobCalls.ShowJob.class, JobInfo.class, job);
+        reply(node, JobCalls.CreateBackup.class, JobInfo.class, job);
         Route everything = new Route(new RangeDescriptor(2, 1, Span.ALL, List.of(1), List.of(), false), 1, 1);
         Locate.Reply routes = new Locate.Reply(List.of(everything), Map.of(1, address));
         return node.onCall(Locate.class, Role.READ, _ -> completedFuture(routes))

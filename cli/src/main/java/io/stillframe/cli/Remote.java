@@ -112,7 +112,7 @@ final class Remote implements AutoCloseable {
         return describe(address)
                 .thenCompose(node -> node.serving()
                         ? CompletableFuture.completedFuture(address)
-                        : Futures.failed(ErrorCode.UNAVAILABLE, address + " does not serve yet: " + node.waitingFor()));
+                        : Futures.failed(ErrorCode.UNAVAILABLE, address + " is waiting for " + node.waitingFor()));
     }
 
     private static void settle(CompletableFuture<String> first, List<CompletableFuture<String>> probes) {

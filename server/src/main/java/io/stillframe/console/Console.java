@@ -7,6 +7,7 @@ import io.stillframe.net.NettyEnvironment;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -19,14 +20,17 @@ public final class Console implements AutoCloseable {
 
     private final NettyEnvironment environment;
     private final Metrics metrics = new Metrics();
-    private final Channel listener;
+    private @Nullable Channel listener;
     private volatile @Nullable Cluster cluster;
 
-    /** Listens, or throws. Any thread may call {@code describe}. */
-    public Console(NettyEnvironment environment, String address, Supplier<CompletableFuture<Description>> describe) {
+    public Console(NettyEnvironment environment) {
         this.environment = environment;
-        Site site = new Site(new NodeSource(describe), metrics, environment.newWorkers("console", 1));
-        this.listener = HttpPort.open(environment, address, site);
+    }
+
+    /** Opens the port, or throws. Any thread may call {@code describe}. */
+    public void listen(String address, Supplier<Description> describe) {
+        Site site = new Site(describe, this::askLeader, metrics, environment.newWorkers("console", 1));
+        listener = HttpPort.open(environment, address, site);
     }
 
     /** Call it on the cluster's loop, before the node can lead. */
@@ -42,35 +46,21 @@ public final class Console implements AutoCloseable {
 
     @Override
     public void close() {
-        listener.close().awaitUninterruptibly();
+        if (listener != null) {
+            listener.close().awaitUninterruptibly();
+        }
     }
 
-    private final class NodeSource implements Site.Source {
-        private final Supplier<CompletableFuture<Description>> describe;
-
-        NodeSource(Supplier<CompletableFuture<Description>> describe) {
-            this.describe = describe;
+    private <R> CompletableFuture<R> askLeader(Call<R> call) {
+        Cluster joined = cluster;
+        if (joined == null) {
+            return Futures.failed(ErrorCode.UNAVAILABLE, "this node has not joined a cluster yet");
         }
-
-        @Override
-        public CompletableFuture<Description> describe() {
-            return Futures.attempt(describe);
-        }
-
-        @Override
-        public <R> CompletableFuture<R> askLeader(Call<R> call) {
-            Cluster joined = cluster;
-            if (joined == null) {
-                return Futures.failed(ErrorCode.UNAVAILABLE, "this node has not joined a cluster yet");
-            }
-            return CompletableFuture.supplyAsync(
-                            () -> Futures.withTimeout(
-                                    joined.loop(),
-                                    joined.callLeader(call),
-                                    LEADER_TIMEOUT,
-                                    "asking the metadata leader"),
-                            joined.loop())
-                    .thenCompose(answer -> answer);
-        }
+        Loop loop = joined.loop();
+        return CompletableFuture.completedFuture(call)
+                .thenComposeAsync(
+                        _ -> Futures.withTimeout(
+                                loop, joined.callLeader(call), LEADER_TIMEOUT, "asking the metadata leader"),
+                        loop);
     }
 }

@@ -20,9 +20,11 @@ import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Protection;
 import io.stillframe.meta.Setting;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -96,16 +98,23 @@ final class Observer {
         CompletableFuture<List<Span>> done = mapped == null
                 ? CompletableFuture.completedFuture(List.of())
                 : cluster.callLeader(new JobCalls.ShowCoverage(mapped)).thenApply(JobCalls.Coverage::done);
-        return cluster.callLeader(new Admin.ListRanges())
+        return listRanges(Key.EMPTY, new ArrayList<>())
                 .thenCombine(
                         done,
                         (ranges, spans) -> new Overview(
                                 nowMillis(),
                                 now.status(),
                                 leader.settings().get(Setting.EXPORT_SLOTS),
-                                Keyspace.fold(ranges.ranges(), spans),
+                                Keyspace.fold(ranges, spans),
                                 List.copyOf(latency),
                                 new Backups(jobs, now.schedules(), mapped)));
+    }
+
+    private CompletableFuture<List<Admin.RangeInfo>> listRanges(Key from, List<Admin.RangeInfo> before) {
+        return cluster.callLeader(new Admin.ListRanges(from)).thenCompose(page -> {
+            before.addAll(page.ranges());
+            return page.next() == null ? CompletableFuture.completedFuture(before) : listRanges(page.next(), before);
+        });
     }
 
     private Figures figures(State now, int node) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What each path answers, and to whom. */
@@ -29,38 +30,37 @@ final class Site {
             "dom.js", "text/javascript; charset=utf-8",
             "icon.svg", "image/svg+xml");
 
-    /** The node behind the site. Any thread may ask. */
-    interface Source {
-        CompletableFuture<Description> describe();
-
-        /** Fails within a few seconds if there is no leader. */
-        <R> CompletableFuture<R> askLeader(Call<R> call);
+    /** The metadata leader. Any thread may ask, and hears within a few seconds if there is none. */
+    interface Leader {
+        <R> CompletableFuture<R> ask(Call<R> call);
     }
 
-    private final Source source;
+    private final Supplier<Description> node;
+    private final Leader leader;
     private final Metrics metrics;
     private final Executor worker;
 
-    /** @param worker renders pages, which is too slow for the loops that carry traffic */
-    Site(Source source, Metrics metrics, Executor worker) {
-        this.source = source;
+    /** The worker renders pages, which is too slow for the loops that carry traffic. */
+    Site(Supplier<Description> node, Leader leader, Metrics metrics, Executor worker) {
+        this.node = node;
+        this.leader = leader;
         this.metrics = metrics;
         this.worker = worker;
     }
 
-    /** @param role null for a caller who showed no certificate, as a load balancer's probe does */
+    /** The role is null for a caller who showed no certificate, such as a load balancer's probe. */
     CompletableFuture<Page> get(String path, @Nullable Role role) {
         if (path.equals("/healthz")) {
-            return source.describe().thenApply(_ -> Page.text(OK, "ok"));
+            return completedFuture(Page.text(OK, "ok"));
         }
         if (path.equals("/readyz")) {
-            return source.describe().thenApply(node -> readiness(node, role));
+            return completedFuture(readiness(node.get(), role));
         }
         if (role == null) {
             return completedFuture(Page.text(FORBIDDEN, "Connect with a client certificate of this cluster."));
         }
         return switch (path) {
-            case "/metrics" -> source.describe().thenCompose(this::scrape);
+            case "/metrics" -> scrape(node.get());
             case "/api/overview" -> overview(role);
             default -> CompletableFuture.supplyAsync(() -> file(path), worker);
         };
@@ -70,17 +70,18 @@ final class Site {
         if (node.serving()) {
             return Page.text(OK, "ready");
         }
-        return Page.text(SERVICE_UNAVAILABLE, role == null ? "not ready" : "not ready: " + node.waitingFor());
+        return Page.text(
+                SERVICE_UNAVAILABLE, role == null ? "not ready" : "not ready: waiting for " + node.waitingFor());
     }
 
     private CompletableFuture<Page> scrape(Description node) {
-        return source.askLeader(new ConsoleCalls.GetFigures(node.id()))
+        return leader.ask(new ConsoleCalls.GetFigures(node.id()))
                 .handleAsync((figures, _) -> metrics.scrape(node.serving(), figures), worker);
     }
 
     private CompletableFuture<Page> overview(Role role) {
         boolean admin = role.compareTo(Role.ADMIN) >= 0;
-        return source.askLeader(new ConsoleCalls.GetOverview())
+        return leader.ask(new ConsoleCalls.GetOverview())
                 .thenApplyAsync(
                         all -> Page.ok("application/json", Json.toBytes(admin ? all : all.withoutBackups())), worker);
     }

@@ -2,6 +2,7 @@ package io.stillframe.node;
 
 import io.stillframe.archive.Destinations;
 import io.stillframe.client.ClientOptions;
+import io.stillframe.console.Console;
 import io.stillframe.gateway.Gateway;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.net.NettyEnvironment;
@@ -37,16 +38,21 @@ final class Incarnation {
         closers.push(directory::closeStore);
         closers.push(environment::close);
         try {
-            node = Node.start(new NodeConfig(
-                    environment,
-                    directory,
-                    endpoints.listen(0),
-                    endpoints.advertised(),
-                    options.join(),
-                    options.zone(),
-                    Destinations::open,
-                    listener));
+            Console console = new Console(environment);
+            node = Node.start(
+                    new NodeConfig(
+                            environment,
+                            directory,
+                            endpoints.listen(0),
+                            endpoints.advertised(),
+                            options.join(),
+                            options.zone(),
+                            Destinations::open,
+                            listener),
+                    new Node.Watcher(console::attach, console::recordWrite));
             closers.push(node::close);
+            console.listen(endpoints.listen(NodeOptions.HTTP_PORT_OFFSET), node::describe);
+            closers.push(console::close);
             ClientOptions self = ClientOptions.of(endpoints.advertised());
             closers.push(
                     Gateway.start(environment, endpoints.listen(NodeOptions.RESP_PORT_OFFSET), tls, self, node)::close);

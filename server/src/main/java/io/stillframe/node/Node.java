@@ -22,6 +22,8 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +43,7 @@ public final class Node implements Self {
     private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(10);
 
     private final NodeConfig config;
+    private final Watcher watcher;
     private final Loop loop;
     private final NodeFiles files;
     private final RpcServer server;
@@ -52,7 +55,11 @@ public final class Node implements Self {
     private volatile @Nullable Replicas replicas;
     private volatile boolean stopping;
 
-    private Node(NodeConfig config) {
+    /** Hears of the cluster on the control loop, before the node can lead, and of served writes on any thread. */
+    record Watcher(Consumer<Cluster> onJoined, LongConsumer onWriteNanos) {}
+
+    private Node(NodeConfig config, Watcher watcher) {
+        this.watcher = watcher;
         this.config = config;
         Environment environment = config.environment();
         loop = environment.newLoop("control");
@@ -65,7 +72,11 @@ public final class Node implements Self {
 
     /** Returns once it listens, and goes on starting in the background. */
     public static Node start(NodeConfig config) {
-        Node node = new Node(config);
+        return start(config, new Watcher(_ -> {}, _ -> {}));
+    }
+
+    static Node start(NodeConfig config, Watcher watcher) {
+        Node node = new Node(config, watcher);
         node.listen();
         node.loop.execute(node::boot);
         return node;
@@ -203,7 +214,8 @@ public final class Node implements Self {
         if (stopping) {
             return;
         }
-        Services started = new Services(config, loop, files, server, caller, this, open);
+        Services started = new Services(config, loop, files, server, caller, this, open, watcher.onWriteNanos());
+        watcher.onJoined().accept(started.agent());
         services.complete(started);
         Futures.withTimeout(loop, started.agent().firstNews(), FIRST_CONTACT_TIMEOUT, "finding the metadata leader")
                 .whenComplete((_, _) -> {

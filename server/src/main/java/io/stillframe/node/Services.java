@@ -17,6 +17,7 @@ import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 
 /** What runs on a node once it has an id: its replicas, its metadata agent and its part in backups. */
 final class Services implements AgentConfig.Host {
@@ -40,7 +41,8 @@ final class Services implements AgentConfig.Host {
             RpcServer server,
             RpcCaller caller,
             Self self,
-            Replicas replicas) {
+            Replicas replicas,
+            LongConsumer onWriteNanos) {
         this.config = config;
         this.files = files;
         this.replicas = replicas;
@@ -67,7 +69,8 @@ final class Services implements AgentConfig.Host {
                 this));
         client = new AsyncClient(environment, loop, ClientOptions.of(config.address()), self);
         backups = BackupService.start(environment, agent, ranges, client::send, config.destinations());
-        frontDoor = new FrontDoor(identity.nodeId(), ranges, loop, backups.writeLatencyNanos());
+        frontDoor = new FrontDoor(
+                identity.nodeId(), ranges, loop, backups.writeLatencyNanos().andThen(onWriteNanos));
         server.onPeerFrame(ranges::receive).onRequest(frontDoor::serve);
         loop.repeat(DISK_CHECK_PERIOD, this::checkDisk);
         loop.repeat(LATENCY_WINDOW, frontDoor::endWindow);
