@@ -6,8 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Compresses and, given a key, encrypts the blocks and the index of one section. */
 final class BlockCodec {
-    private static final int ZSTD_LEVEL = 1;
-
+    private final Compressor compressor = new Compressor();
     private final String name;
     private final @Nullable SectionCipher cipher;
 
@@ -17,7 +16,7 @@ final class BlockCodec {
     }
 
     byte[] pack(byte[] raw, long fileOffset) {
-        byte[] compressed = Zstd.compress(raw, ZSTD_LEVEL);
+        byte[] compressed = compressor.compress(raw);
         return cipher == null ? compressed : cipher.encrypt(compressed, fileOffset);
     }
 

@@ -113,7 +113,9 @@ final class DirectoryDestination implements Destination {
     private void settleDeletes(Path folder) {
         try {
             sync(folder);
-            Files.delete(folder);
+            if (!Files.isSymbolicLink(folder)) {
+                Files.delete(folder);
+            }
         } catch (DirectoryNotEmptyException | NoSuchFileException e) {
             // The folder is still in use, or is gone already.
         } catch (IOException e) {
@@ -174,7 +176,7 @@ final class DirectoryDestination implements Destination {
         Draft(Path target) throws IOException {
             createFolder(parent(target));
             long unique = ThreadLocalRandom.current().nextLong();
-            path = target.resolveSibling("%s.%016x.tmp".formatted(target.getFileName(), unique));
+            path = target.resolveSibling("%s.%016x%s".formatted(target.getFileName(), unique, Layout.DRAFT_SUFFIX));
         }
 
         void write(List<byte[]> parts) throws IOException {

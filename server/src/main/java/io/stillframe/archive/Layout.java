@@ -7,6 +7,7 @@ final class Layout {
     static final String MANIFESTS = "manifests";
     static final String DATA = "data";
     static final String MANIFEST_SUFFIX = ".manifest";
+    static final String DRAFT_SUFFIX = ".tmp";
 
     private static final Pattern ID = Pattern.compile("[A-Za-z0-9_-]{1,128}");
 
@@ -18,6 +19,11 @@ final class Layout {
 
     static String manifestOf(String backupId) {
         return MANIFESTS + "/" + checked(backupId) + MANIFEST_SUFFIX;
+    }
+
+    /** Whether the name is that of a manifest whose writer died before publishing it. */
+    static boolean isManifestDraft(String backupId, String name) {
+        return name.startsWith(manifestOf(backupId) + ".") && name.endsWith(DRAFT_SUFFIX);
     }
 
     static String folderOf(String backupId) {

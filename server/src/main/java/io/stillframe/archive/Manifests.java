@@ -65,8 +65,8 @@ final class Manifests {
         if (!id.equals(manifest.id())) {
             throw damaged(name, "it describes another backup, " + manifest.id());
         }
-        if (lines.size() != (manifest.keyId() == null ? 2 : 3)) {
-            throw damaged(name, "it has the wrong number of lines");
+        if (lines.size() != (manifest.keyId() == null ? 2 : 3) || content[content.length - 1] != '\n') {
+            throw damaged(name, "it was cut short or added to");
         }
         if (key != null && key.id().equals(manifest.keyId()) && !isSigned(key, lines)) {
             throw damaged(name, "it was changed by someone without the key");

@@ -44,6 +44,10 @@ final class Pruner {
 
     int removeLeftovers(String id) {
         Set<String> leftovers = new HashSet<>(namesIn(id));
+        destination.list(Layout.MANIFESTS).stream()
+                .map(name -> Layout.MANIFESTS + "/" + name)
+                .filter(name -> Layout.isManifestDraft(id, name))
+                .forEach(leftovers::add);
         Manifest backup = manifests.find(id);
         if (backup != null) {
             namesNeededBy(backup).forEach(leftovers::remove);

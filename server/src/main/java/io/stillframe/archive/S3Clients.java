@@ -2,6 +2,7 @@ package io.stillframe.archive;
 
 import java.time.Duration;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
@@ -38,7 +39,10 @@ final class S3Clients {
                 .addPlugin(LegacyMd5Plugin.create())
                 .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false));
         if (location.endpoint() != null) {
-            builder.endpointOverride(location.endpoint()).forcePathStyle(true).region(Region.US_EAST_1);
+            builder.endpointOverride(location.endpoint())
+                    .forcePathStyle(true)
+                    .region(Region.of(
+                            SdkSystemSetting.AWS_REGION.getStringValue().orElse("us-east-1")));
         }
         if (location.region() != null) {
             builder.region(Region.of(location.region()));

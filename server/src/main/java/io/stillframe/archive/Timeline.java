@@ -39,7 +39,7 @@ final class Timeline {
                 .toList();
         if (chains.size() > 1) {
             throw ArchiveException.refused("backups of several clusters cover " + describe(asOf) + ": "
-                    + chains.stream().map(Chain::ids).toList() + ". Move the other clusters' manifests elsewhere");
+                    + chains.stream().map(Chain::ids).toList() + ". Copy one cluster's to a collection of their own");
         }
         return require(chains.isEmpty() ? null : chains.getFirst(), asOf);
     }

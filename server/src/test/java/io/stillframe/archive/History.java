@@ -1,0 +1,157 @@
+package io.stillframe.archive;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import io.stillframe.storage.Cursor;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Every version that a cluster ever held: the model that backups are written from and compared with. */
+final class History {
+    static final String CLUSTER = "cluster-a";
+    static final EncryptionKey KEY = EncryptionKey.parse("0123456789abcdef".repeat(4), "the test key");
+
+    private final NavigableMap<Key, List<Version>> byKey = new TreeMap<>();
+    private final Random random;
+
+    History(long seed) {
+        random = new Random(seed);
+    }
+
+    /** One write at each timestamp from 1 to {@code writes}, some to groups, some deletes, a few larger than a block. */
+    static History random(long seed, int writes, int valueBytesMax) {
+        History history = new History(seed);
+        Random random = history.random;
+        for (int timestamp = 1; timestamp <= writes; timestamp++) {
+            byte[] value = new byte[random.nextInt(random.nextInt(40) == 0 ? 20 * valueBytesMax : valueBytesMax)];
+            random.nextBytes(value);
+            history.add(new Version(history.anyKey(), timestamp, random.nextInt(5) == 0 ? null : value));
+        }
+        return history;
+    }
+
+    Key anyKey() {
+        return switch (random.nextInt(4)) {
+            case 0 -> Key.of("{group" + random.nextInt(3) + "}" + random.nextInt(10));
+            case 1 -> Key.of(new byte[] {(byte) (random.nextInt(3) - 1)});
+            default -> Key.of("key" + random.nextInt(40));
+        };
+    }
+
+    void add(Version version) {
+        byKey.computeIfAbsent(version.key(), _ -> new ArrayList<>()).add(version);
+    }
+
+    List<Version> stateAt(long timestamp) {
+        return select(timestamp, timestamp, true);
+    }
+
+    List<Version> heldBy(BackupSpec spec) {
+        return select(
+                spec.kind() == Kind.FULL ? spec.asOf() : spec.from(), spec.asOf(), spec.kind() != Kind.INCREMENTAL);
+    }
+
+    static BackupSpec full(long asOf) {
+        return new BackupSpec("full-" + asOf, CLUSTER, Kind.FULL, 0, asOf, List.of());
+    }
+
+    static BackupSpec withHistory(long from, long asOf) {
+        return new BackupSpec("history-" + from + "-" + asOf, CLUSTER, Kind.FULL_WITH_HISTORY, from, asOf, List.of());
+    }
+
+    static BackupSpec incremental(long from, long asOf) {
+        return new BackupSpec("inc-" + from + "-" + asOf, CLUSTER, Kind.INCREMENTAL, from, asOf, List.of());
+    }
+
+    void backUp(Archive archive, BackupSpec... specs) {
+        for (BackupSpec spec : specs) {
+            archive.publish(spec, export(archive, spec.id(), heldBy(spec)), random);
+        }
+    }
+
+    /** Cuts at random, also inside a key's versions, and packs the pieces into two files in a random order. */
+    List<Piece> export(Archive archive, String id, List<Version> versions) {
+        List<Consumer<DataFileWriter>> stretches = new ArrayList<>();
+        Cursor start = Positions.EDGE;
+        for (int from = 0; from <= versions.size(); ) {
+            int to = from + random.nextInt(versions.size() / 2 + 2);
+            List<Version> part = versions.subList(from, Math.min(to, versions.size()));
+            Cursor end = to > versions.size() ? Positions.EDGE : cutBefore(versions, to, start);
+            if (to > 0) {
+                stretches.add(stretch(start, end, part));
+                start = end;
+            }
+            from = to;
+        }
+        Collections.shuffle(stretches, random);
+        List<DataFileWriter> files = List.of(archive.newFile(id, random), archive.newFile(id, random));
+        stretches.forEach(stretch -> stretch.accept(files.get(random.nextInt(files.size()))));
+        return files.stream()
+                .flatMap(file -> file.upload().stream())
+                .sorted(Comparator.comparing(Piece::start, Positions::compare)
+                        .thenComparing(piece -> !piece.end().equals(piece.start())))
+                .toList();
+    }
+
+    /** A backup of one piece that holds just these versions, whether or not they belong in it. */
+    static Manifest backUpExactly(Archive archive, BackupSpec spec, List<Version> versions) {
+        Random random = new Random(spec.asOf());
+        DataFileWriter file = archive.newFile(spec.id(), random);
+        stretch(Positions.EDGE, Positions.EDGE, versions).accept(file);
+        return archive.publish(spec, file.upload(), random);
+    }
+
+    static List<Version> drain(Iterator<Version> versions) {
+        List<Version> all = new ArrayList<>();
+        versions.forEachRemaining(all::add);
+        return all;
+    }
+
+    static List<Version> restore(Archive archive, @Nullable Long asOf) {
+        return drain(archive.liveKeys(archive.chain(asOf), Span.ALL));
+    }
+
+    private static Consumer<DataFileWriter> stretch(Cursor start, Cursor end, List<Version> versions) {
+        return file -> {
+            versions.forEach(file::add);
+            file.endPiece(start, end);
+        };
+    }
+
+    private Cursor cutBefore(List<Version> versions, int index, Cursor atLeast) {
+        if (index == 0) {
+            return atLeast;
+        }
+        Version last = versions.get(index - 1);
+        boolean betweenKeys =
+                index < versions.size() && !versions.get(index).key().equals(last.key());
+        Cursor cut = betweenKeys && random.nextBoolean()
+                ? Cursor.at(versions.get(index).key())
+                : Positions.justAfter(last);
+        return Positions.compare(cut, atLeast) < 0 ? atLeast : cut;
+    }
+
+    private List<Version> select(long from, long to, boolean withBase) {
+        List<Version> selected = new ArrayList<>();
+        for (List<Version> versions : byKey.values()) {
+            versions.stream()
+                    .filter(version -> withBase && version.timestamp() <= from)
+                    .max(Comparator.comparingLong(Version::timestamp))
+                    .filter(Version::isLive)
+                    .ifPresent(selected::add);
+            versions.stream()
+                    .filter(version -> from < version.timestamp() && version.timestamp() <= to)
+                    .forEach(selected::add);
+        }
+        return selected;
+    }
+}

@@ -1,0 +1,102 @@
+package io.stillframe.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import io.stillframe.storage.Cursor;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Costs that must not grow with the size of a collection. */
+class LargeCollectionTest {
+    private static final int INCREMENTALS = 200;
+
+    private final MemoryDestination destination = new MemoryDestination();
+    private final Archive archive = new Archive(destination, null);
+    private final Random random = new Random(1);
+
+    @Test
+    void withHalfAMillionFilesListingAndFindingAKeyTakeAFewReads() {
+        int count = 500_000;
+        Iterable<Piece> pieces = IntStream.range(0, count)
+                .mapToObj(index -> {
+                    Section absent =
+                            new Section("data/full-1/" + index + ".data", 99, 0, 99, 50, "0".repeat(64), 1, 1_000);
+                    return new Piece(
+                            index == 0 ? Positions.EDGE : Cursor.at(key(index)),
+                            index == count - 1 ? Positions.EDGE : Cursor.at(key(index + 1)),
+                            absent);
+                })
+                .toList();
+        archive.publish(History.full(1), pieces, random);
+        AtomicInteger calls = new AtomicInteger();
+        destination.beforeEachCall((_, _) -> calls.incrementAndGet());
+
+        assertThat(archive.list()).singleElement().extracting(Manifest::files).isEqualTo((long) count);
+        Chain chain = archive.chain(null);
+        assertThatThrownBy(() -> archive.liveKeys(chain, Span.ofPrefix(key(321_000))))
+                .hasMessageContaining("/321000.data is missing");
+
+        assertThat(calls).hasValueLessThan(10);
+        assertThat(archive.slices(chain, Span.ALL, 1_000_000))
+                .hasSize(500)
+                .allMatch(slice -> slice.bytes() == 1_000_000);
+    }
+
+    @Test
+    void slicesAreEvenAndTogetherReadAFileAboutOnce() {
+        List<Version> versions = IntStream.range(0, 40_000)
+                .mapToObj(index -> version(index, 1, 1_000))
+                .toList();
+        History.backUpExactly(archive, History.full(1), versions);
+        Chain chain = archive.chain(null);
+        List<Slice> slices = archive.slices(chain, Span.ALL, 1 << 20);
+        AtomicInteger reads = new AtomicInteger();
+        destination.beforeEachCall((_, name) -> reads.addAndGet(name.endsWith(".data") ? 1 : 0));
+
+        for (Slice slice : slices.subList(0, slices.size() - 1)) {
+            assertThat(History.drain(archive.liveKeys(chain, slice.span())).size())
+                    .isBetween(950, 1_150);
+        }
+
+        // A read is at most 2 MiB, and the file has 40.
+        assertThat(reads).hasValue(slices.size() - 1);
+    }
+
+    @Test
+    void aChainOf200IncrementalsWithHugeValuesRestoresInASmallHeap(@TempDir Path folder) throws Exception {
+        Archive stored = Archive.open(folder.toString(), null);
+        History.backUpExactly(stored, History.full(1), List.of());
+        for (int time = 2; time < 2 + INCREMENTALS; time++) {
+            List<Version> versions =
+                    new ArrayList<>(List.of(new Version(key(0), time, new byte[Limits.VALUE_BYTES_MAX])));
+            for (int index = 1; index < 200; index++) {
+                versions.add(version(index, time, 1_000));
+            }
+            History.backUpExactly(stored, History.incremental(time - 1, time), versions);
+        }
+
+        assertThat(RestoreProcess.run(folder.toString(), Map.of())).contains("keys: 200");
+    }
+
+    private Version version(int index, long timestamp, int valueBytes) {
+        byte[] value = new byte[valueBytes];
+        random.nextBytes(value);
+        return new Version(key(index), timestamp, value);
+    }
+
+    private static Key key(int index) {
+        return Key.of("key" + (10_000_000 + index));
+    }
+}
