@@ -1,5 +1,6 @@
 package io.stillframe.sim;
 
+import io.stillframe.sim.cluster.ClusterScenario;
 import io.stillframe.sim.log.LogScenario;
 import io.stillframe.sim.raft.RaftScenario;
 import java.util.Locale;
@@ -10,7 +11,9 @@ public enum Scenario {
     /** One write-ahead log, against a model. */
     LOG(simulator -> new LogScenario(simulator).run()),
     /** One Raft group on the real log, over a network that loses, repeats and reorders messages. */
-    RAFT(simulator -> new RaftScenario(simulator).run());
+    RAFT(simulator -> new RaftScenario(simulator).run()),
+    /** Whole nodes and clients, with backups and restores. */
+    CLUSTER(simulator -> new ClusterScenario(simulator).run());
 
     private final Consumer<Simulator> story;
 

@@ -9,7 +9,6 @@ import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.protocol.Call;
-import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
@@ -24,11 +23,16 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Backs up and restores while the faults go on, and has every result checked. */
 final class Operator {
     private static final String URI = "/backups";
     private static final Duration POLL = Duration.ofMillis(250);
+
+    /** The only reasons for which a job may be refused or fail. */
+    private static final List<String> EXCUSES =
+            List.of("the destination is unavailable", "the retained history starts");
 
     private final World world;
     private final Simulator simulator;
@@ -65,7 +69,7 @@ final class Operator {
         JobInfo full = start(new JobCalls.CreateBackup(random.nextLong(), URI, null, false, JobCalls.NEWEST, false));
         requireComplete(record(finish(full, false), false, false));
         overwriteRestorable(0);
-        requireComplete(restore(full.asOf(), false));
+        requireComplete(checkRestore(finish(start(restoreTo(full.asOf())), false), full.asOf()));
     }
 
     /** The collection holds the backups that were reported complete, each exact, and no others. */
@@ -85,18 +89,13 @@ final class Operator {
 
     private void backUp(boolean incremental, boolean withHistory) {
         LongConsumer chosen = history.beginNow("A backup", Span.ALL);
-        JobInfo job;
-        try {
-            job = start(
-                    new JobCalls.CreateBackup(random.nextLong(), URI, null, incremental, JobCalls.NEWEST, withHistory));
-        } catch (StillframeException refusal) {
-            require(incremental && refusal.code() == ErrorCode.TOOOLD, "A backup was refused: " + refusal.getMessage());
-            simulator.count("incremental backups refused as too old");
-            return;
-        }
-        JobInfo ended = record(finish(job, true), incremental, withHistory);
-        if (ended.state() == JobState.COMPLETE) {
-            chosen.accept(ended.asOf());
+        JobInfo job = startUnlessExcused(
+                new JobCalls.CreateBackup(random.nextLong(), URI, null, incremental, JobCalls.NEWEST, withHistory));
+        if (job != null) {
+            JobInfo ended = record(finish(job, true), incremental, withHistory);
+            if (ended.state() == JobState.COMPLETE) {
+                chosen.accept(ended.asOf());
+            }
         }
     }
 
@@ -117,12 +116,17 @@ final class Operator {
 
     private void restore(JobInfo backup) {
         overwriteRestorable(0);
-        restore(backup.asOf(), true);
+        JobInfo job = startUnlessExcused(restoreTo(backup.asOf()));
+        if (job != null) {
+            checkRestore(finish(job, true), backup.asOf());
+        }
     }
 
-    private JobInfo restore(long asOf, boolean meddle) {
-        JobInfo job = finish(
-                start(new JobCalls.StartRestore(random.nextLong(), URI, null, asOf, Keyspace.RESTORED_PREFIX)), meddle);
+    private Call<JobInfo> restoreTo(long asOf) {
+        return new JobCalls.StartRestore(random.nextLong(), URI, null, asOf, Keyspace.RESTORED_PREFIX);
+    }
+
+    private JobInfo checkRestore(JobInfo job, long asOf) {
         simulator.count("restores: " + job.state());
         if (job.state() == JobState.COMPLETE) {
             restorable = valuesOf(world.ledger().select(Keyspace.RESTORED, Selection.stateAt(asOf)));
@@ -165,6 +169,22 @@ final class Operator {
         return terminal.call(call);
     }
 
+    private @Nullable JobInfo startUnlessExcused(Call<JobInfo> call) {
+        try {
+            return start(call);
+        } catch (StillframeException refusal) {
+            simulator.count("jobs refused: " + excuseIn(refusal.getMessage()));
+            return null;
+        }
+    }
+
+    private static String excuseIn(String error) {
+        return EXCUSES.stream()
+                .filter(error::contains)
+                .findFirst()
+                .orElseThrow(() -> new AssertionError("A job failed for no good reason: " + error));
+    }
+
     private JobInfo finish(JobInfo started, boolean meddle) {
         long deadline = simulator.nowNanos() + Terminal.PATIENCE.toNanos();
         JobInfo job = started;
@@ -182,7 +202,7 @@ final class Operator {
         JobInfo ended = job;
         simulator.log(() -> "JOB " + ended);
         if (ended.state() == JobState.FAILED) {
-            simulator.count("jobs failed: " + String.valueOf(ended.error()).replaceAll("[0-9]+", "N"));
+            simulator.count("jobs failed: " + excuseIn(String.valueOf(ended.error())));
         }
         return ended;
     }

@@ -1,0 +1,81 @@
+package io.stillframe.sim.cluster;
+
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Key;
+import io.stillframe.sim.Simulator;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Forms a cluster, and runs users, backups, restores and range changes through faults. Then heals it, and judges. */
+public final class ClusterScenario {
+    private static final Duration FAULTY_PERIOD = Duration.ofSeconds(20);
+
+    private final Simulator simulator;
+    private final World world;
+    private final List<Host> hosts;
+    private final Terminal terminal;
+    private final Operator operator;
+    private final ReplicaCheck replicas;
+    private boolean healed;
+
+    public ClusterScenario(Simulator simulator) {
+        this.simulator = simulator;
+        world = World.choose(simulator);
+        simulator.log(world.shape()::toString);
+        hosts = world.shape().hosts().stream()
+                .map(name -> new Host(world, name))
+                .toList();
+        terminal = new Terminal(world);
+        operator = new Operator(world, terminal);
+        replicas = new ReplicaCheck(world, terminal, hosts);
+    }
+
+    public void run() {
+        try {
+            play();
+        } catch (AssertionError fault) {
+            hosts.forEach(Host::logState);
+            simulator.runFor(Duration.ofMillis(20));
+            throw fault;
+        }
+    }
+
+    private void play() {
+        form();
+        List<User> users = IntStream.rangeClosed(1, world.shape().users())
+                .mapToObj(number -> new User(world, "user" + number))
+                .toList();
+        Reshaper reshaper = new Reshaper(world, terminal);
+        Nemesis nemesis = new Nemesis(world, hosts, users);
+        simulator.after(FAULTY_PERIOD.toNanos(), () -> {
+            nemesis.heal();
+            reshaper.stop();
+            users.forEach(User::stop);
+            healed = true;
+        });
+        while (!healed) {
+            operator.doSomething();
+        }
+        simulator.await(
+                "every request to end", Terminal.PATIENCE, () -> users.stream().allMatch(User::isIdle));
+        requireService();
+        operator.checkCollection();
+        world.history().check(Keyspace.CLIENT_SPANS);
+    }
+
+    private void form() {
+        terminal.call(new Admin.Init());
+        world.shape().settings().forEach((name, value) -> terminal.call(new Admin.SetSetting(name, value)));
+        replicas.awaitAgreement();
+        simulator.log(() -> "FORMED");
+    }
+
+    private void requireService() {
+        for (Key key : world.keys().all) {
+            terminal.await("a read of " + key, client -> client.get(key));
+        }
+        replicas.awaitAgreement();
+        operator.requireBackupAndRestoreWork();
+    }
+}

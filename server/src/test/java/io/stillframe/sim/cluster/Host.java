@@ -1,0 +1,94 @@
+package io.stillframe.sim.cluster;
+
+import io.stillframe.node.Node;
+import io.stillframe.node.NodeConfig;
+import io.stillframe.range.Ranges;
+import io.stillframe.sim.SimMachine;
+import io.stillframe.sim.SimProcess;
+import io.stillframe.sim.Simulator;
+import java.time.Duration;
+
+/** A machine that runs a node, and starts it again whenever it ends. */
+final class Host implements NodeConfig.Listener {
+    /** Mostly brief, and now and then long enough for the node's replicas to be rebuilt elsewhere. */
+    private static final Duration DOWNTIME_MAX = Duration.ofSeconds(9);
+
+    final SimMachine machine;
+    final String address;
+
+    private final World world;
+    private final Simulator simulator;
+    private SimDisk disk;
+    private SimProcess process;
+    private Node node;
+    private boolean diskIsOld;
+
+    Host(World world, String name) {
+        this.world = world;
+        simulator = world.simulator();
+        machine = simulator.newMachine(name);
+        address = Shape.address(name);
+        disk = new SimDisk(world);
+        start();
+    }
+
+    SimProcess process() {
+        return process;
+    }
+
+    SimDisk disk() {
+        return disk;
+    }
+
+    void replaceDisk(SimDisk replacement, boolean old) {
+        process.cutPower();
+        disk = replacement;
+        diskIsOld = old;
+    }
+
+    void startIfDown() {
+        if (!process.isAlive()) {
+            start();
+        }
+    }
+
+    /** Logs the node's own account of itself, once the simulation has run on a little. */
+    void logState() {
+        simulator.log(() -> machine + " " + node.describe());
+        Ranges ranges = node.ranges();
+        if (ranges != null) {
+            ranges.replicas()
+                    .thenAccept(all -> all.forEach(replica -> simulator.log(() -> machine + " has " + replica)));
+        }
+    }
+
+    @Override
+    public void onUnusableDisk(String evidence) {
+        simulator.log(() -> machine + " sets its data aside: " + evidence);
+        if (diskIsOld) {
+            simulator.count("old disks noticed");
+            simulator.after(0, () -> replaceDisk(disk.withoutData(), false));
+        } else {
+            simulator.fail(machine + " gave up a sound disk: " + evidence, new IllegalStateException());
+        }
+    }
+
+    @Override
+    public void onCannotRun(String reason) {
+        simulator.fail(machine + " cannot run: " + reason, new IllegalStateException());
+    }
+
+    private void start() {
+        simulator.log(() -> machine + " starts");
+        process = machine.start();
+        process.whenEnded(this::onEnded);
+        node = Node.start(new NodeConfig(
+                process, disk, address, address, world.shape().addresses(), "", _ -> world.destination(), this));
+    }
+
+    private void onEnded(boolean powerLost) {
+        simulator.log(() -> "FAULT " + machine + (powerLost ? " loses power" : " is killed"));
+        disk.onProcessEnded(powerLost);
+        simulator.after(simulator.between(Duration.ofMillis(20), DOWNTIME_MAX), this::startIfDown);
+    }
+}
