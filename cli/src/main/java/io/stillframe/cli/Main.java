@@ -62,6 +62,7 @@ public final class Main {
         commands.put("job", () -> new JobCommands());
         commands.put("schedule", () -> new ScheduleCommands());
         commands.put("fingerprint", () -> new FingerprintCommand());
+        commands.put("workload", () -> new WorkloadCommands());
         commands.put("cert", () -> new CertCommands());
         commands.put("completion", () -> new CompletionCommand());
         return commands;

@@ -152,7 +152,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
      * can leave at once is kept.
      */
     private Reply affordable(Operation operation, ReplyQueue.Slot slot, Reply reply) {
-        if (!(operation instanceof Operation.Read) || reply.heldBytes() <= SMALL_REPLY_BYTES) {
+        if (!(operation instanceof Operation.Read) || Reply.heldBytes(reply) <= SMALL_REPLY_BYTES) {
             return reply;
         }
         reportHeldBytes();

@@ -35,10 +35,10 @@ sealed interface Reply {
     record Pairs(List<Reply> items) implements Reply {}
 
     /** About how much memory the reply takes. */
-    default long heldBytes() {
+    static long heldBytes(Reply reply) {
         long overheadBytes = 32;
         return overheadBytes
-                + switch (this) {
+                + switch (reply) {
                     case Bulk(byte[] bytes) -> bytes.length;
                     case Array(List<Reply> items) ->
                         items.stream().mapToLong(Reply::heldBytes).sum();

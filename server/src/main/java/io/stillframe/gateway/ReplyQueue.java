@@ -42,7 +42,7 @@ final class ReplyQueue {
     }
 
     void fill(Slot slot, Reply reply) {
-        long bytes = reply.heldBytes();
+        long bytes = Reply.heldBytes(reply);
         slot.reply = reply;
         slot.heldBytes += bytes;
         heldBytes += bytes;

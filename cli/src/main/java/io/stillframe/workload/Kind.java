@@ -1,0 +1,32 @@
+package io.stillframe.workload;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** What an operation does. */
+public enum Kind {
+    GET(false),
+    /** A get of a key that lies between two real ones. */
+    ABSENT(false),
+    MULTIGET(false),
+    SCAN(false),
+    /** A get as of a second or two ago. */
+    ASOF(false),
+    PUT(true),
+    /** A get, then a put on the condition that the key has not changed. Both are timed together. */
+    CONDITIONAL(true),
+    /** Moves an amount between two counters of one group. */
+    TRANSFER(true),
+    INCREMENT(true);
+
+    final boolean writes;
+
+    Kind(boolean writes) {
+        this.writes = writes;
+    }
+
+    @JsonValue
+    public String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}
