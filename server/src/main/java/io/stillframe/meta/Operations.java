@@ -73,11 +73,11 @@ final class Operations {
                 persist(QUICK_TIMEOUT, () -> members.isLive(node), () -> stepLease(id, node));
             case Move.Relocate(List<Integer> voters, boolean _) ->
                 persist(COPY_TIMEOUT, () -> canReach(id, voters), () -> stepRelocate(id, voters));
-            case Move.MergeLeft(List<Integer> voters) ->
+            case Move.MergeLeft _ ->
                 persist(
                         COPY_TIMEOUT,
-                        () -> canReach(id, voters),
-                        () -> stepMerge(state.span().start(), voters));
+                        () -> canMerge(state),
+                        () -> stepMerge(id, state.span().start()));
         };
     }
 
@@ -96,6 +96,16 @@ final class Operations {
         return state == null
                 || (members.isLive(state.leader())
                         && voters.stream().allMatch(node -> state.voters().contains(node) || members.isLive(node)));
+    }
+
+    /** A merge that waited for a dead node would keep placement from repairing the range. */
+    private boolean canMerge(RangeState right) {
+        RangeState left = directory.endingAt(right.span().start());
+        return left == null || (allLive(left.voters()) && canReach(right.id(), left.voters()));
+    }
+
+    private boolean allLive(List<Integer> nodes) {
+        return nodes.stream().allMatch(members::isLive);
     }
 
     private CompletableFuture<Void> stepSplit(Key key, boolean pinned) {
@@ -118,19 +128,23 @@ final class Operations {
                 : change(state, new RangeChange.MoveLease(node)).thenCompose(_ -> stepLease(rangeId, node));
     }
 
-    private CompletableFuture<Void> stepMerge(Key boundary, List<Integer> voters) {
+    /** The right range follows the left one wherever placement takes that, so the two never fight over it. */
+    private CompletableFuture<Void> stepMerge(long rightId, Key boundary) {
         RangeState left = directory.endingAt(boundary);
         RangeState right = directory.at(boundary);
-        if (right != null && !right.span().start().equals(boundary)) {
+        // Another id means that the merge happened, even if the boundary has since been made again.
+        if (right != null && right.id() != rightId) {
             return done();
         }
         if (left == null || right == null) {
             return notYet("the directory does not know both ranges at " + boundary);
         }
-        return stepRelocate(right.id(), voters)
-                .thenCompose(_ -> stepRelocate(left.id(), voters))
+        if (!allLive(left.voters())) {
+            return notYet("a merge needs every replica of range " + left.id() + " to be up");
+        }
+        return stepRelocate(rightId, left.voters())
                 .thenCompose(_ -> change(left, new RangeChange.Merge(boundary)))
-                .thenCompose(_ -> stepMerge(boundary, voters));
+                .thenCompose(_ -> stepMerge(rightId, boundary));
     }
 
     /** Adds a voter before it removes one, so that the range never has fewer copies than it should. */
@@ -140,13 +154,14 @@ final class Operations {
         List<Integer> missing = without(target, state.range().members());
         List<Integer> surplus = without(state.voters(), target);
         List<Integer> strayLearners = without(learners, target);
+        int votersMin = Math.max(target.size(), cluster.settings().get(Setting.REPLICATION_FACTOR));
         RangeChange next;
         if (!strayLearners.isEmpty()) {
-            next = new RangeChange.RemoveReplica(strayLearners.getFirst());
+            next = new RangeChange.RemoveReplica(strayLearners.getFirst(), 0);
         } else if (!learners.isEmpty()) {
             return notYet("node " + learners.getFirst() + " is still receiving range " + rangeId);
-        } else if (state.voters().size() > target.size()) {
-            next = shed(state, surplus, target);
+        } else if (state.voters().size() > votersMin) {
+            next = shed(state, surplus, target, votersMin);
         } else if (!missing.isEmpty()) {
             next = new RangeChange.AddReplica(missing.getFirst());
         } else {
@@ -156,11 +171,11 @@ final class Operations {
     }
 
     /** Removes a voter that is down if there is one, and the leader last, once its lease has moved. */
-    private RangeChange shed(RangeState state, List<Integer> surplus, List<Integer> target) {
+    private RangeChange shed(RangeState state, List<Integer> surplus, List<Integer> target, int votersMin) {
         int leaver = Collections.min(
                 surplus, Comparator.comparing(members::isLive).thenComparing(node -> node == state.leader()));
         if (leaver != state.leader()) {
-            return new RangeChange.RemoveReplica(leaver);
+            return new RangeChange.RemoveReplica(leaver, votersMin);
         }
         Comparator<Integer> readiest = Comparator.<Integer, Boolean>comparing(
                         node -> !members.figures(node).takesLeases())

@@ -18,6 +18,10 @@ public sealed interface RangeChange {
     /** Adds a learner. The leader copies the data to it, and makes it a voter once it has caught up. */
     record AddReplica(int node) implements RangeChange {}
 
-    /** Removes a voter or a learner other than the leader, unless that would leave no live majority. */
-    record RemoveReplica(int node) implements RangeChange {}
+    /**
+     * Removes a voter or a learner other than the leader, unless that would leave no live majority.
+     *
+     * @param votersMin the fewest voters to leave; the caller may not know of a removal that has just happened
+     */
+    record RemoveReplica(int node, int votersMin) implements RangeChange {}
 }

@@ -74,7 +74,7 @@ final class RangeChanger implements Waiter {
             case RangeChange.Merge(Key boundary) -> range.span().contains(boundary) && !boundary.equals(replica.start);
             case RangeChange.MoveLease(int target) -> replica.raft.leader() == target;
             case RangeChange.AddReplica(int target) -> range.hasMember(target);
-            case RangeChange.RemoveReplica(int target) -> !range.hasMember(target);
+            case RangeChange.RemoveReplica(int target, int _) -> !range.hasMember(target);
         };
     }
 
@@ -98,7 +98,7 @@ final class RangeChanger implements Waiter {
                 replica.proposeMembers(replica.raft.members().withLearner(target));
                 proposed = true;
             }
-            case RangeChange.RemoveReplica(int target) -> remove(replica, leadership, target);
+            case RangeChange.RemoveReplica(int target, int votersMin) -> remove(replica, leadership, target, votersMin);
         }
     }
 
@@ -152,10 +152,12 @@ final class RangeChanger implements Waiter {
         }
     }
 
-    private void remove(Replica replica, Leadership leadership, int target) {
+    private void remove(Replica replica, Leadership leadership, int target, int votersMin) {
         Membership rest = replica.raft.members().without(target);
         if (target == node.self) {
             fail(UNAVAILABLE, "node %d leads range %d; move the lease first".formatted(target, replica.id));
+        } else if (rest.voters().size() < votersMin) {
+            fail(UNAVAILABLE, "without node %d, range %d would have too few voters".formatted(target, replica.id));
         } else if (rest.voters().stream().filter(leadership::isCaughtUp).count() < rest.majority()) {
             failSoon("without node %d, range %d would have no live majority".formatted(target, replica.id));
         } else {

@@ -41,7 +41,7 @@ class SealTest {
     void aRemovedReplicaRefusesToExportAndFreesItsKeys() {
         long timestamp = cluster.put("k", "v");
         cluster.addVoter("k", 4);
-        cluster.change("k", new RangeChange.RemoveReplica(2));
+        cluster.change("k", new RangeChange.RemoveReplica(2, 1));
         cluster.await(
                 "the keys to go",
                 () -> !cluster.node(2).store.latest(Key.of("k")).isLive());
@@ -54,7 +54,7 @@ class SealTest {
     void aRemovedReplicaCanComeBack() {
         cluster.addVoter("k", 4);
         cluster.cutOff(2);
-        cluster.change("k", new RangeChange.RemoveReplica(2));
+        cluster.change("k", new RangeChange.RemoveReplica(2, 1));
         long timestamp = cluster.put("k", "while away");
         cluster.heal();
         cluster.addVoter("k", 2);

@@ -68,6 +68,7 @@ public final class ClusterScenario {
         terminal.call(new Admin.Init());
         world.shape().settings().forEach((name, value) -> terminal.call(new Admin.SetSetting(name, value)));
         replicas.awaitAgreement();
+        replicas.watchVoters();
         simulator.log(() -> "FORMED");
     }
 

@@ -2,11 +2,14 @@ package io.stillframe.sim.cluster;
 
 import io.stillframe.node.Node;
 import io.stillframe.node.NodeConfig;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Route;
 import io.stillframe.range.Ranges;
 import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** A machine that runs a node, and starts it again whenever it ends. */
 final class Host implements NodeConfig.Listener {
@@ -50,6 +53,13 @@ final class Host implements NodeConfig.Listener {
         if (!process.isAlive()) {
             start();
         }
+    }
+
+    /** What the node's own replica, if it has one, says of a key's range. */
+    @Nullable
+    Route route(Key key) {
+        Ranges ranges = node.ranges();
+        return ranges == null ? null : ranges.route(key);
     }
 
     /** Logs the node's own account of itself, once the simulation has run on a little. */
