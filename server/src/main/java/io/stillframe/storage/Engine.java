@@ -25,7 +25,7 @@ interface Engine extends AutoCloseable {
     /** Gives back the space of rows deleted within the bounds. It may take long. */
     void compact(Table table, Bounds bounds);
 
-    /** About how many bytes the rows within all these bounds take before compression. */
+    /** About how many bytes the rows within all these bounds take before compression. Deleted ones may count. */
     long estimateBytes(Table table, List<Bounds> bounds);
 
     @Override
@@ -59,9 +59,6 @@ interface Engine extends AutoCloseable {
     /** A way to read the tables. */
     interface View extends AutoCloseable {
         byte @Nullable [] get(Table table, byte[] row);
-
-        /** Looks up many rows for background work, bypassing the cache. */
-        List<byte @Nullable []> getAll(Table table, List<byte[]> rows);
 
         Scanner scan(Table table, Bounds bounds, Caching caching);
 

@@ -1,8 +1,11 @@
 package io.stillframe.storage;
 
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,19 +52,51 @@ record FoldStep(List<Survivor> survivors, long dropped, byte @Nullable [] next) 
     }
 
     private static List<Survivor> lookUp(Engine.View view, LatestCache cache, List<Version> newest) {
-        List<byte[]> rows =
-                newest.stream().map(version -> Rows.of(version.key())).toList();
-        List<byte @Nullable []> bases = view.getAll(Table.BASE, rows);
-        long[] tickets = newest.stream()
-                .mapToLong(version -> cache.ticket(version.key()))
-                .toArray();
-        List<byte @Nullable []> heads = view.getAll(Table.HEAD, rows);
+        if (newest.isEmpty()) {
+            return List.of();
+        }
+        long[] tickets = newest.stream().mapToLong(version -> cache.ticket(version.key())).toArray();
+        Engine.Bounds bounds = Rows.bounds(Rows.MAIN_SECTION, new Span(newest.getFirst().key(), newest.getLast().key().next()));
         List<Survivor> survivors = new ArrayList<>(newest.size());
-        for (int i = 0; i < newest.size(); i++) {
-            Version version = newest.get(i);
-            boolean wasHead = Head.pointsAt(heads.get(i), version.timestamp());
-            survivors.add(new Survivor(version, rows.get(i), bases.get(i) != null, wasHead, tickets[i]));
+        try (Finder base = new Finder(view, Table.BASE, bounds);
+                Finder heads = new Finder(view, Table.HEAD, bounds)) {
+            for (Version version : newest) {
+                byte[] keyRow = Rows.of(version.key());
+                boolean wasHead = Head.pointsAt(heads.find(keyRow), version.timestamp());
+                survivors.add(new Survivor(version, keyRow, base.find(keyRow) != null, wasHead, tickets[survivors.size()]));
+            }
         }
         return survivors;
+    }
+
+    /** Finds rows in rising order. Separate lookups that bypass the cache would read the same blocks again and again. */
+    private static final class Finder implements AutoCloseable {
+        private final Engine.Scanner scanner;
+        private byte @Nullable [] row;
+
+        Finder(Engine.View view, Table table, Engine.Bounds bounds) {
+            scanner = view.scan(table, bounds, Engine.Caching.BYPASS);
+            row = scanner.seekAtOrAfter(bounds.start());
+        }
+
+        @Nullable
+        ByteBuffer find(byte[] wanted) {
+            if (isBefore(wanted)) {
+                row = scanner.next();
+            }
+            if (isBefore(wanted)) {
+                row = scanner.seekAtOrAfter(wanted);
+            }
+            return Arrays.equals(row, wanted) ? scanner.value() : null;
+        }
+
+        @Override
+        public void close() {
+            scanner.close();
+        }
+
+        private boolean isBefore(byte[] wanted) {
+            return row != null && Arrays.compareUnsigned(row, wanted) < 0;
+        }
     }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * here too, which saves a reader the second lookup.
  */
 record Head(long timestamp, long bucket, @Nullable Version copy) {
-    private static final int COPIED_BYTES_MAX = Integer.getInteger("copied", 32);
+    private static final int COPIED_BYTES_MAX = 32;
     private static final int HEADER_BYTES = 2 * Long.BYTES + 1;
     private static final byte DELETED = 0;
     private static final byte COPIED = 1;
@@ -35,7 +35,7 @@ record Head(long timestamp, long bucket, @Nullable Version copy) {
         return new Head(timestamp, bucket, copy);
     }
 
-    static boolean pointsAt(byte @Nullable [] stored, long timestamp) {
-        return stored != null && ByteBuffer.wrap(stored).getLong() == timestamp;
+    static boolean pointsAt(@Nullable ByteBuffer stored, long timestamp) {
+        return stored != null && stored.getLong() == timestamp;
     }
 }

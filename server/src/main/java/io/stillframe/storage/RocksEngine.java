@@ -44,7 +44,7 @@ final class RocksEngine implements Engine {
         boolean create = holdsNoData(directory);
         RocksTuning tuning = new RocksTuning(memoryBytes);
         List<ColumnFamilyDescriptor> descriptors = Arrays.stream(Table.values())
-                .map(table -> new ColumnFamilyDescriptor(familyName(table), tuning.table()))
+                .map(table -> new ColumnFamilyDescriptor(familyName(table), tuning.table(table)))
                 .toList();
         List<ColumnFamilyHandle> families = new ArrayList<>();
         try {

@@ -28,8 +28,16 @@ final class RocksTuning implements AutoCloseable {
     private static final long RATE_REFILL_MICROS = 10_000;
     private static final long BYTES_PER_SYNC = MIB;
 
+    /** Larger blocks make exports cheaper. Heads are small and only looked up, so theirs stay small. */
+    private static final long BLOCK_BYTES = 8 << 10;
+
+    private static final long HEAD_BLOCK_BYTES = 4 << 10;
+
     /** A file is compacted once any window of this many rows, or the file as a whole, is half deletions. */
     private static final long DELETION_WINDOW_ROWS = 16_384;
+
+    /** Reads slow down with the range deletions in a write buffer. The system table has many, but is seldom read. */
+    private static final int RANGE_DELETIONS_MAX = 4096;
 
     private final List<AbstractNativeReference> owned = new ArrayList<>();
     private final long writeBufferBytes;
@@ -60,20 +68,20 @@ final class RocksTuning implements AutoCloseable {
                 .setStatsDumpPeriodSec(0);
     }
 
-    ColumnFamilyOptions table() {
+    ColumnFamilyOptions table(Table table) {
         // Only the combined Options class can take a collector.
         Options withCollector = own(new Options());
         withCollector.setTablePropertiesCollectorFactory(
                 List.of(own(TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
                         DELETION_WINDOW_ROWS, DELETION_WINDOW_ROWS / 2, 0.5))));
         return own(new ColumnFamilyOptions(withCollector))
-                .setTableFormatConfig(format())
+                .setTableFormatConfig(format(table))
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setWriteBufferSize(writeBufferBytes)
                 .setMaxWriteBufferNumber(6)
                 .setMemtablePrefixBloomSizeRatio(0.02)
                 .setMemtableWholeKeyFiltering(true)
-                .setMemtableMaxRangeDeletions(4096)
+                .setMemtableMaxRangeDeletions(table == Table.SYSTEM ? 0 : RANGE_DELETIONS_MAX)
                 .setLevelCompactionDynamicLevelBytes(true)
                 .setLevel0SlowdownWritesTrigger(48)
                 .setLevel0StopWritesTrigger(96);
@@ -85,9 +93,9 @@ final class RocksTuning implements AutoCloseable {
     }
 
     /** Indexes and filters are partitioned and live in the cache, so memory does not grow with the data. */
-    private BlockBasedTableConfig format() {
+    private BlockBasedTableConfig format(Table table) {
         return new BlockBasedTableConfig()
-                .setBlockCache(blockCache)
+                .setBlockCache(blockCache).setBlockSize(table == Table.HEAD ? HEAD_BLOCK_BYTES : BLOCK_BYTES)
                 .setFilterPolicy(own(new BloomFilter(10)))
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)

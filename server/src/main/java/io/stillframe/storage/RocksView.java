@@ -1,7 +1,5 @@
 package io.stillframe.storage;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -42,24 +40,10 @@ final class RocksView implements Engine.View {
     }
 
     @Override
-    public List<byte @Nullable []> getAll(Table table, List<byte[]> rows) {
-        checkOpen();
-        List<byte @Nullable []> values = new ArrayList<>(rows.size());
-        try (ReadOptions options = newOptions(Engine.Caching.BYPASS)) {
-            // Not multiGetAsList: it answers null for a row that it failed to read, just as for a missing one.
-            handle.run(database -> {
-                for (byte[] row : rows) {
-                    values.add(database.get(handle.family(table), options, row));
-                }
-            });
-        }
-        return values;
-    }
-
-    @Override
     public Engine.Scanner scan(Table table, Engine.Bounds bounds, Engine.Caching caching) {
         checkOpen();
-        return new RocksScanner(handle, table, bounds, newOptions(caching));
+        ReadOptions options = new ReadOptions().setSnapshot(snapshot).setFillCache(caching == Engine.Caching.FILL);
+        return new RocksScanner(handle, table, bounds, options);
     }
 
     @Override
@@ -69,10 +53,6 @@ final class RocksView implements Engine.View {
             pointOptions.close();
             unpin.run();
         }
-    }
-
-    private ReadOptions newOptions(Engine.Caching caching) {
-        return new ReadOptions().setSnapshot(snapshot).setFillCache(caching == Engine.Caching.FILL);
     }
 
     private void checkOpen() {

@@ -51,7 +51,7 @@ final class SpanSizes {
                 Key between = between(low, high);
                 Key candidate =
                         outermostKeys(view, new Span(between, high.next())).first();
-                long excess = estimateBytes(span.withEnd(candidate)) - total / 2;
+                long excess = (estimateBytes(span.withEnd(candidate)) - estimateBytes(span.withStart(candidate))) / 2;
                 if (Math.abs(excess) < bestError) {
                     best = candidate;
                     bestError = Math.abs(excess);

@@ -47,7 +47,10 @@ public interface Store extends AutoCloseable {
     /** Versions that GC has deleted since the store was opened. */
     long collectedVersions();
 
-    /** About how many key and value bytes the span holds, history included. */
+    /**
+     * About how many key and value bytes the span holds, history included. What is not yet flushed is sampled, and may
+     * be off by a factor of two.
+     */
     long estimateBytes(Span span);
 
     /** A key that divides the span's bytes about evenly, or null if there is none. */

@@ -3,17 +3,23 @@ package io.stillframe.storage;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Turns batches and steps of a fold into engine writes. Only the writer's thread uses it. */
 final class StoreWriter {
+    /** Spans cleared beyond this many are left to the engine's own compactions. */
+    private static final int CLEARED_SPANS_MAX = 1024;
+
     private final Engine engine;
     private final Buckets buckets;
     private final GcThreshold threshold;
     private final LatestCache cache;
 
+    private final List<Span> clearedSpans = new ArrayList<>();
     private long clears;
     private long drops;
 
@@ -68,6 +74,13 @@ final class StoreWriter {
         return clears + drops;
     }
 
+    /** The spans cleared since the last call. */
+    List<Span> takeClearedSpans() {
+        List<Span> taken = List.copyOf(clearedSpans);
+        clearedSpans.clear();
+        return taken;
+    }
+
     long foldableBuckets() {
         return buckets.list().stream()
                 .takeWhile(bucket -> bucket.last() <= threshold.get())
@@ -107,9 +120,11 @@ final class StoreWriter {
     /** Reads the head again only if the key may just have been written, when it is in memory. */
     private boolean isStillHead(FoldStep.Survivor survivor) {
         Version version = survivor.version();
-        return survivor.wasHead()
-                && (cache.ticket(version.key()) == survivor.ticket()
-                        || Head.pointsAt(engine.live().get(Table.HEAD, survivor.keyRow()), version.timestamp()));
+        if (!survivor.wasHead() || cache.ticket(version.key()) == survivor.ticket()) {
+            return survivor.wasHead();
+        }
+        byte[] head = engine.live().get(Table.HEAD, survivor.keyRow());
+        return head != null && Head.pointsAt(ByteBuffer.wrap(head), version.timestamp());
     }
 
     private void put(Engine.Writes writes, Version version, boolean isNewest) {
@@ -123,6 +138,9 @@ final class StoreWriter {
 
     private void clear(Engine.Writes writes, Span span) {
         clears++;
+        if (clearedSpans.size() < CLEARED_SPANS_MAX) {
+            clearedSpans.add(span);
+        }
         writes.deleteRange(Table.BASE, Rows.bounds(Rows.MAIN_SECTION, span));
         writes.deleteRange(Table.HEAD, Rows.bounds(Rows.MAIN_SECTION, span));
         for (Bucket bucket : buckets.list()) {

@@ -122,11 +122,6 @@ final class MemoryEngine implements Engine {
         }
 
         @Override
-        public List<byte[]> getAll(Table table, List<byte[]> rows) {
-            return rows.stream().map(row -> get(table, row)).toList();
-        }
-
-        @Override
         public Scanner scan(Table table, Bounds bounds, Caching caching) {
             return new MemoryScanner(root(table), bounds);
         }

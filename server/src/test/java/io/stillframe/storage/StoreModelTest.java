@@ -197,9 +197,7 @@ class StoreModelTest {
             if (random.nextInt(5) == 0) {
                 return null;
             }
-            byte[] value = new byte[random.nextInt(40) == 0 ? 60_000 : random.nextInt(4) * 30];
-            random.nextBytes(value);
-            return value;
+            return TestStore.noise(random, random.nextInt(40) == 0 ? 60_000 : random.nextInt(4) * 30);
         }
     }
 }

@@ -3,6 +3,7 @@ package io.stillframe.storage;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -54,6 +55,16 @@ final class TestStore implements AutoCloseable {
 
     static Key key(int number) {
         return Key.of("key-%08d".formatted(number));
+    }
+
+    static long bytesOnDisk(Path directory) {
+        return Stream.of(directory.toFile().listFiles()).mapToLong(File::length).sum();
+    }
+
+    static byte[] noise(RandomGenerator random, int length) {
+        byte[] bytes = new byte[length];
+        random.nextBytes(bytes);
+        return bytes;
     }
 
     void open() {

@@ -1,0 +1,80 @@
+package io.stillframe.storage;
+
+import static io.stillframe.storage.TestStore.key;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Version;
+import io.stillframe.storage.TestStore.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class PagingTest {
+    private static final long SECOND = 1_000_000_000;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @ParameterizedTest
+    @EnumSource
+    void aLongRunOfDeletesGivesEmptyPagesThatAreChargedAndGoOn(Kind kind) {
+        try (TestStore subject = new TestStore(kind)) {
+            Version survivor = new Version(key(5000), 1, new byte[100]);
+            subject.put(IntStream.rangeClosed(0, 5000).mapToObj(number -> new Version(key(number), 1, new byte[100])).toList());
+            subject.put(IntStream.range(0, 5000).mapToObj(number -> new Version(key(number), 2, null)).toList());
+
+            for (PageLimits limits : List.of(new PageLimits(500, 10_000), new PageLimits(1 << 20, 1))) {
+                List<Page> pages = subject.pages(Selection.stateAt(2), limits);
+
+                assertThat(pages).hasSizeGreaterThan(10).allMatch(page -> page.scannedBytes() > 0);
+                assertThat(TestStore.versions(pages)).containsExactly(survivor);
+            }
+        }
+    }
+
+    @Test
+    void oneKeysHistoryResumesOnAnotherReplicaThatHasFoldedMore() {
+        List<Version> history = LongStream.rangeClosed(1, 500).mapToObj(i -> new Version(key(0), i * SECOND, TestStore.noise(random, 100))).toList();
+        Selection selection = Selection.history(100 * SECOND, 400 * SECOND);
+        try (TestStore unfolded = new TestStore(Kind.MEMORY);
+                TestStore folded = new TestStore(Kind.ROCKS)) {
+            unfolded.put(history);
+            folded.store.setRetentionNanos(2 * SECOND);
+            folded.put(history);
+            folded.collectThrough(selection.from());
+
+            List<Page> pages = new ArrayList<>();
+            for (Cursor cursor = Cursor.at(Key.EMPTY); cursor != null; cursor = pages.getLast().resume()) {
+                try (Store.Snapshot snapshot = (pages.size() % 2 == 0 ? folded : unfolded).store.snapshot()) {
+                    pages.add(snapshot.read(cursor, Key.EMPTY, selection, new PageLimits(300, 1000)));
+                }
+            }
+
+            assertThat(pages).hasSizeGreaterThan(100);
+            assertThat(TestStore.versions(pages)).isEqualTo(history.subList(99, 400));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theLargestKeyAndValueComeBackWholeBeforeAndAfterAFold(Kind kind) {
+        Version large = new Version(Key.of(new byte[Limits.KEY_BYTES_MAX]), 1, TestStore.noise(random, Limits.VALUE_BYTES_MAX));
+        Version empty = new Version(key(0), 1, new byte[0]);
+        try (TestStore subject = new TestStore(kind)) {
+            subject.put(List.of(large, empty));
+            for (long threshold = 0; threshold <= 1; threshold++) {
+                subject.collectThrough(threshold);
+
+                assertThat(subject.read(Selection.stateAt(1))).containsExactly(large, empty);
+                assertThat(subject.store.latest(large.key())).isEqualTo(large);
+                assertThat(subject.store.latest(empty.key())).isEqualTo(empty);
+            }
+        }
+    }
+}

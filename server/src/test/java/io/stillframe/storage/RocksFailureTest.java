@@ -1,0 +1,162 @@
+package io.stillframe.storage;
+
+import static io.stillframe.storage.TestStore.key;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import io.stillframe.storage.TestStore.Kind;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksFailureTest {
+    private static final int KEYS = 2000;
+
+    @Test
+    void aDamagedBlockFailsReadsAndStopsGcInsteadOfLookingEmpty() throws IOException {
+        try (TestStore subject = loadedAndClosed()) {
+            try (RandomAccessFile file = new RandomAccessFile(largestFile(subject.directory).toFile(), "rw")) {
+                file.seek(file.length() / 2);
+                file.write(new byte[64]);
+            }
+            subject.open();
+
+            assertThatThrownBy(() -> subject.read(Selection.stateAt(1))).isInstanceOf(DamagedStoreException.class);
+            assertThatThrownBy(() -> IntStream.range(0, KEYS).forEach(number -> assertThat(subject.store.latest(key(number)).isLive()).isTrue()))
+                    .isInstanceOf(DamagedStoreException.class);
+            assertThatThrownBy(() -> subject.collectThrough(1)).hasCauseInstanceOf(DamagedStoreException.class);
+        }
+    }
+
+    @Test
+    void aMissingTableFileIsDamage() throws IOException {
+        try (TestStore subject = loadedAndClosed()) {
+            Files.delete(largestFile(subject.directory));
+
+            assertThatThrownBy(subject::open).isInstanceOf(DamagedStoreException.class);
+        }
+    }
+
+    @Test
+    void aLostIndexIsDamageAndTheTablesAreLeftAlone() throws IOException {
+        try (TestStore subject = loadedAndClosed()) {
+            Path table = largestFile(subject.directory);
+            Files.delete(subject.directory.resolve("CURRENT"));
+
+            assertThatThrownBy(subject::open).isInstanceOf(DamagedStoreException.class);
+            assertThat(table).exists();
+        }
+    }
+
+    @Test
+    void aDirectoryInUseIsADiskFailureAndNotDamage() {
+        try (TestStore subject = new TestStore(Kind.ROCKS)) {
+            assertThatThrownBy(subject::open).isInstanceOf(DiskFailureException.class);
+        }
+    }
+
+    @Test
+    void aClosedStoreRefusesCallsInsteadOfCrashingTheProcess() {
+        try (TestStore subject = loadedAndClosed()) {
+            assertThatThrownBy(() -> subject.store.latest(key(0))).hasMessageContaining("closed");
+            assertThatThrownBy(subject.store::snapshot).hasMessageContaining("closed");
+            assertThatThrownBy(subject.store::flush).hasMessageContaining("closed");
+        }
+    }
+
+    @Test
+    void aKilledProcessLeavesWholeBatchesAndOneCopyOfTheLibrary(@TempDir Path directory, @TempDir Path temporary) throws Exception {
+        for (int kill = 0; kill < 2; kill++) {
+            long flushed = writeUntilKilled(directory, temporary);
+
+            ManualRuntime runtime = new ManualRuntime();
+            try (Store store = Stores.open(directory, 8 << 20, runtime, runtime, runtime);
+                    Store.Snapshot snapshot = store.snapshot()) {
+                List<Long> applied = new ArrayList<>();
+                snapshot.forEachSystem(Span.ALL, (_, value) -> applied.add(ByteBuffer.wrap(value).getLong()));
+                long last = applied.getFirst();
+                assertThat(last).isGreaterThanOrEqualTo(flushed);
+                assertThat(TestStore.versions(TestStore.pages(snapshot, Span.ALL, Selection.stateAt(Long.MAX_VALUE), TestStore.EXPORT_PAGE)))
+                        .hasSize(KEYS)
+                        .allMatch(version -> version.timestamp() == last && version.equals(store.latest(version.key())));
+            }
+        }
+        try (Stream<Path> files = Files.walk(temporary)) {
+            assertThat(files.filter(Files::isRegularFile)).hasSize(1);
+        }
+    }
+
+    /** Returns the last timestamp that the process reported as flushed. */
+    private static long writeUntilKilled(Path directory, Path temporary) throws IOException, InterruptedException {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-Djava.io.tmpdir=" + temporary,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        EndlessWriter.class.getName(),
+                        directory.toString())
+                .redirectErrorStream(true)
+                .start();
+        try (BufferedReader lines = process.inputReader()) {
+            return lines.lines().limit(40).mapToLong(Long::parseLong).max().orElseThrow();
+        } finally {
+            process.destroyForcibly().waitFor();
+        }
+    }
+
+    private static TestStore loadedAndClosed() {
+        SplittableRandom random = new SplittableRandom(1);
+        TestStore subject = new TestStore(Kind.ROCKS);
+        subject.put(IntStream.range(0, KEYS).mapToObj(number -> new Version(key(number), 1, TestStore.noise(random, 500))).toList());
+        subject.store.flush();
+        subject.store.close();
+        return subject;
+    }
+
+    private static Path largestFile(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow();
+        }
+    }
+
+    /** Rewrites every key in each batch, with GC at work and write buffers so small that they flush by themselves. */
+    static final class EndlessWriter {
+        private EndlessWriter() {}
+
+        public static void main(String[] args) {
+            ManualRuntime runtime = new ManualRuntime();
+            Store store = Stores.open(Path.of(args[0]), 8 << 20, runtime, runtime, runtime);
+            long flushed = 0;
+            // Printing fails once the test is gone.
+            for (long timestamp = store.latest(key(0)).timestamp() + 1; !System.out.checkError(); timestamp++) {
+                Store.Batch batch = store.batch();
+                for (int number = 0; number < KEYS; number++) {
+                    batch.put(new Version(key(number), timestamp, new byte[100]));
+                }
+                batch.putSystem(key(0), ByteBuffer.allocate(Long.BYTES).putLong(timestamp).array());
+                batch.commit();
+                if (timestamp % 17 == 0) {
+                    store.flush();
+                    flushed = timestamp;
+                }
+                store.raiseGcThreshold(timestamp - 1);
+                runtime.runTasks(20);
+                System.out.println(flushed);
+            }
+        }
+    }
+}
