@@ -46,6 +46,10 @@ final class BucketPolicy {
         this.storeBytes = storeBytes;
     }
 
+    long storeBytes() {
+        return storeBytes;
+    }
+
     void expectBackup() {
         backupExpected = true;
     }

@@ -2,6 +2,7 @@ package io.stillframe.storage;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * Garbage collection: folds each bucket that lies below the threshold into the base, oldest first. A worker reads one
@@ -14,16 +15,26 @@ final class Collector {
     /** With more buckets than this waiting, GC is falling behind the writes and no longer rests between steps. */
     private static final int BACKLOG_BUCKETS = 2;
 
+    /**
+     * A fold reads the base only to count the versions that it replaces. In a store this large that may be a disk read
+     * for each key, so when GC is behind, it counts from a sample.
+     */
+    private static final long COLD_STORE_BYTES = 16L << 30;
+
+    private static final int SAMPLING_STRIDE = 32;
+
     private final Engine engine;
     private final StoreWriter writer;
     private final LatestCache cache;
+    private final LongSupplier storeBytes;
     private final Background background;
     private final AtomicLong collectedVersions = new AtomicLong();
 
-    Collector(Engine engine, StoreWriter writer, LatestCache cache, Background background) {
+    Collector(Engine engine, StoreWriter writer, LatestCache cache, LongSupplier storeBytes, Background background) {
         this.engine = engine;
         this.writer = writer;
         this.cache = cache;
+        this.storeBytes = storeBytes;
         this.background = background;
     }
 
@@ -42,12 +53,17 @@ final class Collector {
             return;
         }
         long clearsBefore = writer.clears();
+        int countStride = isBehind() && storeBytes.getAsLong() > COLD_STORE_BYTES ? SAMPLING_STRIDE : 1;
         background.onWorker(() -> {
             long startedAt = background.nanoTime();
-            FoldStep step = FoldStep.read(engine.live(), cache, fold);
+            FoldStep step = FoldStep.read(engine.live(), cache, fold, countStride);
             Duration work = Duration.ofNanos(background.nanoTime() - startedAt);
             background.onWriter(() -> finishStep(step, clearsBefore, work));
         });
+    }
+
+    private boolean isBehind() {
+        return writer.foldableBuckets() > BACKLOG_BUCKETS;
     }
 
     private void finishStep(FoldStep step, long clearsBefore, Duration work) {
@@ -55,7 +71,7 @@ final class Collector {
             writer.apply(step);
             collectedVersions.addAndGet(step.dropped());
         }
-        if (writer.foldableBuckets() > BACKLOG_BUCKETS) {
+        if (isBehind()) {
             startStep();
         } else {
             background.onWriterAfter(work.compareTo(IDLE_PAUSE) < 0 ? work : IDLE_PAUSE, this::startStep);

@@ -24,9 +24,9 @@ record FoldStep(List<Survivor> survivors, long dropped, byte @Nullable [] next) 
     private static final int VERSIONS_MAX = 4096;
 
     /** {@code wasHead} holds for as long as the cache's ticket for the key stays the same. */
-    record Survivor(Version version, byte[] keyRow, boolean inBase, boolean wasHead, long ticket) {}
+    record Survivor(Version version, byte[] keyRow, boolean wasHead, long ticket) {}
 
-    static FoldStep read(Engine.View view, LatestCache cache, Buckets.Fold fold) {
+    static FoldStep read(Engine.View view, LatestCache cache, Buckets.Fold fold, int countStride) {
         List<Version> newest = new ArrayList<>();
         int versions = 0;
         long bytes = 0;
@@ -45,28 +45,44 @@ record FoldStep(List<Survivor> survivors, long dropped, byte @Nullable [] next) 
                 versions++;
             }
         }
-        List<Survivor> survivors = lookUp(view, cache, newest);
+        if (newest.isEmpty()) {
+            return new FoldStep(List.of(), 0, null);
+        }
+        Engine.Bounds bounds = Rows.bounds(
+                Rows.MAIN_SECTION,
+                new Span(newest.getFirst().key(), newest.getLast().key().next()));
+        List<Survivor> survivors = checkHeads(view, bounds, cache, newest);
         long kept = newest.stream().filter(Version::isLive).count();
-        long replaced = survivors.stream().filter(Survivor::inBase).count();
-        return new FoldStep(survivors, versions - kept + replaced, row);
+        return new FoldStep(survivors, versions - kept + countReplaced(view, bounds, survivors, countStride), row);
     }
 
-    private static List<Survivor> lookUp(Engine.View view, LatestCache cache, List<Version> newest) {
-        if (newest.isEmpty()) {
-            return List.of();
-        }
-        long[] tickets = newest.stream().mapToLong(version -> cache.ticket(version.key())).toArray();
-        Engine.Bounds bounds = Rows.bounds(Rows.MAIN_SECTION, new Span(newest.getFirst().key(), newest.getLast().key().next()));
+    private static List<Survivor> checkHeads(
+            Engine.View view, Engine.Bounds bounds, LatestCache cache, List<Version> newest) {
+        long[] tickets = newest.stream()
+                .mapToLong(version -> cache.ticket(version.key()))
+                .toArray();
         List<Survivor> survivors = new ArrayList<>(newest.size());
-        try (Finder base = new Finder(view, Table.BASE, bounds);
-                Finder heads = new Finder(view, Table.HEAD, bounds)) {
+        try (Finder heads = new Finder(view, Table.HEAD, bounds)) {
             for (Version version : newest) {
                 byte[] keyRow = Rows.of(version.key());
                 boolean wasHead = Head.pointsAt(heads.find(keyRow), version.timestamp());
-                survivors.add(new Survivor(version, keyRow, base.find(keyRow) != null, wasHead, tickets[survivors.size()]));
+                survivors.add(new Survivor(version, keyRow, wasHead, tickets[survivors.size()]));
             }
         }
         return survivors;
+    }
+
+    /** How many of the keys the base already holds, judged by one in every {@code stride}. */
+    private static long countReplaced(Engine.View view, Engine.Bounds bounds, List<Survivor> survivors, int stride) {
+        long replaced = 0;
+        try (Finder base = new Finder(view, Table.BASE, bounds)) {
+            for (int i = 0; i < survivors.size(); i += stride) {
+                if (base.find(survivors.get(i).keyRow()) != null) {
+                    replaced += Math.min(stride, survivors.size() - i);
+                }
+            }
+        }
+        return replaced;
     }
 
     /** Finds rows in rising order. Separate lookups that bypass the cache would read the same blocks again and again. */

@@ -28,7 +28,7 @@ final class MvccStore implements Store {
         threshold = new GcThreshold(engine.live());
         cache = new LatestCache(cacheBytes, engine::sequence);
         writer = new StoreWriter(engine, buckets, threshold, cache);
-        collector = new Collector(engine, writer, cache, background);
+        collector = new Collector(engine, writer, cache, policy::storeBytes, background);
         collector.start();
         new Housekeeper(engine, writer, buckets, policy, background).start();
     }

@@ -1,7 +1,9 @@
 package io.stillframe.storage;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -39,6 +41,12 @@ final class RocksTuning implements AutoCloseable {
     /** Reads slow down with the range deletions in a write buffer. The system table has many, but is seldom read. */
     private static final int RANGE_DELETIONS_MAX = 4096;
 
+    /**
+     * Releasing a snapshot makes RocksDB rewrite every file that moved to the last level unchanged, only to zero its
+     * sequence numbers. Without a delay, that doubles the writes of a bulk load.
+     */
+    private static final Duration BOTTOM_REWRITE_DELAY = Duration.ofDays(1);
+
     private final List<AbstractNativeReference> owned = new ArrayList<>();
     private final long writeBufferBytes;
     private final Cache blockCache;
@@ -69,8 +77,11 @@ final class RocksTuning implements AutoCloseable {
     }
 
     ColumnFamilyOptions table(Table table) {
-        // Only the combined Options class can take a collector.
-        Options withCollector = own(new Options());
+        // The Java API has no setter for this, and only its combined Options class can take a collector.
+        Properties unexposed = new Properties();
+        unexposed.setProperty("bottommost_file_compaction_delay", Long.toString(BOTTOM_REWRITE_DELAY.toSeconds()));
+        Options withCollector = own(
+                new Options(own(new DBOptions()), own(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(unexposed))));
         withCollector.setTablePropertiesCollectorFactory(
                 List.of(own(TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
                         DELETION_WINDOW_ROWS, DELETION_WINDOW_ROWS / 2, 0.5))));
@@ -95,7 +106,8 @@ final class RocksTuning implements AutoCloseable {
     /** Indexes and filters are partitioned and live in the cache, so memory does not grow with the data. */
     private BlockBasedTableConfig format(Table table) {
         return new BlockBasedTableConfig()
-                .setBlockCache(blockCache).setBlockSize(table == Table.HEAD ? HEAD_BLOCK_BYTES : BLOCK_BYTES)
+                .setBlockCache(blockCache)
+                .setBlockSize(table == Table.HEAD ? HEAD_BLOCK_BYTES : BLOCK_BYTES)
                 .setFilterPolicy(own(new BloomFilter(10)))
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)

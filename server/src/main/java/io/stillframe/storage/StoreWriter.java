@@ -99,7 +99,7 @@ final class StoreWriter {
             byte[] value = version.value();
             if (value != null) {
                 Rows.putInBase(writes, survivor.keyRow(), version.timestamp(), value);
-            } else if (survivor.inBase()) {
+            } else {
                 writes.delete(Table.BASE, survivor.keyRow());
             }
             if (isStillHead(survivor)) {

@@ -85,10 +85,14 @@ class ConcurrentReadersTest {
             long floor = Math.max(committed, store.latest(key(0)).timestamp());
             try (Store.Snapshot snapshot = store.snapshot()) {
                 PageLimits limits = new PageLimits(1 << 20, round % 2 == 0 ? 4 : KEYS);
-                List<Version> state = TestStore.versions(TestStore.pages(snapshot, Span.ALL, Selection.stateAt(Long.MAX_VALUE), limits));
+                List<Version> state = TestStore.versions(
+                        TestStore.pages(snapshot, Span.ALL, Selection.stateAt(Long.MAX_VALUE), limits));
                 long timestamp = state.getFirst().timestamp();
                 assertThat(timestamp).isGreaterThanOrEqualTo(floor);
-                assertThat(state).isEqualTo(IntStream.range(0, KEYS).mapToObj(i -> version(key(i), timestamp)).toList());
+                assertThat(state)
+                        .isEqualTo(IntStream.range(0, KEYS)
+                                .mapToObj(i -> version(key(i), timestamp))
+                                .toList());
                 assertThat(store.latest(key(KEYS - 1)).timestamp()).isGreaterThanOrEqualTo(timestamp);
             }
         }

@@ -177,10 +177,14 @@ class GarbageCollectionTest {
     }
 
     private List<Version> everyKey(long timestamp, int valueBytes) {
-        return IntStream.range(0, KEYS).mapToObj(number -> new Version(key(number), timestamp, TestStore.noise(random, valueBytes))).toList();
+        return IntStream.range(0, KEYS)
+                .mapToObj(number -> new Version(key(number), timestamp, TestStore.noise(random, valueBytes)))
+                .toList();
     }
 
     private static void assertTooOld(Runnable read) {
-        assertThatThrownBy(read::run).isInstanceOfSatisfying(StillframeException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOOOLD));
+        assertThatThrownBy(read::run)
+                .isInstanceOfSatisfying(
+                        StillframeException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOOOLD));
     }
 }

@@ -24,7 +24,9 @@ class IncrementalCostTest {
 
     @BeforeEach
     void load() {
-        subject.put(IntStream.range(0, KEYS).mapToObj(number -> version(number, BUSY)).toList());
+        subject.put(IntStream.range(0, KEYS)
+                .mapToObj(number -> version(number, BUSY))
+                .toList());
     }
 
     @AfterEach
@@ -66,13 +68,17 @@ class IncrementalCostTest {
         subject.collectThrough(now);
         long full = now;
         change(KEYS / 100, BUSY);
-        subject.put(IntStream.range(KEYS, 2 * KEYS).mapToObj(number -> new Version(key(number), 5, new byte[100])).toList());
+        subject.put(IntStream.range(KEYS, 2 * KEYS)
+                .mapToObj(number -> new Version(key(number), 5, new byte[100]))
+                .toList());
 
         assertCheap(full, now);
     }
 
     private void change(int count, Duration gap) {
-        subject.put(random.ints(count, 0, KEYS).mapToObj(number -> version(number, gap)).toList());
+        subject.put(random.ints(count, 0, KEYS)
+                .mapToObj(number -> version(number, gap))
+                .toList());
     }
 
     private Version version(int number, Duration gap) {

@@ -55,7 +55,10 @@ class LatestCacheTest {
             fill(new Version(key(number), 1, new byte[300]));
             assertThat(cache.get(key(0))).isEqualTo(old);
         }
-        assertThat(IntStream.range(1, 10_000).filter(number -> cache.get(key(number)) != null).count()).isBetween(100L, (64L << 10) / 300);
+        assertThat(IntStream.range(1, 10_000)
+                        .filter(number -> cache.get(key(number)) != null)
+                        .count())
+                .isBetween(100L, (64L << 10) / 300);
     }
 
     private void fill(Version version) {

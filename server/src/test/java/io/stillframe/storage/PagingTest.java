@@ -26,8 +26,12 @@ class PagingTest {
     void aLongRunOfDeletesGivesEmptyPagesThatAreChargedAndGoOn(Kind kind) {
         try (TestStore subject = new TestStore(kind)) {
             Version survivor = new Version(key(5000), 1, new byte[100]);
-            subject.put(IntStream.rangeClosed(0, 5000).mapToObj(number -> new Version(key(number), 1, new byte[100])).toList());
-            subject.put(IntStream.range(0, 5000).mapToObj(number -> new Version(key(number), 2, null)).toList());
+            subject.put(IntStream.rangeClosed(0, 5000)
+                    .mapToObj(number -> new Version(key(number), 1, new byte[100]))
+                    .toList());
+            subject.put(IntStream.range(0, 5000)
+                    .mapToObj(number -> new Version(key(number), 2, null))
+                    .toList());
 
             for (PageLimits limits : List.of(new PageLimits(500, 10_000), new PageLimits(1 << 20, 1))) {
                 List<Page> pages = subject.pages(Selection.stateAt(2), limits);
@@ -40,7 +44,9 @@ class PagingTest {
 
     @Test
     void oneKeysHistoryResumesOnAnotherReplicaThatHasFoldedMore() {
-        List<Version> history = LongStream.rangeClosed(1, 500).mapToObj(i -> new Version(key(0), i * SECOND, TestStore.noise(random, 100))).toList();
+        List<Version> history = LongStream.rangeClosed(1, 500)
+                .mapToObj(i -> new Version(key(0), i * SECOND, TestStore.noise(random, 100)))
+                .toList();
         Selection selection = Selection.history(100 * SECOND, 400 * SECOND);
         try (TestStore unfolded = new TestStore(Kind.MEMORY);
                 TestStore folded = new TestStore(Kind.ROCKS)) {
@@ -50,7 +56,9 @@ class PagingTest {
             folded.collectThrough(selection.from());
 
             List<Page> pages = new ArrayList<>();
-            for (Cursor cursor = Cursor.at(Key.EMPTY); cursor != null; cursor = pages.getLast().resume()) {
+            for (Cursor cursor = Cursor.at(Key.EMPTY);
+                    cursor != null;
+                    cursor = pages.getLast().resume()) {
                 try (Store.Snapshot snapshot = (pages.size() % 2 == 0 ? folded : unfolded).store.snapshot()) {
                     pages.add(snapshot.read(cursor, Key.EMPTY, selection, new PageLimits(300, 1000)));
                 }
@@ -64,7 +72,8 @@ class PagingTest {
     @ParameterizedTest
     @EnumSource
     void theLargestKeyAndValueComeBackWholeBeforeAndAfterAFold(Kind kind) {
-        Version large = new Version(Key.of(new byte[Limits.KEY_BYTES_MAX]), 1, TestStore.noise(random, Limits.VALUE_BYTES_MAX));
+        Version large =
+                new Version(Key.of(new byte[Limits.KEY_BYTES_MAX]), 1, TestStore.noise(random, Limits.VALUE_BYTES_MAX));
         Version empty = new Version(key(0), 1, new byte[0]);
         try (TestStore subject = new TestStore(kind)) {
             subject.put(List.of(large, empty));

@@ -28,14 +28,18 @@ class RocksFailureTest {
     @Test
     void aDamagedBlockFailsReadsAndStopsGcInsteadOfLookingEmpty() throws IOException {
         try (TestStore subject = loadedAndClosed()) {
-            try (RandomAccessFile file = new RandomAccessFile(largestFile(subject.directory).toFile(), "rw")) {
+            try (RandomAccessFile file =
+                    new RandomAccessFile(largestFile(subject.directory).toFile(), "rw")) {
                 file.seek(file.length() / 2);
                 file.write(new byte[64]);
             }
             subject.open();
 
             assertThatThrownBy(() -> subject.read(Selection.stateAt(1))).isInstanceOf(DamagedStoreException.class);
-            assertThatThrownBy(() -> IntStream.range(0, KEYS).forEach(number -> assertThat(subject.store.latest(key(number)).isLive()).isTrue()))
+            assertThatThrownBy(() -> IntStream.range(0, KEYS)
+                            .forEach(number -> assertThat(
+                                            subject.store.latest(key(number)).isLive())
+                                    .isTrue()))
                     .isInstanceOf(DamagedStoreException.class);
             assertThatThrownBy(() -> subject.collectThrough(1)).hasCauseInstanceOf(DamagedStoreException.class);
         }
@@ -78,7 +82,8 @@ class RocksFailureTest {
     }
 
     @Test
-    void aKilledProcessLeavesWholeBatchesAndOneCopyOfTheLibrary(@TempDir Path directory, @TempDir Path temporary) throws Exception {
+    void aKilledProcessLeavesWholeBatchesAndOneCopyOfTheLibrary(@TempDir Path directory, @TempDir Path temporary)
+            throws Exception {
         for (int kill = 0; kill < 2; kill++) {
             long flushed = writeUntilKilled(directory, temporary);
 
@@ -86,12 +91,16 @@ class RocksFailureTest {
             try (Store store = Stores.open(directory, 8 << 20, runtime, runtime, runtime);
                     Store.Snapshot snapshot = store.snapshot()) {
                 List<Long> applied = new ArrayList<>();
-                snapshot.forEachSystem(Span.ALL, (_, value) -> applied.add(ByteBuffer.wrap(value).getLong()));
+                snapshot.forEachSystem(
+                        Span.ALL,
+                        (_, value) -> applied.add(ByteBuffer.wrap(value).getLong()));
                 long last = applied.getFirst();
                 assertThat(last).isGreaterThanOrEqualTo(flushed);
-                assertThat(TestStore.versions(TestStore.pages(snapshot, Span.ALL, Selection.stateAt(Long.MAX_VALUE), TestStore.EXPORT_PAGE)))
+                assertThat(TestStore.versions(TestStore.pages(
+                                snapshot, Span.ALL, Selection.stateAt(Long.MAX_VALUE), TestStore.EXPORT_PAGE)))
                         .hasSize(KEYS)
-                        .allMatch(version -> version.timestamp() == last && version.equals(store.latest(version.key())));
+                        .allMatch(
+                                version -> version.timestamp() == last && version.equals(store.latest(version.key())));
             }
         }
         try (Stream<Path> files = Files.walk(temporary)) {
@@ -121,7 +130,9 @@ class RocksFailureTest {
     private static TestStore loadedAndClosed() {
         SplittableRandom random = new SplittableRandom(1);
         TestStore subject = new TestStore(Kind.ROCKS);
-        subject.put(IntStream.range(0, KEYS).mapToObj(number -> new Version(key(number), 1, TestStore.noise(random, 500))).toList());
+        subject.put(IntStream.range(0, KEYS)
+                .mapToObj(number -> new Version(key(number), 1, TestStore.noise(random, 500)))
+                .toList());
         subject.store.flush();
         subject.store.close();
         return subject;
@@ -129,7 +140,8 @@ class RocksFailureTest {
 
     private static Path largestFile(Path directory) throws IOException {
         try (Stream<Path> files = Files.list(directory)) {
-            return files.max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow();
+            return files.max(Comparator.comparingLong(file -> file.toFile().length()))
+                    .orElseThrow();
         }
     }
 
@@ -147,7 +159,9 @@ class RocksFailureTest {
                 for (int number = 0; number < KEYS; number++) {
                     batch.put(new Version(key(number), timestamp, new byte[100]));
                 }
-                batch.putSystem(key(0), ByteBuffer.allocate(Long.BYTES).putLong(timestamp).array());
+                batch.putSystem(
+                        key(0),
+                        ByteBuffer.allocate(Long.BYTES).putLong(timestamp).array());
                 batch.commit();
                 if (timestamp % 17 == 0) {
                     store.flush();

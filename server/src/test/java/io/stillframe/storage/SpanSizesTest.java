@@ -15,7 +15,9 @@ class SpanSizesTest {
     @EnumSource
     void sizesAndMiddlesAreAboutRightBeforeAndAfterAFoldHoweverWellItCompresses(Kind kind) {
         try (TestStore subject = new TestStore(kind)) {
-            subject.put(IntStream.range(0, 8000).mapToObj(number -> new Version(key(number), 1, new byte[250])).toList());
+            subject.put(IntStream.range(0, 8000)
+                    .mapToObj(number -> new Version(key(number), 1, new byte[250]))
+                    .toList());
             // RocksDB samples its write buffers at random, so only flushed data can be held to close bounds.
             assertThat(subject.store.estimateBytes(Span.ALL)).isPositive();
             assertThat(subject.store.middleKey(Span.ALL)).isBetween(key(1), key(7999));

@@ -38,11 +38,13 @@ public final class StoreBenchmark {
     private StoreBenchmark(Path directory, int keys, long memoryBytes) {
         this.directory = directory;
         this.keys = keys;
-        this.store = Stores.open(directory, memoryBytes, runtime, runtime, task -> runtime.execute(() -> onWriter(task)));
+        this.store =
+                Stores.open(directory, memoryBytes, runtime, runtime, task -> runtime.execute(() -> onWriter(task)));
     }
 
     public static void main(String[] args) throws IOException, InterruptedException {
-        StoreBenchmark benchmark = new StoreBenchmark(Path.of(args[0]), Integer.parseInt(args[1]), Long.parseLong(args[2]) << 20);
+        StoreBenchmark benchmark =
+                new StoreBenchmark(Path.of(args[0]), Integer.parseInt(args[1]), Long.parseLong(args[2]) << 20);
         benchmark.measureBackups();
         benchmark.measureTraffic();
         benchmark.measureCollection();
@@ -67,14 +69,23 @@ public final class StoreBenchmark {
         measure("first fold", this::collect);
         store.setRetentionNanos(keys * WRITE_GAP_NANOS);
         long before = now;
-        measure("updates, half skewed", () -> write(keys, 200, () -> random.nextBoolean() ? skewed() : random.nextInt(keys)));
+        measure(
+                "updates, half skewed",
+                () -> write(keys, 200, () -> random.nextBoolean() ? skewed() : random.nextInt(keys)));
         long middle = (before + now) / 2;
         measure("uniform reads", () -> repeat(READS, () -> store.latest(key(random.nextInt(keys)))));
-        measure("absent reads", () -> repeat(READS, () -> store.latest(key(random.nextInt(keys)).next())));
+        measure(
+                "absent reads",
+                () -> repeat(READS, () -> store.latest(key(random.nextInt(keys)).next())));
         measure("skewed reads, warming", () -> repeat(5 * READS, () -> store.latest(key(skewed()))));
         measure("skewed reads", () -> repeat(5 * READS, () -> store.latest(key(skewed()))));
         measure("cached reads", () -> repeat(10 * READS, () -> store.cachedLatest(key(skewed()))));
-        System.out.printf("hit rate %.2f%n", random.ints(READS).filter(_ -> store.cachedLatest(key(skewed())) != null).count() / (double) READS);
+        System.out.printf(
+                "hit rate %.2f%n",
+                random.ints(READS)
+                                .filter(_ -> store.cachedLatest(key(skewed())) != null)
+                                .count()
+                        / (double) READS);
         try (Store.Snapshot snapshot = store.snapshot()) {
             measure("as-of reads", () -> repeat(READS / 10, () -> snapshot.get(key(random.nextInt(keys)), middle)));
             measure("scans of 50", () -> repeat(READS / 100, () -> scan(snapshot)));
@@ -100,7 +111,9 @@ public final class StoreBenchmark {
 
     private void evictFromPageCache() throws IOException, InterruptedException {
         for (File file : directory.toFile().listFiles()) {
-            new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0").start().waitFor();
+            new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0")
+                    .start()
+                    .waitFor();
         }
     }
 
@@ -137,7 +150,8 @@ public final class StoreBenchmark {
     }
 
     private void scan(Store.Snapshot snapshot) {
-        snapshot.read(Cursor.at(key(random.nextInt(keys))), Key.EMPTY, Selection.stateAt(now), new PageLimits(1 << 20, 50));
+        snapshot.read(
+                Cursor.at(key(random.nextInt(keys))), Key.EMPTY, Selection.stateAt(now), new PageLimits(1 << 20, 50));
     }
 
     private void onWriter(Runnable task) {
@@ -159,9 +173,17 @@ public final class StoreBenchmark {
         double cpuSeconds = (system.getProcessCpuTime() - cpu) / 1e9;
         System.out.printf(
                 "%-28s %7.1f k/cpu-s %7.1f k/s %4.0f MB/s | read %6.1f wrote %5.0f disk %5d MB | %3d buckets | writer p50 %d p99 %d max %d us%n",
-                name, rows / cpuSeconds / 1e3, rows / seconds / 1e3, rows / seconds * ROW_BYTES / 1e6,
-                (io("rchar") - read) / 1e6, (io("wchar") - written) / 1e6, TestStore.bytesOnDisk(directory) / 1_000_000,
-                ((MvccStore) store).bucketCount(), writerMicros.getValueAtPercentile(50), writerMicros.getValueAtPercentile(99), writerMicros.getMaxValue());
+                name,
+                rows / cpuSeconds / 1e3,
+                rows / seconds / 1e3,
+                rows / seconds * ROW_BYTES / 1e6,
+                (io("rchar") - read) / 1e6,
+                (io("wchar") - written) / 1e6,
+                TestStore.bytesOnDisk(directory) / 1_000_000,
+                ((MvccStore) store).bucketCount(),
+                writerMicros.getValueAtPercentile(50),
+                writerMicros.getValueAtPercentile(99),
+                writerMicros.getMaxValue());
     }
 
     private static void awaitCompactions() throws IOException {
