@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * here too, which saves a reader the second lookup.
  */
 record Head(long timestamp, long bucket, @Nullable Version copy) {
-    private static final int COPIED_BYTES_MAX = Integer.MAX_VALUE;
+    private static final int COPIED_BYTES_MAX = 32;
     private static final int HEADER_BYTES = 2 * Long.BYTES + 1;
     private static final byte DELETED = 0;
     private static final byte COPIED = 1;
