@@ -15,7 +15,7 @@ enum FrameKind {
     RESPONSE,
     /** An id, a call's name and its JSON. */
     CALL,
-    /** An id and the JSON of a call's reply. */
+    /** An id, the node's clock and the JSON of a call's reply. */
     REPLY;
 
     private static final FrameKind[] ALL = values();

@@ -46,10 +46,11 @@ final class Frames {
                 .toBytes();
     }
 
-    static byte[] reply(long id, Object reply) {
+    static byte[] reply(long id, long clock, Object reply) {
         return FrameKind.REPLY
                 .start(HEADER_BYTES)
                 .writeVarint(id)
+                .writeLong(clock)
                 .writeBytes(Json.toBytes(reply))
                 .toBytes();
     }

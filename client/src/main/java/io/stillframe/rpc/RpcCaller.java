@@ -21,6 +21,7 @@ public final class RpcCaller implements AutoCloseable {
     private final Network network;
     private final Loop loop;
     private final Self self;
+    private final HeardClock clock;
     private final Map<String, RpcConnection> connections = new LinkedHashMap<>();
     private boolean closed;
 
@@ -28,6 +29,7 @@ public final class RpcCaller implements AutoCloseable {
         this.network = environment.network();
         this.loop = loop;
         this.self = self;
+        clock = new HeardClock(loop);
     }
 
     public <R> CompletableFuture<R> call(String address, Call<R> call, Duration timeout) {
@@ -45,7 +47,7 @@ public final class RpcCaller implements AutoCloseable {
     public RpcConnection connection(String address) {
         RpcConnection connection = connections.get(address);
         if (connection == null || (connection.isWorthReplacing() && !closed)) {
-            connection = new RpcConnection(network, loop, self, address);
+            connection = new RpcConnection(network, loop, self, address, clock);
             connections.put(address, connection);
             if (closed) {
                 connection.close(CLOSED);

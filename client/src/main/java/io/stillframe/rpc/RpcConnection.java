@@ -60,11 +60,12 @@ public final class RpcConnection {
     private boolean greeted;
     private boolean ticking;
     private long lastId;
-    private long clockOffsetNanos;
+    private HeardClock clock;
     private long closedAtNanos;
     private String problem = "it does not answer";
 
-    RpcConnection(Network network, Loop loop, Self self, String address) {
+    RpcConnection(Network network, Loop loop, Self self, String address, HeardClock sharedClock) {
+        clock = sharedClock;
         this.address = address;
         this.loop = loop;
         connection = network.connect(address, loop, new Inbound());
@@ -81,9 +82,9 @@ public final class RpcConnection {
         return "cannot reach " + address + ": " + problem;
     }
 
-    /** The node's clock as last heard, plus the time since. It errs on the early side. */
+    /** The highest clock heard from any node, plus the time since. One node's alone may date from before it joined. */
     public long clusterTime() {
-        return Math.max(0, clockOffsetNanos + loop.nanoTime());
+        return Math.max(0, clock.now());
     }
 
     /** Runs the action once, when the state next changes. Not for a closed connection. */
@@ -171,7 +172,7 @@ public final class RpcConnection {
 
     private void receive(byte[] frame) {
         if (!greeted) {
-            setClock(Hello.read(frame).clock());
+            clock.hear(Hello.read(frame).clock());
             greeted = true;
         } else if (frame.length > 0) {
             receiveAnswer(new ByteReader(frame));
@@ -182,8 +183,13 @@ public final class RpcConnection {
         switch (FrameKind.read(in)) {
             case RESPONSE -> {
                 long id = in.readVarint();
-                setClock(in.readLong());
+                long reading = in.readLong();
                 Response response = Codec.readResponse(in);
+                if (response instanceof Response.Failure failure && failure.code() == ErrorCode.FUTURE) {
+                    // The estimate may have run ahead of this node, so from now on go by what it says.
+                    clock = new HeardClock(loop);
+                }
+                clock.hear(reading);
                 Listener listener = outstanding.remove(id);
                 if (listener != null) {
                     listener.onResponse(response);
@@ -191,6 +197,7 @@ public final class RpcConnection {
             }
             case REPLY -> {
                 long id = in.readVarint();
+                clock.hear(in.readLong());
                 byte[] json = in.readBytes();
                 if (outstanding.remove(id) instanceof CallListener call) {
                     call.onReply.accept(json);
@@ -199,10 +206,6 @@ public final class RpcConnection {
             case REFUSAL -> throw Frames.readRefusal(in);
             default -> throw ByteReader.malformed("a frame is not an answer");
         }
-    }
-
-    private void setClock(long clusterTime) {
-        clockOffsetNanos = clusterTime - loop.nanoTime();
     }
 
     private final class Inbound implements Network.Receiver {

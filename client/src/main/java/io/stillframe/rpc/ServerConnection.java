@@ -122,7 +122,8 @@ final class ServerConnection implements Network.Receiver {
             respondOrClose(id, OVERLOADED);
             return;
         }
-        Futures.attempt(() -> server.answer(connection.peerRole(), name, json).thenApply(r -> Frames.reply(id, r)))
+        Futures.attempt(() -> server.answer(connection.peerRole(), name, json)
+                        .thenApply(reply -> Frames.reply(id, server.self.now(), reply)))
                 .whenComplete((frame, failure) -> {
                     release(server.callBudget, cost);
                     if (failure != null) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Now;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.runtime.Futures;
@@ -147,6 +148,22 @@ class ClientRetryTest extends ModelTestBase {
         cluster.clockOffsetNanos += Duration.ofHours(3).toNanos();
 
         assertThat(await(Futures.all(increments(50)))).isEqualTo(oneTo(50));
+    }
+
+    @Test
+    void anEstimateThatRanAheadOfTheClusterFailsNoWrite() {
+        cluster.clockOffsetNanos -= Duration.ofMinutes(5).toNanos();
+
+        assertThat(await(Futures.all(increments(50)))).isEqualTo(oneTo(50));
+    }
+
+    @Test
+    void aConnectionOpenedBeforeTheClusterHadAClockCanStillSettleAWrite() {
+        cluster.clockOffsetNanos += Duration.ofDays(20_000).toNanos();
+        await(client.call("n2:7000", new Now(), Duration.ofSeconds(1)));
+        onAttempt(1, reply -> reply.accept(failure(ErrorCode.UNKNOWN)));
+
+        assertThat(await(client.increment(KEY, 1))).isEqualTo(1);
     }
 
     @Test

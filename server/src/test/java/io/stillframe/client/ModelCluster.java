@@ -124,6 +124,9 @@ final class ModelCluster {
         if (attempt.issuedAt() < now() - Limits.RETRY_WINDOW_NANOS) {
             return new Response.Failure(ErrorCode.EXPIRED, "too old");
         }
+        if (attempt.issuedAt() > now() + Limits.CLOCK_ALLOWANCE_NANOS) {
+            return new Response.Failure(ErrorCode.FUTURE, "in the future");
+        }
         for (long earlier : attempt.follows()) {
             if (earlier >= attempt.settledBelow() && !receipts.containsKey(List.of(attempt.session(), earlier))) {
                 return new Response.Failure(ErrorCode.OUT_OF_ORDER, "out of order");
