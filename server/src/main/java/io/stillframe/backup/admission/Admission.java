@@ -38,9 +38,11 @@ public final class Admission implements AutoCloseable {
     /** Waiters by job, in the order of the jobs' turns. */
     private final SequencedMap<Long, Deque<Waiter<?>>> turns = new LinkedHashMap<>();
 
+    /** When each page that holds a slot got it, oldest first. */
+    private final Deque<Long> runningSinceNanos = new ArrayDeque<>();
+
     private ExportLimits limits;
     private Loop.@Nullable Timer wakeUp;
-    private int running;
     private long scannedBytes;
     private long scannedBytesBeforePeriod;
 
@@ -93,7 +95,12 @@ public final class Admission implements AutoCloseable {
 
     /** Slots in use. */
     public int running() {
-        return running;
+        return runningSinceNanos.size();
+    }
+
+    /** For how long the oldest page has held its slot. More than moments means that the disk has stalled. */
+    public long longestRunningNanos() {
+        return runningSinceNanos.isEmpty() ? 0 : loop.nanoTime() - runningSinceNanos.getFirst();
     }
 
     /** Bytes that exports have read from storage since the node started. */
@@ -127,7 +134,7 @@ public final class Admission implements AutoCloseable {
     private void adapt() {
         long scanned = scannedBytes - scannedBytesBeforePeriod;
         scannedBytesBeforePeriod = scannedBytes;
-        adaptive.endPeriod(scanned > 0 || running > 0 || !turns.isEmpty(), scanned);
+        adaptive.endPeriod(scanned > 0 || running() > 0 || !turns.isEmpty(), scanned);
         applyRate();
     }
 
@@ -141,7 +148,7 @@ public final class Admission implements AutoCloseable {
             wakeUp.cancel();
             wakeUp = null;
         }
-        while (running < limits.slots() && !turns.isEmpty()) {
+        while (running() < limits.slots() && !turns.isEmpty()) {
             // Half a burst leaves the bucket room to go on filling if the timer is late.
             int budgetBytes = Math.clamp(rate.burstBytes() / 2, 1, limits.pageBytes());
             Duration delay = rate.delayFor(budgetBytes);
@@ -163,14 +170,15 @@ public final class Admission implements AutoCloseable {
     }
 
     private <T> void start(Waiter<T> waiter, int budgetBytes) {
-        running++;
+        Long sinceNanos = loop.nanoTime();
+        runningSinceNanos.add(sinceNanos);
         rate.charge(budgetBytes);
         workers.execute(() -> {
             Permit permit = new Permit(data, budgetBytes);
             Runnable answer = run(waiter, permit);
             long scanned = permit.expire();
             loop.execute(() -> {
-                running--;
+                runningSinceNanos.remove(sinceNanos);
                 scannedBytes += scanned;
                 rate.charge(scanned - budgetBytes);
                 answer.run();

@@ -8,9 +8,7 @@ import io.stillframe.backup.work.Worker;
 import io.stillframe.protocol.Span;
 import io.stillframe.storage.Selection;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -30,9 +28,7 @@ final class ExportWorker implements Worker {
     private final Runnable onStop;
     private final List<Lane> lanes = new ArrayList<>();
 
-    /** When each unanswered call to the destination began, oldest first. */
-    private final Deque<Long> callsSinceNanos = new ArrayDeque<>();
-
+    private final long startedAtNanos;
     private @Nullable Supplier<Sink> sinks;
     private int sealsAsked;
 
@@ -47,6 +43,7 @@ final class ExportWorker implements Worker {
         this.assignment = assignment;
         this.selection = selection;
         this.onStop = onStop;
+        this.startedAtNanos = node.loop().nanoTime();
         watch(readySinks.thenAccept(ready -> sinks = ready));
     }
 
@@ -138,11 +135,8 @@ final class ExportWorker implements Worker {
     }
 
     private void watch(CompletableFuture<Void> call) {
-        Long sinceNanos = node.loop().nanoTime();
-        callsSinceNanos.add(sinceNanos);
         call.whenCompleteAsync(
                 (_, failure) -> {
-                    callsSinceNanos.remove(sinceNanos);
                     if (failure != null) {
                         assignment.fail(Trouble.of(failure));
                     }
@@ -152,10 +146,12 @@ final class ExportWorker implements Worker {
     }
 
     private boolean failIfStalled() {
-        Long oldestCall = callsSinceNanos.peekFirst();
-        if (oldestCall != null && node.loop().nanoTime() - oldestCall > STALL.toNanos()) {
+        long destinationNanos = sinks == null
+                ? node.loop().nanoTime() - startedAtNanos
+                : node.uploads().longestRunningNanos(assignment.job());
+        if (destinationNanos > STALL.toNanos()) {
             assignment.fail(Trouble.passing("the destination has not answered for " + STALL.toSeconds() + " s"));
-        } else if (lanes.stream().anyMatch(lane -> lane.readingNanos() > STALL.toNanos())) {
+        } else if (node.admission().longestRunningNanos() > STALL.toNanos()) {
             assignment.fail(Trouble.passing("its disk has not answered for " + STALL.toSeconds() + " s"));
         }
         return assignment.isStopped();

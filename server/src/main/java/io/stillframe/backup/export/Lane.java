@@ -46,8 +46,6 @@ final class Lane {
     private boolean sealing;
     private boolean advancedSinceSeal;
     private long halveAtNanos;
-    private volatile long readingSinceNanos;
-    private volatile boolean reading;
 
     Lane(ExportWorker worker, Exporter node, Assignment assignment) {
         this.worker = worker;
@@ -65,11 +63,6 @@ final class Lane {
 
     boolean isIdle() {
         return extent == null && batch == null;
-    }
-
-    /** For how long the present page has been waiting for the disk. */
-    long readingNanos() {
-        return reading ? now() - readingSinceNanos : 0;
     }
 
     /** Takes the next step, if the lane is not waiting for one to end. A lane too many takes no new extent. */
@@ -150,22 +143,16 @@ final class Lane {
 
     /** Runs on a worker. */
     private Rest readPage(Permit permit, Extent from, Batch into, boolean halve) {
-        readingSinceNanos = now();
-        reading = true;
-        try {
-            Page read = permit.read(from.start(), from.span().end(), worker.selection());
-            List<Version> versions = from.end().afterTimestamp() == 0
-                    ? read.versions()
-                    : read.versions().stream().filter(from::endsAfter).toList();
-            Cursor resume = read.resume();
-            // Only the end marker finishes an extent: an empty page may well have more behind it.
-            Extent rest = resume != null && from.endsAfter(resume) ? from.withStart(resume) : null;
-            Key middle = halve && rest != null ? node.data().middleKey(rest.span()) : null;
-            into.add(rest == null ? from : from.withEnd(rest.start()), versions, read.scannedBytes());
-            return new Rest(rest, middle);
-        } finally {
-            reading = false;
-        }
+        Page read = permit.read(from.start(), from.span().end(), worker.selection());
+        List<Version> versions = from.end().afterTimestamp() == 0
+                ? read.versions()
+                : read.versions().stream().filter(from::endsAfter).toList();
+        Cursor resume = read.resume();
+        // Only the end marker finishes an extent: an empty page may well have more behind it.
+        Extent rest = resume != null && from.endsAfter(resume) ? from.withStart(resume) : null;
+        Key middle = halve && rest != null ? node.data().middleKey(rest.span()) : null;
+        into.add(rest == null ? from : from.withEnd(rest.start()), versions, read.scannedBytes());
+        return new Rest(rest, middle);
     }
 
     private void onPage(Extent from, @Nullable Rest rest, @Nullable Throwable failure) {

@@ -6,9 +6,10 @@ import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * The files that a node is storing. Each job may have as many as there are slots. The count outlives assignments, so
@@ -18,9 +19,13 @@ final class Uploads {
     private static final Duration RETRY_FOR = Duration.ofSeconds(2);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
+    private record Upload(long job, long sinceNanos) {}
+
     private final Blocking blocking;
     private final Admission admission;
-    private final Map<Long, Integer> countByJob = new HashMap<>();
+
+    /** Oldest first. */
+    private final List<Upload> running = new ArrayList<>();
 
     Uploads(Blocking blocking, Admission admission) {
         this.blocking = blocking;
@@ -28,17 +33,28 @@ final class Uploads {
     }
 
     boolean hasRoom(long job) {
-        return countByJob.getOrDefault(job, 0) < admission.limits().slots();
+        return of(job).count() < admission.limits().slots();
+    }
+
+    long longestRunningNanos(long job) {
+        return of(job).findFirst()
+                .map(oldest -> blocking.loop().nanoTime() - oldest.sinceNanos())
+                .orElse(0L);
     }
 
     CompletableFuture<Output> store(long job, Batch batch) {
-        countByJob.merge(job, 1, Integer::sum);
+        Upload upload = new Upload(job, blocking.loop().nanoTime());
+        running.add(upload);
         return Futures.retry(
                         blocking.loop(),
                         RETRY_FOR,
                         RETRY_PAUSE,
                         failure -> !Trouble.of(failure).fatal(),
                         () -> blocking.call(batch::finish))
-                .whenComplete((_, _) -> countByJob.computeIfPresent(job, (_, count) -> count == 1 ? null : count - 1));
+                .whenComplete((_, _) -> running.remove(upload));
+    }
+
+    private Stream<Upload> of(long job) {
+        return running.stream().filter(upload -> upload.job() == job);
     }
 }

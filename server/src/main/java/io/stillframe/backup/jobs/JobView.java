@@ -53,12 +53,7 @@ final class JobView {
     }
 
     private double fraction(Job job, @Nullable Run run) {
-        if (run != null || job.phase() != Phase.WORKING) {
-            return run == null ? 0 : run.progress().fraction();
-        }
-        Progress whilePaused = new Progress(term, job);
-        whilePaused.restart(store.checkpoints(job.id()));
-        return whilePaused.fraction();
+        return (run == null ? new Progress(term, store, job) : run.progress()).fraction();
     }
 
     private long historyHeldSeconds(Job job) {

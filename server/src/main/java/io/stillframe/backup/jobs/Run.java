@@ -31,14 +31,13 @@ final class Run {
         this.store = store;
         this.job = job;
         this.serials = serials;
-        this.progress = new Progress(term, job);
+        this.progress = new Progress(term, store, job);
     }
 
     /** Has the nodes do what is not yet checkpointed of the job's span, and checkpoints what they finish. */
     CompletableFuture<Outcome> work(Work work) {
         ExtentSet remaining = new ExtentSet();
         remaining.add(Extent.of(job.order().span()));
-        progress.restart(store.checkpoints(job.id()));
         for (Output output : store.checkpoints(job.id())) {
             output.extents().forEach(remaining::remove);
         }

@@ -1,0 +1,131 @@
+package io.stillframe.backup;
+
+import static io.stillframe.backup.TestCluster.URI;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.archive.MemoryDestination;
+import io.stillframe.archive.MemoryDestination.Operation;
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobState;
+import io.stillframe.meta.Admin;
+import io.stillframe.meta.DiskUse;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** GC never takes history that a job needs, and no job keeps history from it for good. */
+class ProtectionTest extends ClusterFixture {
+    private static final int KEYS = 400;
+
+    @BeforeEach
+    void collectEagerly() {
+        cluster.set("history.retention", "2s");
+        cluster.load(KEYS, 400);
+    }
+
+    @Test
+    void aFullThatOutlastsTheRetentionIsExactAndCanBeFollowed() {
+        JobInfo job = startSlowly();
+        overwriteFor(20);
+
+        assertExact(cluster.hurry(job));
+        assertExact(cluster.completed(cluster.startIncremental()));
+        assertGarbageIsCollected();
+    }
+
+    @Test
+    void aSlowIncrementalProtectsItsStart() {
+        cluster.completed(cluster.startFull());
+        cluster.load(KEYS, 400);
+        cluster.load(KEYS, 400);
+        cluster.set("export.rate", "1KiB");
+        JobInfo job = cluster.startIncremental();
+        overwriteFor(20);
+
+        assertExact(cluster.hurry(job));
+    }
+
+    @Test
+    void protectionLastsThroughAPauseAndThroughTheWaitForTheManifest() {
+        JobInfo job = startSlowly();
+        cluster.call(new JobCalls.PauseJob(job.job()));
+        overwriteFor(10);
+        destination.beforeEachCall((operation, _) -> {
+            if (operation == Operation.PUT_IF_ABSENT) {
+                throw MemoryDestination.outage();
+            }
+        });
+        cluster.call(new JobCalls.ResumeJob(job.job()));
+        cluster.set("export.rate", "unlimited");
+        overwriteFor(10);
+        endOutage();
+
+        assertExact(cluster.completed(job));
+        assertExact(cluster.completed(cluster.startIncremental()));
+    }
+
+    @Test
+    void expiredHistoryIsRefusedWithTheOldestTimeThatWorks() {
+        JobInfo full = cluster.completed(cluster.startFull());
+        assertGarbageIsCollected();
+
+        assertThatThrownBy(() -> cluster.call(new JobCalls.CreateBackup(1001, URI, null, false, full.asOf(), false)))
+                .hasMessageContainingAll(Long.toString(full.asOf()), "retained history, which starts at");
+        assertThatThrownBy(cluster::startIncremental).hasMessageContaining("Take a full backup");
+    }
+
+    @Test
+    void aCancelledJobLetsGo() {
+        cluster.call(new JobCalls.CancelJob(startSlowly().job()));
+
+        assertGarbageIsCollected();
+    }
+
+    @Test
+    void aJobThatHoldsHistoryTooLongFailsWithThatReason() {
+        cluster.set("history.max-hold", "10s");
+        JobInfo job = startSlowly();
+        cluster.call(new JobCalls.PauseJob(job.job()));
+
+        assertFails(job, "history.max-hold");
+    }
+
+    @Test
+    void aJobThatHoldsHistoryOnANearlyFullDiskFailsWithThatReason() {
+        JobInfo job = startSlowly();
+        cluster.nodes.getFirst().diskUse = new DiskUse(1L << 40, 3L << 29);
+
+        assertFails(job, "nearly full");
+    }
+
+    private void assertFails(JobInfo job, String reason) {
+        JobInfo ended = cluster.ended(job);
+        assertThat(ended.state()).isEqualTo(JobState.FAILED);
+        assertThat(ended.error()).contains(reason);
+        assertThat(archive.list()).isEmpty();
+        assertGarbageIsCollected();
+    }
+
+    private void assertGarbageIsCollected() {
+        cluster.load(KEYS, 400);
+        long overwrittenAt = cluster.await(cluster.client::now);
+        Admin.Status status = cluster.until(
+                Admin.GetStatus::new,
+                now -> now.gcThreshold() > overwrittenAt
+                        && now.nodes().stream().allMatch(node -> node.collectedVersions() >= KEYS));
+        assertThat(status.protections()).isEmpty();
+    }
+
+    private JobInfo startSlowly() {
+        cluster.set("export.rate", "1KiB");
+        return cluster.startFull();
+    }
+
+    private void overwriteFor(int seconds) {
+        for (int i = 0; i < seconds; i += 2) {
+            cluster.load(KEYS, 20);
+            pass(2);
+        }
+    }
+}
