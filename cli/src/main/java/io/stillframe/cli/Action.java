@@ -41,8 +41,9 @@ abstract class Action extends Helpful implements Callable<Integer> {
     void cleanUp() {}
 
     @Override
-    public final Integer call() throws InterruptedException {
+    public final Integer call() {
         try {
+            WarmUp.await();
             run();
             return System.out.checkError() ? fail("could not write the answer to standard output.") : ExitCode.OK;
         } catch (Failure | StillframeException | ArchiveException e) {
@@ -51,6 +52,8 @@ abstract class Action extends Helpful implements Callable<Integer> {
             return fail(describe(Objects.requireNonNull(e.getCause())));
         } catch (IOException e) {
             return fail(describe(e));
+        } catch (InterruptedException e) {
+            return fail("interrupted.");
         } finally {
             cleanUp();
         }

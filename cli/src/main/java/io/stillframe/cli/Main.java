@@ -25,6 +25,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        WarmUp.begin();
         System.exit(parserFor(args).execute(args));
     }
 
@@ -47,6 +48,7 @@ public final class Main {
 
     private static Map<String, Supplier<Object>> commands() {
         Map<String, Supplier<Object>> commands = new LinkedHashMap<>();
+        commands.put("demo", () -> new DemoCommand());
         commands.put("local", () -> new LocalCommands());
         commands.put("node", () -> new NodeCommands());
         commands.put("init", () -> new InitCommand());

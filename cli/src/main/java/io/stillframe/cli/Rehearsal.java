@@ -35,7 +35,9 @@ final class Rehearsal {
 
     private Rehearsal() {}
 
-    public static void main(String[] args) throws IOException {
+    public static void main(String[] args) throws IOException, InterruptedException {
+        WarmUp.begin();
+        WarmUp.await();
         String address = LocalPorts.HOST + ":" + LocalPorts.freeBasePort(1);
         try (NettyEnvironment environment = NettyEnvironment.forClient(null);
                 RpcServer node = new RpcServer(environment, Self.CLIENT)) {

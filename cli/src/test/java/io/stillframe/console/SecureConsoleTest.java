@@ -1,0 +1,93 @@
+package io.stillframe.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.stillframe.cli.Launcher;
+import io.stillframe.cli.ProcessCluster;
+import io.stillframe.net.Tls;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What each role may see and do once certificates are on. */
+class SecureConsoleTest {
+    private static final String NO_CERTIFICATE = "";
+
+    @TempDir
+    static Path dir;
+
+    private static ProcessCluster cluster;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = ProcessCluster.start(dir, 1, "--tls");
+        cluster.cli().json("put", "key", "value");
+        cluster.cli().json("backup", "create", "secret-place");
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void withoutACertificateOnlyProbesAnswer() throws Exception {
+        assertThat(get(NO_CERTIFICATE, "/readyz").statusCode()).isEqualTo(200);
+        for (String path : List.of("/", "/metrics", "/api/overview")) {
+            assertThat(get(NO_CERTIFICATE, path).statusCode()).as(path).isEqualTo(403);
+        }
+    }
+
+    @Test
+    void onlyAdminsSeeBackups() throws Exception {
+        assertThat(get("read", "/metrics").body()).contains("stillframe_metadata_up 1.0");
+        assertThat(get("write", "/api/overview").body()).contains("keyspace").doesNotContain("secret-place");
+        assertThat(get("admin", "/api/overview").body()).contains("secret-place");
+    }
+
+    @Test
+    void commandsHaveTheRoleOfTheirCertificate() throws IOException {
+        Path reader = Files.createDirectory(dir.resolve("reader"));
+        for (String file : List.of("ca.crt", "read.crt", "read.key")) {
+            Files.copy(cluster.certs().resolve(file), reader.resolve(file));
+        }
+        Launcher cli = cluster.cli();
+        cli.json("cert", "create", "--dir", "other-cluster");
+
+        assertThat(cli.run("get", "key", "--certs", reader).out()).isEqualTo("value\n");
+        assertThat(cli.run("put", "key", "changed", "--certs", reader).status()).isEqualTo(1);
+        assertThat(cli.run("backup", "create", "stolen", "--certs", reader).status())
+                .isEqualTo(1);
+        assertThat(cli.run("get", "key", "--certs", "other-cluster").status()).isEqualTo(1);
+    }
+
+    private static HttpResponse<String> get(String role, String path) throws IOException, InterruptedException {
+        Path certs = cluster.certs();
+        SslContextBuilder tls = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(Tls.certificateFile(certs, Tls.CA_NAME).toFile());
+        if (!role.equals(NO_CERTIFICATE)) {
+            tls.keyManager(
+                    Tls.certificateFile(certs, role).toFile(),
+                    Tls.keyFile(certs, role).toFile());
+        }
+        try (HttpClient client = HttpClient.newBuilder()
+                .sslContext(((JdkSslContext) tls.build()).context())
+                .build()) {
+            URI uri = URI.create("https://" + cluster.http(0) + path);
+            return client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+        }
+    }
+}
