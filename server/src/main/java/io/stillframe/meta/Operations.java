@@ -9,12 +9,15 @@ import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.RangeChange;
 import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -25,6 +28,9 @@ import java.util.function.Supplier;
 final class Operations {
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(4);
     private static final Duration PAUSE = Duration.ofMillis(25);
+    /** How long a move waits for a node that it needs: enough for an election or a restart. */
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
     private static final Duration QUICK_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration COPY_TIMEOUT = Duration.ofHours(1);
 
@@ -64,7 +70,7 @@ final class Operations {
                         : left.get().thenCompose(_ -> right.get()));
     }
 
-    /** Carries out a move for as long as it is wanted. Cancelling the future ends it after the present step. */
+    /** Carries out a move. Completing the future from outside ends the move after the present step. */
     CompletableFuture<Void> run(RangeState state, Move move) {
         long id = state.id();
         return switch (move) {
@@ -81,14 +87,23 @@ final class Operations {
         };
     }
 
+    /** Repeats a step until it succeeds, its future is ended from outside, or it has long been impossible. */
     private CompletableFuture<Void> persist(
             Duration timeout, BooleanSupplier possible, Supplier<CompletableFuture<Void>> step) {
-        return Futures.retry(
-                cluster.loop(),
-                timeout,
-                PAUSE,
-                failure -> Futures.isTransient(failure) && leading.getAsBoolean() && possible.getAsBoolean(),
-                step);
+        Loop loop = cluster.loop();
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        AtomicLong possibleAtNanos = new AtomicLong(loop.nanoTime());
+        Predicate<Throwable> worthRetrying = failure -> {
+            if (possible.getAsBoolean()) {
+                possibleAtNanos.set(loop.nanoTime());
+            }
+            return Futures.isTransient(failure)
+                    && leading.getAsBoolean()
+                    && loop.nanoTime() - possibleAtNanos.get() < PATIENCE.toNanos();
+        };
+        Futures.retry(loop, timeout, PAUSE, worthRetrying, () -> result.isDone() ? done() : step.get())
+                .whenComplete(Futures.into(result));
+        return result;
     }
 
     private boolean canReach(long rangeId, List<Integer> voters) {

@@ -90,12 +90,12 @@ final class Placer {
 
     /** Runs an operator's move in place of any other, and keeps balancing from undoing it for a while. */
     CompletableFuture<Void> command(RangeState state, Move move) {
-        standAside(state.id());
+        involved(state, move).forEach(this::standAside);
         return start(state, move, () -> {}, REST_AFTER_OPERATOR);
     }
 
     /** Ends any move of the range, and starts none for balance for a while. */
-    void standAside(long rangeId) {
+    private void standAside(long rangeId) {
         Running current = running.get(rangeId);
         if (current != null) {
             current.done()
@@ -136,7 +136,7 @@ final class Placer {
         }
         Rest rest = resting.get(state.id());
         Move move = rest != null && rest.complete() ? null : round.plan(state, rest != null);
-        if (move == null || (move instanceof Move.MergeLeft && !claimLeftOf(state))) {
+        if (move == null || involved(state, move).stream().anyMatch(running::containsKey)) {
             return;
         }
         Runnable giveBack = budget.take(state, move);
@@ -147,26 +147,24 @@ final class Placer {
         }
     }
 
-    /** A merge needs the left-hand range to stay where it is, and not to merge with its own neighbour meanwhile. */
-    private boolean claimLeftOf(RangeState right) {
-        RangeState left = directory.endingAt(right.span().start());
-        if (left == null || running.containsKey(left.id())) {
-            return false;
-        }
-        rest(left.id(), REST_AFTER_FAILURE, false);
-        return true;
+    /** A merge also needs the left-hand range to stay where it is. */
+    private List<Long> involved(RangeState state, Move move) {
+        RangeState left =
+                move instanceof Move.MergeLeft ? directory.endingAt(state.span().start()) : null;
+        return left == null ? List.of(state.id()) : List.of(state.id(), left.id());
     }
 
     private CompletableFuture<Void> start(RangeState state, Move move, Runnable giveBack, Duration restAfter) {
         CompletableFuture<Void> done = operations.run(state, move);
-        running.put(state.id(), new Running(move, done));
+        List<Long> ids = involved(state, move);
+        ids.forEach(id -> running.put(id, new Running(move, done)));
         return done.whenComplete((_, failure) -> {
-            running.remove(state.id());
+            ids.forEach(running::remove);
             giveBack.run();
             lastBusyNanos = loop.nanoTime();
             rest(state.id(), failure == null ? restAfter : REST_AFTER_FAILURE, failure != null);
             if (failure != null) {
-                LOG.info("Range {} gave up {}: {}", state.id(), move, Futures.messageOf(failure));
+                LOG.debug("Range {} gave up {}: {}", state.id(), move, Futures.messageOf(failure));
             }
         });
     }

@@ -87,10 +87,12 @@ final class RangeCommands {
     CompletableFuture<Admin.RangeList> merge(Key boundary) {
         return rangeAt(boundary)
                 .thenCompose(right -> {
-                    RangeState left = directory.endingAt(boundary);
-                    if (left != null) {
-                        placer.standAside(left.id());
+                    if (!right.span().start().equals(boundary)) {
+                        // The call was sent again after a leader change, and had already had its effect.
+                        return CompletableFuture.<Void>completedFuture(null);
                     }
+                    RangeState left = directory.endingAt(boundary);
+
                     return placer.command(right, new Move.MergeLeft((left == null ? right : left).voters()));
                 })
                 .thenApply(_ -> rangesOf(List.of(boundary)));

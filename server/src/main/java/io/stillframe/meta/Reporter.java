@@ -21,6 +21,9 @@ final class Reporter {
     /** Keeps a report, and the commit that it causes, small even if every bound is a key of the largest size. */
     private static final int RANGES_PER_REPORT = 256;
 
+    /** Listing the replicas takes the range loop's time, so a node with many of them hurries less. */
+    private static final long REST_NANOS_PER_REPLICA = 40_000;
+
     private final AgentConfig config;
     private final LeaderLink link;
     private final RangeGauges gauges;
@@ -31,6 +34,7 @@ final class Reporter {
     private volatile boolean urgent = true;
     private boolean reporting;
     private long lastReportNanos;
+    private long restNanos;
     private long term;
 
     Reporter(
@@ -43,6 +47,7 @@ final class Reporter {
         this.link = link;
         this.figures = figures;
         this.onNews = onNews;
+        lastReportNanos = config.loop().nanoTime();
         gauges = new RangeGauges(config.loop(), config.store(), config.worker(), this::hurry);
         retirer = new Retirer(cluster, config.ranges());
     }
@@ -55,6 +60,7 @@ final class Reporter {
     /** Completes once a report that began after this call has ended. */
     CompletableFuture<Void> reportNow() {
         CompletableFuture<Void> report = nextReport;
+        restNanos = 0;
         hurry();
         tick();
         return report;
@@ -62,10 +68,11 @@ final class Reporter {
 
     void tick() {
         long nowNanos = config.loop().nanoTime();
-        boolean due = urgent
-                || nowNanos - lastReportNanos >= PERIOD_NANOS
-                || config.roster().takeMissedAddress();
-        if (reporting || !due || !link.hasLeader()) {
+        long sinceNanos = nowNanos - lastReportNanos;
+        if (reporting || !link.hasLeader() || sinceNanos < restNanos) {
+            return;
+        }
+        if (!urgent && sinceNanos < PERIOD_NANOS && !config.roster().takeMissedAddress()) {
             return;
         }
         reporting = true;
@@ -85,6 +92,7 @@ final class Reporter {
     }
 
     private CompletableFuture<Void> report(List<ReplicaStatus> replicas) {
+        restNanos = Math.min(PERIOD_NANOS, replicas.size() * REST_NANOS_PER_REPLICA);
         gauges.update(replicas, config.roster().settings());
         List<Internal.RangeReport> changed = gauges.news(RANGES_PER_REPORT);
         Internal.Report report = new Internal.Report(

@@ -2,11 +2,11 @@ package io.stillframe.meta.placement;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One round of the {@link Planner}'s decisions. Each takes account of the moves that the round has been told of. */
@@ -46,8 +46,8 @@ public final class Round {
         List<Integer> nodes = topology.staying();
         List<Integer> live =
                 nodes.stream().filter(id -> topology.node(id).live()).toList();
-        replicas = new Tally(nodes, id -> held(id).dataReplicas, id -> held(id).replicaLoad, HOT_REPLICAS);
-        leases = new Tally(live, id -> held(id).leases, id -> held(id).leaseLoad, HOT_LEASES);
+        replicas = new Tally(topology, nodes, id -> held(id).dataReplicas, id -> held(id).replicaLoad, HOT_REPLICAS);
+        leases = new Tally(topology, live, id -> held(id).leases, id -> held(id).leaseLoad, HOT_LEASES);
         emptiestFirst = receiversBy(replicas::count);
         coolestFirst = receiversBy(replicas::load);
         replicaCountMin = emptiestFirst.isEmpty() ? 0 : replicas.count(emptiestFirst.getFirst());
@@ -150,15 +150,29 @@ public final class Round {
         if (!stray && !replicas.mayGain(voters, replicaCountMin)) {
             return null;
         }
-        Stream<Integer> idle = Stream.of(emptiestFirst, coolestFirst)
-                .flatMap(nodes -> nodes.stream().limit(IDLE_NODES_TRIED));
-        List<List<Integer>> candidates = Stream.concat(voters.stream(), idle)
-                .distinct()
-                .flatMap(id -> copysets.of(id).stream())
-                .filter(set -> canMove(state, set))
-                .toList();
-        List<Integer> best = replicas.best(voters, candidates, state.figures().load(), stray);
-        return best != null && topology.isDiverse(best) ? best : null;
+        List<Integer> best = null;
+        double bestGain = 0;
+        for (int node : withIdleNodes(voters)) {
+            for (List<Integer> set : copysets.of(node)) {
+                double gain = replicas.gain(voters, set, state.figures().load(), stray);
+                if (gain > bestGain && canMove(state, set) && topology.isDiverse(set)) {
+                    best = set;
+                    bestGain = gain;
+                }
+            }
+        }
+        return best;
+    }
+
+    private List<Integer> withIdleNodes(List<Integer> voters) {
+        List<Integer> nodes = new ArrayList<>(voters);
+        Iterator<Integer> emptiest = emptiestFirst.iterator();
+        Iterator<Integer> coolest = coolestFirst.iterator();
+        for (int i = 0; i < IDLE_NODES_TRIED && emptiest.hasNext(); i++) {
+            nodes.add(emptiest.next());
+            nodes.add(coolest.next());
+        }
+        return nodes;
     }
 
     private boolean canMove(RangeState state, List<Integer> voters) {
@@ -177,19 +191,19 @@ public final class Round {
     }
 
     private @Nullable Move betterLeaseholder(RangeState state) {
-        List<List<Integer>> candidates = new ArrayList<>();
-        long leastCount = Long.MAX_VALUE;
+        Move best = null;
+        double bestGain = 0;
         for (int voter : state.voters()) {
-            if (topology.node(voter).takesLeases() && !state.figures().lagging().contains(voter)) {
-                candidates.add(List.of(voter));
-                leastCount = Math.min(leastCount, leases.count(voter));
+            double gain = leases.gain(
+                    List.of(state.leader()), List.of(voter), state.figures().load(), false);
+            if (gain > bestGain
+                    && topology.node(voter).takesLeases()
+                    && !state.figures().lagging().contains(voter)) {
+                best = new Move.MoveLease(voter);
+                bestGain = gain;
             }
         }
-        List<Integer> current = List.of(state.leader());
-        List<Integer> best = leases.mayGain(current, leastCount)
-                ? leases.best(current, candidates, state.figures().load(), false)
-                : null;
-        return best == null ? null : new Move.MoveLease(best.getFirst());
+        return best;
     }
 
     private Holdings held(int node) {

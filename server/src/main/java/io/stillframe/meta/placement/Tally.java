@@ -1,14 +1,10 @@
 package io.stillframe.meta.placement;
 
+import io.stillframe.protocol.RangeDescriptor;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * How many leases, or replicas, each node has and the load on them, as if the moves under way were done.
@@ -24,32 +20,31 @@ final class Tally {
     private static final double WARM = 1.1;
     private static final double LOAD_PRIORITY = 1e9;
 
-    private final Map<Integer, Share> shares = new HashMap<>();
+    /** By node id. Arrays and plain loops, since the sweep weighs thousands of candidates in each round. */
+    private final long[] counts;
+
+    private final long[] loads;
     private final double countMargin;
     private final double warmLoad;
     private final double hotLoad;
 
-    private static final class Share {
-        long count;
-        long load;
-    }
-
     /** A node is hot if its load is over {@code hot} times the mean of {@code nodes}. */
-    Tally(List<Integer> nodes, ToLongFunction<Integer> countOf, ToLongFunction<Integer> loadOf, double hot) {
-        nodes.forEach(node -> add(List.of(node), countOf.applyAsLong(node), loadOf.applyAsLong(node)));
-        double meanLoad = nodes.stream().mapToLong(loadOf).average().orElse(0);
-        double meanCount = nodes.stream().mapToLong(countOf).average().orElse(0);
+    Tally(Topology topology, List<Integer> nodes, IntToLongFunction countOf, IntToLongFunction loadOf, double hot) {
+        counts = IntStream.range(0, topology.idLimit()).mapToLong(countOf).toArray();
+        loads = IntStream.range(0, topology.idLimit()).mapToLong(loadOf).toArray();
+        double meanLoad = nodes.stream().mapToLong(this::load).average().orElse(0);
+        double meanCount = nodes.stream().mapToLong(this::count).average().orElse(0);
         countMargin = Math.max(1, COUNT_MARGIN * meanCount);
         warmLoad = Math.max(QUIET_LOAD, WARM * meanLoad);
         hotLoad = Math.max(QUIET_LOAD, hot * meanLoad);
     }
 
     long count(int node) {
-        return share(node).count;
+        return counts[node];
     }
 
     long load(int node) {
-        return share(node).load;
+        return loads[node];
     }
 
     void shift(List<Integer> from, List<Integer> to, long load) {
@@ -57,10 +52,10 @@ final class Tally {
         add(to, 1, load);
     }
 
-    /** Whether any of the nodes is hot, or clearly fuller than the emptiest: a quick test before {@link #best}. */
+    /** Whether any of the nodes is hot, or clearly fuller than the emptiest: a quick test before {@link #gain}. */
     boolean mayGain(List<Integer> current, long leastCount) {
         for (int node : current) {
-            if (load(node) > hotLoad || count(node) - leastCount > countMargin) {
+            if (loads[node] > hotLoad || counts[node] - leastCount > countMargin) {
                 return true;
             }
         }
@@ -68,58 +63,58 @@ final class Tally {
     }
 
     /**
-     * The candidate to which a range with this load should move, if any.
+     * How good it is to move a range with this load from some nodes to others. Only a positive gain is worth a move.
      *
      * @param mustLeave whether a move is worth making even if it does not even out the counts
      */
-    @Nullable
-    List<Integer> best(List<Integer> current, Collection<List<Integer>> candidates, long load, boolean mustLeave) {
-        List<Integer> best = null;
-        double bestGain = 0;
-        for (List<Integer> candidate : candidates) {
-            double gain = gain(without(current, candidate), without(candidate, current), load, mustLeave);
-            if (gain > bestGain) {
-                best = candidate;
-                bestGain = gain;
+    double gain(List<Integer> current, List<Integer> candidate, long load, boolean mustLeave) {
+        int moved = 0;
+        long surplus = 0;
+        int source = RangeDescriptor.NO_NODE;
+        long targetLoad = 0;
+        for (int i = 0; i < current.size() && current.size() == candidate.size(); i++) {
+            int from = current.get(i);
+            if (!has(candidate, from)) {
+                source = moved++ == 0 || loads[from] > loads[source] ? from : source;
+                surplus += counts[from];
+            }
+            int to = candidate.get(i);
+            if (!has(current, to)) {
+                targetLoad = Math.max(targetLoad, loads[to]);
+                surplus -= counts[to];
             }
         }
-        return best;
-    }
-
-    private double gain(List<Integer> from, List<Integer> to, long load, boolean mustLeave) {
-        if (from.isEmpty() || from.size() != to.size()) {
+        if (moved == 0) {
             return 0;
         }
-        Share source = hottest(from);
-        long targetLoad = hottest(to).load;
-        boolean amongItsBusiest = 2 * load * source.count >= source.load;
-        if (source.load > hotLoad && amongItsBusiest && targetLoad + load + load / 4 < source.load) {
-            return LOAD_PRIORITY + (double) (source.load - targetLoad) / from.size();
+        if (cools(source, targetLoad, load)) {
+            return LOAD_PRIORITY + (double) (loads[source] - targetLoad) / moved;
         }
-        if (targetLoad + load > Math.max(source.load, warmLoad) && load > 0) {
+        if (load > 0 && targetLoad + load > Math.max(loads[source], warmLoad)) {
             return 0;
         }
-        double surplus = (double) (total(from) - total(to)) / from.size();
-        return (mustLeave ? surplus + 2 * countMargin : surplus - countMargin) / from.size();
+        return surplus + moved * countMargin * (mustLeave ? 2 : -1);
     }
 
-    private Share hottest(List<Integer> nodes) {
-        return share(Collections.max(nodes, Comparator.comparingLong(this::load)));
-    }
-
-    private long total(List<Integer> nodes) {
-        return nodes.stream().mapToLong(this::count).sum();
+    private boolean cools(int source, long targetLoad, long load) {
+        boolean amongItsBusiest = 2 * load * counts[source] >= loads[source];
+        return loads[source] > hotLoad && amongItsBusiest && targetLoad + load + load / 4 < loads[source];
     }
 
     private void add(List<Integer> nodes, long count, long load) {
         for (int node : nodes) {
-            share(node).count += count;
-            share(node).load += load;
+            counts[node] += count;
+            loads[node] += load;
         }
     }
 
-    private Share share(int node) {
-        return shares.computeIfAbsent(node, _ -> new Share());
+    private static boolean has(List<Integer> nodes, int node) {
+        for (int i = 0; i < nodes.size(); i++) {
+            if (nodes.get(i) == node) {
+                return true;
+            }
+        }
+        return false;
     }
 
     static List<Integer> without(List<Integer> nodes, List<Integer> others) {

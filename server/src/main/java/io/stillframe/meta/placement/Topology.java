@@ -1,6 +1,7 @@
 package io.stillframe.meta.placement;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -10,7 +11,7 @@ import java.util.Map;
 public final class Topology {
     private static final Node UNKNOWN = new Node(0, "", false, true, false, false);
 
-    private final Map<Integer, Node> nodes = new HashMap<>();
+    private final Node[] byId;
     private final List<Node> staying;
     private final List<Integer> receivers;
     private final Map<Integer, Integer> leastCrowdingBySize = new HashMap<>();
@@ -23,14 +24,22 @@ public final class Topology {
     public record Node(
             int id, String zone, boolean live, boolean leaving, boolean takesReplicas, boolean takesLeases) {}
 
+    /** Takes every node that was ever a member, since a range may still list one that is long gone. */
     public Topology(List<Node> all) {
-        all.forEach(node -> nodes.put(node.id(), node));
+        byId = new Node[all.stream().mapToInt(Node::id).max().orElse(0) + 1];
+        Arrays.fill(byId, UNKNOWN);
+        all.forEach(node -> byId[node.id()] = node);
         staying = all.stream().filter(node -> !node.leaving()).toList();
         receivers = staying.stream().filter(Node::takesReplicas).map(Node::id).toList();
     }
 
     public Node node(int id) {
-        return nodes.getOrDefault(id, UNKNOWN);
+        return byId[id];
+    }
+
+    /** Above every node id. */
+    int idLimit() {
+        return byId.length;
     }
 
     public boolean hasLiveMajority(List<Integer> voters) {

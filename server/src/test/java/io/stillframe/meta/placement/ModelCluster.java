@@ -1,0 +1,133 @@
+package io.stillframe.meta.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Span;
+import java.time.Duration;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+
+/** A directory in which every planned move happens at once. */
+final class ModelCluster {
+    final Directory directory = new Directory();
+    int copies;
+    private final Planner planner = new Planner(directory);
+    private final SortedMap<Integer, Topology.Node> nodes = new TreeMap<>();
+    private final int zones;
+
+    /** All ranges start on the first three nodes. */
+    ModelCluster(int nodeCount, int zones, int rangeCount) {
+        this.zones = zones;
+        add(nodeCount);
+        for (int i = 0; i < rangeCount; i++) {
+            Span span = new Span(i == 0 ? Key.EMPTY : key(i), i == rangeCount - 1 ? Key.EMPTY : key(i + 1));
+            directory.offer(new Route(new RangeDescriptor(i + 2, 1, span, List.of(1, 2, 3), List.of(), true), 1, 1), 0);
+        }
+    }
+
+    void add(int count) {
+        for (int i = 0; i < count; i++) {
+            int id = nodes.size() + 1;
+            nodes.put(id, new Topology.Node(id, "zone" + id % zones, true, false, true, true));
+        }
+    }
+
+    void setDead(int id, boolean dead) {
+        nodes.put(id, new Topology.Node(id, nodes.get(id).zone(), !dead, dead, !dead, !dead));
+        for (RangeState state : ranges()) {
+            if (dead && state.leader() == id) {
+                lead(
+                        state,
+                        state.range(),
+                        Tally.without(state.voters(), List.of(id)).getFirst());
+            }
+        }
+    }
+
+    void setLoad(RangeState state, long load) {
+        directory.measure(state.route(), new RangeFigures(List.of(), 0, load, null), 0);
+    }
+
+    /** Plans until a whole pass changes nothing, and fails if that never happens. */
+    void settle() {
+        int passes = 0;
+        while (pass() > 0) {
+            assertThat(++passes).as("passes before placement comes to rest").isLessThan(40);
+        }
+    }
+
+    /** Looks at every range once, a few to a round as the leader does. Returns the number of moves. */
+    int pass() {
+        int moves = 0;
+        List<RangeState> all = ranges();
+        for (int first = 0; first < all.size(); first += 500) {
+            Policy policy = new Policy(3, 1 << 20, Duration.ofHours(1), true);
+            Round round = planner.round(new Topology(List.copyOf(nodes.values())), policy, 0);
+            for (RangeState state : all.subList(first, Math.min(all.size(), first + 500))) {
+                Move move = round.plan(state, false);
+                if (move != null) {
+                    round.expect(state, move);
+                    apply(state, move);
+                    moves++;
+                }
+            }
+        }
+        return moves;
+    }
+
+    List<RangeState> ranges() {
+        return List.copyOf(directory.from(Key.EMPTY));
+    }
+
+    long zonesOf(RangeState state) {
+        return state.voters().stream()
+                .map(id -> nodes.get(id).zone())
+                .distinct()
+                .count();
+    }
+
+    LongSummaryStatistics perNode(ToLongFunction<Holdings> measure) {
+        return nodes.values().stream()
+                .filter(Topology.Node::live)
+                .mapToLong(node -> measure.applyAsLong(directory.holdings(node.id())))
+                .summaryStatistics();
+    }
+
+    long mostPeers() {
+        return perNode(held -> held.rangeIds().stream()
+                                .flatMap(id -> directory.get(id).voters().stream())
+                                .distinct()
+                                .count()
+                        - 1)
+                .getMax();
+    }
+
+    private void apply(RangeState state, Move move) {
+        RangeDescriptor range = state.range();
+        switch (move) {
+            case Move.MoveLease(int node) -> lead(state, range, node);
+            case Move.Relocate(List<Integer> voters, boolean _) -> {
+                copies += Tally.without(voters, range.voters()).size();
+                lead(
+                        state,
+                        new RangeDescriptor(range.id(), range.generation() + 1, range.span(), voters, List.of(), true),
+                        voters.contains(state.leader()) ? state.leader() : voters.getFirst());
+            }
+            default -> throw new AssertionError("pinned ranges without a split key should only move: " + move);
+        }
+    }
+
+    private void lead(RangeState state, RangeDescriptor range, int leader) {
+        directory.offer(new Route(range, leader, state.route().term() + 1), 0);
+    }
+
+    private static Key key(int index) {
+        return Key.of("%07d".formatted(index));
+    }
+}

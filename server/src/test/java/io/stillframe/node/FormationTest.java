@@ -1,0 +1,90 @@
+package io.stillframe.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.meta.Admin;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class FormationTest {
+    private static TestCluster waiting(int started) {
+        TestCluster cluster = new TestCluster();
+        Stream.of("", "", "").forEach(cluster::add);
+        cluster.nodes.subList(0, started).forEach(TestNode::start);
+        cluster.runFor(Duration.ofMillis(100));
+        return cluster;
+    }
+
+    @Test
+    void initsThatRaceOnEveryNodeFormOneCluster() {
+        TestCluster cluster = waiting(3);
+        List<Admin.Formed> answers = cluster.result(Futures.all(cluster.nodes.stream()
+                .map(node -> cluster.send(node, new Admin.Init()))
+                .toList()));
+
+        assertThat(answers.stream().map(Admin.Formed::clusterId).distinct()).hasSize(1);
+        assertThat(cluster.status().metaVoters()).containsExactly(1, 2, 3);
+        assertThat(cluster.call(new Admin.Init()))
+                .isEqualTo(new Admin.Formed(answers.getFirst().clusterId(), true));
+    }
+
+    @Test
+    void initIsRefusedWithoutAMajorityOfTheJoinList() {
+        TestCluster cluster = waiting(1);
+        assertThatThrownBy(() -> cluster.call(new Admin.Init())).hasMessageContaining("n2:7400, n3:7400");
+        assertThat(cluster.call(new Admin.Describe()).clusterId()).isNull();
+    }
+
+    @Test
+    void anInterruptedInitIsFinishedByARestart() {
+        TestCluster cluster = waiting(3);
+        TestNode first = cluster.nodes.getFirst();
+        cluster.send(first, new Admin.Init());
+        cluster.simulator.await("the first node's decision", Duration.ofSeconds(10), () -> first.id() != 0);
+        String clusterId = first.node.clusterId();
+        cluster.nodes.forEach(TestNode::kill);
+
+        cluster.nodes.forEach(TestNode::start);
+        cluster.awaitServing();
+
+        assertThat(cluster.status().clusterId()).isEqualTo(clusterId);
+        assertThat(cluster.status().nodes()).hasSize(3);
+    }
+
+    @Test
+    void aNodeThatMissedInitJoinsAndGetsReplicas() {
+        TestCluster cluster = waiting(2);
+        cluster.call(new Admin.Init());
+        cluster.put("a", "1");
+
+        cluster.nodes.getLast().start();
+
+        cluster.awaitAllOn(1, 2, 3);
+        cluster.nodes.getFirst().kill();
+        assertThat(cluster.get("a")).isEqualTo("1");
+    }
+
+    @Test
+    void initOnAWipedNodeFindsTheOldCluster() {
+        TestCluster cluster = TestCluster.of(3);
+        String clusterId = cluster.status().clusterId();
+        TestNode first = cluster.nodes.getFirst();
+        first.kill();
+        first.disk = new TestDisk();
+        first.start();
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.call(new Admin.Init())).isEqualTo(new Admin.Formed(clusterId, true));
+    }
+
+    @Test
+    void foundersComeFromDifferentZones() {
+        TestCluster cluster = TestCluster.inZones("a", "a", "b", "c");
+        assertThat(Stream.of(1, 2, 3).map(id -> cluster.withId(id).address))
+                .containsExactly("n1:7400", "n3:7400", "n4:7400");
+    }
+}

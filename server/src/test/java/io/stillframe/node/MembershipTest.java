@@ -1,0 +1,152 @@
+package io.stillframe.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.meta.Admin;
+import io.stillframe.meta.NodeStatus;
+import io.stillframe.protocol.Key;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+    @Test
+    void aNewNodeGetsItsShareOfReplicasAndLeases() {
+        TestCluster cluster = TestCluster.of(3);
+        List<String> keys = cluster.fill(39);
+
+        cluster.add("").start();
+        cluster.awaitServing();
+
+        cluster.eventually(
+                "an even spread",
+                () -> cluster.status().nodes().stream().allMatch(node -> node.replicas() >= 28 && node.leases() >= 8));
+        assertThat(keys).allMatch(key -> cluster.get(key).equals(key));
+    }
+
+    @Test
+    void aDrainedNodeEndsUpEmptyAndStopsWhenRemoved() {
+        TestCluster cluster = TestCluster.of(4);
+        List<String> keys = cluster.fill(12);
+        int leader = cluster.status().metaLeader();
+        TestNode leaving = cluster.withId(leader);
+        assertThatThrownBy(() -> cluster.call(new Admin.RemoveNode(leader))).hasMessageContaining("node drain");
+
+        cluster.call(new Admin.DrainNode(leader, false));
+        cluster.awaitAllOn(Stream.of(1, 2, 3, 4).filter(id -> id != leader).toArray(Integer[]::new));
+        cluster.eventually(
+                "its replicas' deletion",
+                () -> cluster.result(leaving.node.ranges().replicas()).isEmpty());
+        cluster.call(new Admin.RemoveNode(leader));
+
+        cluster.eventually("its stop", () -> !leaving.isUp());
+        assertThat(leaving.stopReason).contains("removed");
+        assertThat(keys).allMatch(key -> cluster.get(key).equals(key));
+    }
+
+    @Test
+    void aDrainThatCouldNotFinishIsRefused() {
+        TestCluster cluster = TestCluster.of(3);
+        assertThatThrownBy(() -> cluster.call(new Admin.DrainNode(1, false))).hasMessageContaining("add a node");
+        assertThatThrownBy(() -> cluster.call(new Admin.DrainNode(9, false))).hasMessageContaining("no node 9");
+    }
+
+    @Test
+    void aDeadNodesReplicasAreRebuiltOnlyAfterTheDelay() {
+        TestCluster cluster = TestCluster.of(4);
+        List<String> keys = cluster.fill(12);
+        cluster.set("replication.dead-after", "30s");
+        cluster.runFor(Duration.ofSeconds(20));
+
+        cluster.withId(2).kill();
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.status().underReplicatedRanges()).isPositive();
+
+        cluster.awaitAllOn(1, 3, 4);
+        cluster.withId(3).kill();
+        assertThat(keys).allMatch(key -> cluster.get(key).equals(key));
+    }
+
+    @Test
+    void anEmptyDiskReplacesTheOldNodeWithoutTheDelay() {
+        TestCluster cluster = TestCluster.of(3);
+        cluster.fill(5);
+        cluster.set("replication.dead-after", "24h");
+        TestNode wiped = cluster.withId(3);
+
+        wiped.kill();
+        wiped.disk = new TestDisk();
+        wiped.start();
+
+        cluster.awaitAllOn(1, 2, 4);
+        assertThat(cluster.status().nodes()).extracting(NodeStatus::id).containsExactly(1, 2, 4);
+    }
+
+    @Test
+    void anOldDiskRejoinsAsANewNode() {
+        TestCluster cluster = TestCluster.of(3);
+        cluster.put("a", "old");
+        TestNode restored = cluster.withId(3);
+        TestDisk old = restored.disk.copy();
+        cluster.put("a", "new");
+        cluster.runFor(Duration.ofSeconds(2));
+
+        restored.kill();
+        restored.disk = old;
+        restored.start();
+
+        cluster.awaitAllOn(1, 2, 4);
+        assertThat(cluster.get("a")).isEqualTo("new");
+    }
+
+    @Test
+    void fiveReplicasSurviveTheLossOfTwoNodes() {
+        TestCluster cluster = TestCluster.of(5);
+        List<String> keys = cluster.fill(5);
+
+        cluster.set("replication.factor", "5");
+        cluster.awaitAllOn(1, 2, 3, 4, 5);
+        cluster.withId(1).kill();
+        cluster.withId(2).kill();
+
+        assertThat(keys).allMatch(key -> cluster.get(key).equals(key));
+        assertThat(cluster.status().unavailableRanges()).isZero();
+    }
+
+    @Test
+    void fullDisksRefuseWritesButNotReadsOrDeletes() {
+        TestCluster cluster = TestCluster.of(3);
+        cluster.put("a", "1");
+        cluster.nodes.forEach(node -> node.disk.use = TestDisk.FULL);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        cluster.nodes.forEach(TestNode::kill);
+        cluster.nodes.forEach(TestNode::start);
+        cluster.awaitServing();
+        cluster.runFor(Duration.ofSeconds(2));
+        assertThatThrownBy(() -> cluster.put("a", "2")).hasMessageContaining("is full");
+        cluster.withId(cluster.ranges().getFirst().leader()).freeze(Duration.ofSeconds(40));
+        assertThat(cluster.get("a")).isEqualTo("1");
+        cluster.runFor(Duration.ofSeconds(45));
+        cluster.result(cluster.client().delete(Key.of("a")));
+        assertThat(cluster.status().warnings()).hasSize(3).allMatch(warning -> warning.contains("disk"));
+
+        cluster.nodes.forEach(node -> node.disk.use = TestDisk.ROOMY);
+        cluster.put("a", "3");
+        assertThat(cluster.get("a")).isEqualTo("3");
+    }
+
+    @Test
+    void aNodeWithAFullDiskGivesItsLeasesAway() {
+        TestCluster cluster = TestCluster.of(3);
+        List<String> keys = cluster.fill(8);
+
+        cluster.withId(1).disk.use = TestDisk.FULL;
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.ranges()).allMatch(range -> range.leader() > 1);
+        keys.forEach(key -> cluster.put(key, "again"));
+    }
+}

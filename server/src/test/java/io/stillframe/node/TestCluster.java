@@ -1,0 +1,142 @@
+package io.stillframe.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.client.AsyncClient;
+import io.stillframe.client.ClientOptions;
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Key;
+import io.stillframe.rpc.RpcCaller;
+import io.stillframe.rpc.Self;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import io.stillframe.sim.SimProcess;
+import io.stillframe.sim.Simulator;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Whole nodes in the simulator, driven as an operator and a client would. Time is virtual. */
+final class TestCluster {
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+    final Simulator simulator = new Simulator(1);
+    final List<TestNode> nodes = new ArrayList<>();
+    private final List<String> join = List.of(TestNode.addressOf(1), TestNode.addressOf(2), TestNode.addressOf(3));
+    private final SimProcess outside = simulator.newMachine("operator").start();
+    private final Loop loop = outside.newLoop("operator");
+    private final RpcCaller caller = new RpcCaller(outside, loop, Self.CLIENT);
+    private final AsyncClient client = new AsyncClient(outside, loop, ClientOptions.of(join));
+
+    /** A cluster that serves, on nodes without zones. */
+    static TestCluster of(int size) {
+        return inZones(Collections.nCopies(size, "").toArray(String[]::new));
+    }
+
+    static TestCluster inZones(String... zones) {
+        TestCluster cluster = new TestCluster();
+        Stream.of(zones).forEach(zone -> cluster.add(zone).start());
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.call(new Admin.Init());
+        cluster.awaitServing();
+        return cluster;
+    }
+
+    /** A machine that is not started yet. */
+    TestNode add(String zone) {
+        nodes.add(new TestNode(simulator, nodes.size() + 1, zone, join));
+        return nodes.getLast();
+    }
+
+    TestNode withId(int id) {
+        return nodes.stream().filter(node -> node.id() == id).findFirst().orElseThrow();
+    }
+
+    <R> CompletableFuture<R> send(TestNode to, Call<R> call) {
+        return caller.call(to.address, call, PATIENCE);
+    }
+
+    <R> R call(Call<R> call) {
+        return result(send(nodes.stream().filter(TestNode::isUp).findFirst().orElseThrow(), call));
+    }
+
+    <T> T result(CompletableFuture<T> future) {
+        simulator.await("an answer", PATIENCE, future::isDone);
+        if (future.isCompletedExceptionally()) {
+            throw (RuntimeException) Futures.unwrap(future.exceptionNow());
+        }
+        return future.resultNow();
+    }
+
+    AsyncClient client() {
+        return client;
+    }
+
+    /** A client that knows only one node, and nothing of the ranges. */
+    AsyncClient newClient(TestNode seed) {
+        return new AsyncClient(outside, loop, ClientOptions.of(seed.address));
+    }
+
+    long put(String key, String value) {
+        return result(client.put(Key.of(key), value.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    String get(String key) {
+        return new String(result(client.get(Key.of(key))).value(), StandardCharsets.UTF_8);
+    }
+
+    /** Makes this many more ranges, and writes each one's first key. */
+    List<String> fill(int ranges) {
+        List<String> keys =
+                IntStream.range(0, ranges).mapToObj("k%03d"::formatted).toList();
+        call(new Admin.SplitRanges(keys.stream().map(Key::of).toList()));
+        keys.forEach(key -> put(key, key));
+        return keys;
+    }
+
+    void set(String name, String value) {
+        call(new Admin.SetSetting(name, value));
+    }
+
+    Admin.Status status() {
+        return call(new Admin.GetStatus());
+    }
+
+    List<Admin.RangeInfo> ranges() {
+        return call(new Admin.ListRanges()).ranges();
+    }
+
+    void runFor(Duration duration) {
+        simulator.runFor(duration);
+    }
+
+    void awaitServing() {
+        eventually(
+                "every running node serving", () -> nodes.stream().allMatch(node -> !node.isUp() || node.isServing()));
+    }
+
+    /** Waits until every range, and the metadata group, is on exactly these nodes. */
+    void awaitAllOn(Integer... ids) {
+        eventually(
+                "all replicas on " + List.of(ids),
+                () -> status().metaVoters().equals(List.of(ids))
+                        && ranges().stream().allMatch(range -> range.replicas().equals(List.of(ids))));
+    }
+
+    void eventually(String what, BooleanSupplier condition) {
+        long deadlineNanos = simulator.nowNanos() + PATIENCE.toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(simulator.nowNanos())
+                    .as("time spent waiting for " + what)
+                    .isLessThan(deadlineNanos);
+            runFor(Duration.ofMillis(500));
+        }
+    }
+}

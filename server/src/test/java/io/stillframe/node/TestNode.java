@@ -1,0 +1,77 @@
+package io.stillframe.node;
+
+import io.stillframe.archive.MemoryDestination;
+import io.stillframe.sim.SimMachine;
+import io.stillframe.sim.SimProcess;
+import io.stillframe.sim.Simulator;
+import java.time.Duration;
+import java.util.List;
+
+/** One simulated machine, and what its supervisor would do. */
+final class TestNode implements NodeConfig.Listener {
+    final String address;
+    TestDisk disk = new TestDisk();
+    Node node;
+    String stopReason;
+    private final Simulator simulator;
+    private final SimMachine machine;
+    private final String zone;
+    private final List<String> join;
+    private SimProcess process;
+
+    TestNode(Simulator simulator, int number, String zone, List<String> join) {
+        this.simulator = simulator;
+        this.zone = zone;
+        this.join = join;
+        machine = simulator.newMachine("n" + number);
+        address = addressOf(number);
+    }
+
+    static String addressOf(int number) {
+        return "n" + number + ":7400";
+    }
+
+    int id() {
+        return node.nodeId();
+    }
+
+    boolean isUp() {
+        return process != null && process.isAlive();
+    }
+
+    boolean isServing() {
+        return isUp() && node.describe().serving();
+    }
+
+    void start() {
+        process = machine.start();
+        node = Node.start(
+                new NodeConfig(process, disk, address, address, join, zone, _ -> new MemoryDestination(), this));
+    }
+
+    void kill() {
+        process.kill();
+    }
+
+    void freeze(Duration duration) {
+        process.pause(duration.toNanos());
+    }
+
+    @Override
+    public void onUnusableDisk(String evidence) {
+        Node failed = node;
+        simulator.after(0, () -> {
+            if (node == failed) {
+                kill();
+                disk = disk.withDataSetAside();
+                start();
+            }
+        });
+    }
+
+    @Override
+    public void onCannotRun(String reason) {
+        stopReason = reason;
+        simulator.after(0, this::kill);
+    }
+}
