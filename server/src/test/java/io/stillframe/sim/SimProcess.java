@@ -4,7 +4,9 @@ import io.stillframe.net.Network;
 import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Loop;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -15,6 +17,7 @@ public final class SimProcess implements Environment {
     private final SimMachine machine;
     private final long clockOriginNanos;
     private final List<Consumer<Boolean>> whenEnded = new ArrayList<>();
+    private final Map<String, Long> stalledUntilNanos = new LinkedHashMap<>();
     private final Network network;
     private Consumer<Throwable> haltHandler = this::failSimulation;
     private long pausedUntilNanos;
@@ -30,11 +33,13 @@ public final class SimProcess implements Environment {
 
     @Override
     public Loop newLoop(String name) {
+        stalledUntilNanos.putIfAbsent(name, 0L);
         return new SimLoop(simulator, this, name);
     }
 
     @Override
     public Executor newWorkers(String name, int threads) {
+        stalledUntilNanos.putIfAbsent(name, 0L);
         List<SimThread> pool = new ArrayList<>();
         for (int i = 0; i < threads; i++) {
             pool.add(new SimThread(simulator, this, name, SimThread.Kind.WORKER));
@@ -89,6 +94,11 @@ public final class SimProcess implements Environment {
         pausedUntilNanos = simulator.nowNanos() + nanos;
     }
 
+    /** Holds up one loop or one pool of workers, while the others go on. */
+    public void stallSomeThread(long nanos) {
+        stalledUntilNanos.put(simulator.pick(List.copyOf(stalledUntilNanos.keySet())), simulator.nowNanos() + nanos);
+    }
+
     /** Ends the process. The system closes its connections, and keeps what it wrote. */
     public void kill() {
         end(false);
@@ -103,8 +113,8 @@ public final class SimProcess implements Environment {
         return clockOriginNanos + machine.elapsedNanos();
     }
 
-    long pausedUntilNanos() {
-        return pausedUntilNanos;
+    long heldUntilNanos(String thread) {
+        return Math.max(pausedUntilNanos, stalledUntilNanos.get(thread));
     }
 
     private void end(boolean powerLost) {

@@ -77,7 +77,7 @@ final class SimThread implements Executor {
 
     private long heldUntilNanos() {
         long disk = kind == Kind.WORKER ? process.machine().diskStuckUntilNanos() : 0;
-        return Math.max(disk, process.pausedUntilNanos());
+        return Math.max(disk, process.heldUntilNanos(name));
     }
 
     private void run(Runnable task) {

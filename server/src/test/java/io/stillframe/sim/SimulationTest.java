@@ -37,6 +37,21 @@ class SimulationTest {
                 .contains("elections", "handovers", "membership changes", "copies installed", "entries replaced");
     }
 
+    @Test
+    void clustersKeepEveryPromiseThroughFaultsAndHealAfterThem() {
+        assertThat(eventsOf(Scenario.CLUSTER, 40))
+                .contains(
+                        "writes: answered",
+                        "writes: UNKNOWN",
+                        "splits: done",
+                        "merges: done",
+                        "lease moves: done",
+                        "full jobs: complete",
+                        "incremental jobs: complete",
+                        "restore jobs: complete",
+                        "old disks noticed");
+    }
+
     /** Runs the first seeds, each of which checks its scenario's invariants, and returns what happened in them. */
     private static Set<String> eventsOf(Scenario scenario, int seeds) {
         Set<String> events = new TreeSet<>();

@@ -10,9 +10,11 @@ import io.stillframe.backup.work.Extent;
 import io.stillframe.backup.work.Work;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Setting;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
+import io.stillframe.runtime.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -80,8 +82,17 @@ final class RestoreProcedure implements Procedure {
         Fence none = new Fence(term.sender(), Request.NO_JOB);
         return term.cluster().now().thenCompose(now -> {
             long asOf = Math.max(now, times.highestInUse());
-            return walk(job, run, span -> none.requireEmpty(span, asOf)).thenApply(_ -> asOf);
+            return walk(job, run, span -> none.requireEmpty(span, asOf))
+                    .exceptionallyCompose(RestoreProcedure::retryIfTooOld)
+                    .thenApply(_ -> asOf);
         });
+    }
+
+    /** The check protects no history, so an outage can outlast its timestamp. It is then made again, at a new one. */
+    private static CompletableFuture<Void> retryIfTooOld(Throwable failure) {
+        return Futures.codeOf(failure) == ErrorCode.TOOOLD
+                ? Futures.failed(ErrorCode.UNAVAILABLE, "the check that no key is in use took too long")
+                : CompletableFuture.failedFuture(failure);
     }
 
     private CompletableFuture<Job> splitAndFence(Job job, Run run) {

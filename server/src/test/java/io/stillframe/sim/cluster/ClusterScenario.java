@@ -15,7 +15,6 @@ public final class ClusterScenario {
     private final World world;
     private final List<Host> hosts;
     private final Terminal terminal;
-    private final Operator operator;
     private final ReplicaCheck replicas;
     private boolean healed;
 
@@ -27,7 +26,6 @@ public final class ClusterScenario {
                 .map(name -> new Host(world, name))
                 .toList();
         terminal = new Terminal(world);
-        operator = new Operator(world, terminal);
         replicas = new ReplicaCheck(world, terminal, hosts);
     }
 
@@ -46,8 +44,9 @@ public final class ClusterScenario {
         List<User> users = IntStream.rangeClosed(1, world.shape().users())
                 .mapToObj(number -> new User(world, "user" + number))
                 .toList();
-        Reshaper reshaper = new Reshaper(world, terminal);
         Nemesis nemesis = new Nemesis(world, hosts, users);
+        Reshaper reshaper = new Reshaper(world, terminal, nemesis);
+        Operator operator = new Operator(world, terminal, nemesis);
         simulator.after(FAULTY_PERIOD.toNanos(), () -> {
             nemesis.heal();
             reshaper.stop();
@@ -60,7 +59,7 @@ public final class ClusterScenario {
         simulator.await(
                 "every request to end", Terminal.PATIENCE, () -> users.stream().allMatch(User::isIdle));
         requireService();
-        operator.checkCollection();
+        operator.finish();
         world.history().check(Keyspace.CLIENT_SPANS);
     }
 
@@ -77,6 +76,5 @@ public final class ClusterScenario {
             terminal.await("a read of " + key, client -> client.get(key));
         }
         replicas.awaitAgreement();
-        operator.requireBackupAndRestoreWork();
     }
 }

@@ -49,6 +49,11 @@ final class Host implements NodeConfig.Listener {
         diskIsOld = old;
     }
 
+    void stopGracefully() {
+        SimProcess stopping = process;
+        node.handOver().whenComplete((_, _) -> simulator.after(0, stopping::kill));
+    }
+
     void startIfDown() {
         if (!process.isAlive()) {
             start();

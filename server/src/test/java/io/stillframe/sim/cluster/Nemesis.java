@@ -19,6 +19,8 @@ final class Nemesis {
         POWER_CUT_EVERYWHERE,
         PAUSE,
         STUCK_DISK,
+        STUCK_THREAD,
+        GRACEFUL_RESTART,
         PARTITION,
         BROKEN_CONNECTIONS,
         SLOW_NETWORK,
@@ -35,6 +37,7 @@ final class Nemesis {
     private final List<Host> hosts;
     private final List<SimMachine> machines;
     private final List<Fault> faults;
+    private final double ambushRate;
     private double destinationErrorRate;
     private boolean diskLost;
     private boolean stopped;
@@ -49,6 +52,7 @@ final class Nemesis {
                 .toList();
         faults =
                 Arrays.stream(Fault.values()).filter(_ -> simulator.chance(0.5)).toList();
+        ambushRate = simulator.pick(List.of(0.0, 0.1, 0.4));
         MemoryDestination.Fault outage = (_, _) -> {
             if (simulator.chance(destinationErrorRate)) {
                 throw MemoryDestination.outage();
@@ -72,13 +76,26 @@ final class Nemesis {
         }
     }
 
+    /** Something delicate is about to begin, and to take about this long. A fault at a random time would miss it. */
+    void maybeAmbush(Duration window) {
+        if (simulator.chance(ambushRate)) {
+            simulator.after(simulator.random().nextLong(window.toNanos()), this::strike);
+        }
+    }
+
     private void scheduleNext() {
-        simulator.after(random.nextLong(world.shape().faultGapMax().toNanos()), () -> {
-            if (!stopped && !faults.isEmpty()) {
-                inject(simulator.pick(faults), simulator.pick(hosts));
+        if (!stopped) {
+            simulator.after(random.nextLong(world.shape().faultGapMax().toNanos()), () -> {
+                strike();
                 scheduleNext();
-            }
-        });
+            });
+        }
+    }
+
+    private void strike() {
+        if (!stopped && !faults.isEmpty()) {
+            inject(simulator.pick(faults), simulator.pick(hosts));
+        }
     }
 
     private void inject(Fault fault, Host host) {
@@ -92,6 +109,8 @@ final class Nemesis {
             case POWER_CUT_EVERYWHERE -> cutPowerEverywhere();
             case PAUSE -> host.process().pause(lengthNanos);
             case STUCK_DISK -> host.machine.stallDisk(lengthNanos);
+            case STUCK_THREAD -> host.process().stallSomeThread(lengthNanos);
+            case GRACEFUL_RESTART -> host.stopGracefully();
             case PARTITION -> {
                 Partitions.impose(simulator, machines, host.machine);
                 simulator.after(lengthNanos, simulator.network()::heal);

@@ -5,6 +5,7 @@ import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
 import io.stillframe.runtime.Futures;
 import io.stillframe.sim.Simulator;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,10 +14,12 @@ final class Reshaper {
     private final World world;
     private final Simulator simulator;
     private final Terminal terminal;
+    private final Nemesis nemesis;
     private final List<Key> boundaries = new ArrayList<>();
     private boolean stopped;
 
-    Reshaper(World world, Terminal terminal) {
+    Reshaper(World world, Terminal terminal, Nemesis nemesis) {
+        this.nemesis = nemesis;
         this.world = world;
         this.simulator = world.simulator();
         this.terminal = terminal;
@@ -56,6 +59,7 @@ final class Reshaper {
 
     private void request(String kind, Call<?> call) {
         simulator.log(() -> "ADMIN " + call);
+        nemesis.maybeAmbush(Duration.ofMillis(40));
         terminal.send(call).whenComplete((_, failure) -> {
             simulator.count(kind + ": " + (failure == null ? "done" : Futures.codeOf(failure)));
             simulator.log(() -> "ADMIN " + call + ": " + (failure == null ? "done" : Futures.messageOf(failure)));

@@ -1,0 +1,82 @@
+package io.stillframe.sim.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobState;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
+import io.stillframe.sim.Simulator;
+import io.stillframe.storage.Selection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Fills, empties and restores the keys that are kept for this, and knows at each moment what they must hold. */
+final class Restores {
+    private final World world;
+    private final Simulator simulator;
+    private final Terminal terminal;
+    private final Jobs jobs;
+    private Map<Key, String> expected = new TreeMap<>();
+
+    Restores(World world, Terminal terminal, Jobs jobs) {
+        this.world = world;
+        this.simulator = world.simulator();
+        this.terminal = terminal;
+        this.jobs = jobs;
+    }
+
+    void fill() {
+        overwrite(0.8);
+    }
+
+    /** One that does not complete must leave nothing behind. */
+    void restore(long asOf) {
+        overwrite(0);
+        long requestId = simulator.random().nextLong();
+        JobInfo job = jobs.start(new JobCalls.StartRestore(requestId, Jobs.URI, null, asOf, Keyspace.RESTORED_PREFIX));
+        if (job != null && jobs.finish(job).state() == JobState.COMPLETE) {
+            expected = valuesOf(world.ledger().select(Keyspace.RESTORED, Selection.stateAt(asOf)));
+        }
+        requireExpected();
+    }
+
+    /** Gives each key a new value with this probability, and deletes it otherwise. */
+    private void overwrite(double liveShare) {
+        requireExpected();
+        Map<Key, String> values = new TreeMap<>();
+        for (Key key : world.keys().restored) {
+            if (simulator.chance(liveShare)) {
+                String padding =
+                        " ".repeat(simulator.random().nextInt(world.shape().valueBytesMax()));
+                String value = simulator.random().nextLong() + padding;
+                values.put(key, value);
+                terminal.await("a write", client -> client.put(key, value.getBytes(UTF_8)));
+            } else if (expected.containsKey(key)) {
+                terminal.await("a delete", client -> client.delete(key));
+            }
+        }
+        expected = values;
+    }
+
+    /** Also catches a load that arrives after its restore has ended. */
+    private void requireExpected() {
+        List<Version> found = new ArrayList<>();
+        for (Key key : world.keys().restored) {
+            found.add(terminal.await("a read of " + key, client -> client.get(key)));
+        }
+        assertThat(valuesOf(found)).as("the restored keys").isEqualTo(expected);
+    }
+
+    private static Map<Key, String> valuesOf(List<Version> versions) {
+        Map<Key, String> values = new TreeMap<>();
+        versions.stream()
+                .filter(Version::isLive)
+                .forEach(version -> values.put(version.key(), new String(version.value(), UTF_8)));
+        return values;
+    }
+}
