@@ -4,6 +4,7 @@ import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StepResult;
 import io.stillframe.protocol.Version;
@@ -89,8 +90,8 @@ sealed interface Operation {
         }
     }
 
-    /** Concerns keys that cannot be listed, so it runs after all earlier commands and before all later ones. */
-    record Barrier(Function<Backend, CompletableFuture<Reply>> action) implements Operation {
+    /** Reads a span, so it keeps its place among the commands on any key in there. */
+    record SpanRead(Span span, Function<Backend, CompletableFuture<Reply>> action) implements Operation {
         @Override
         public List<Key> keys() {
             return List.of();

@@ -36,14 +36,15 @@ sealed interface Reply {
 
     /** About how much memory the reply takes. */
     static long heldBytes(Reply reply) {
-        long overheadBytes = 32;
-        return overheadBytes
-                + switch (reply) {
-                    case Bulk(byte[] bytes) -> bytes.length;
-                    case Array(List<Reply> items) ->
-                        items.stream().mapToLong(Reply::heldBytes).sum();
-                    default -> 0;
-                };
+        long bytes = 32;
+        if (reply instanceof Bulk bulk) {
+            bytes += bulk.bytes().length;
+        } else if (reply instanceof Array array) {
+            for (Reply item : array.items()) {
+                bytes += heldBytes(item);
+            }
+        }
+        return bytes;
     }
 
     static Reply bulk(byte @Nullable [] bytes) {

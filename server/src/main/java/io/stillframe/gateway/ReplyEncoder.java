@@ -47,7 +47,20 @@ enum ReplyEncoder {
     }
 
     private static void writeNumber(char type, long number, ByteBuf out) {
-        writeLine(type, Long.toString(number), out);
+        if (number < 0) {
+            writeLine(type, Long.toString(number), out);
+        } else {
+            writeDigits(number, out.writeByte(type));
+            out.writeShort(CRLF);
+        }
+    }
+
+    /** Every reply has a few short numbers, which are not worth a string each. */
+    private static void writeDigits(long number, ByteBuf out) {
+        if (number >= 10) {
+            writeDigits(number / 10, out);
+        }
+        out.writeByte('0' + (int) (number % 10));
     }
 
     private static void writeLine(char type, String text, ByteBuf out) {

@@ -48,14 +48,16 @@ final class ScanCommand {
     }
 
     private Operation readPage(Span span, long asOf, int limit, Glob match) {
-        return new Operation.Barrier(backend -> backend.scan(span, asOf, limit).thenApply(page -> {
-            List<Reply> keys = page.rows().stream()
-                    .map(row -> row.key().bytes())
-                    .filter(match::matches)
-                    .map(Reply::bulk)
-                    .toList();
-            return Reply.array(Reply.text(Long.toString(cursorAfter(page))), new Reply.Array(keys));
-        }));
+        return new Operation.SpanRead(
+                span,
+                backend -> backend.scan(span, asOf, limit).thenApply(page -> {
+                    List<Reply> keys = page.rows().stream()
+                            .map(row -> row.key().bytes())
+                            .filter(match::matches)
+                            .map(Reply::bulk)
+                            .toList();
+                    return Reply.array(Reply.text(Long.toString(cursorAfter(page))), new Reply.Array(keys));
+                }));
     }
 
     private long cursorAfter(ScanPage page) {

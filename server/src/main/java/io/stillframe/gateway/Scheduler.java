@@ -1,6 +1,7 @@
 package io.stillframe.gateway;
 
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
 import io.stillframe.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,14 +20,23 @@ import org.jspecify.annotations.Nullable;
  * another are answered by a single read, so a hot key costs a round trip for each run of them and not for each one.
  */
 final class Scheduler {
+    /** Each operation is compared with all of them, and each may bring a large page. */
+    private static final int SPANS_MAX = 16;
+
     private final Backend backend;
     private final Map<Key, Lane> lanes = new HashMap<>();
 
-    /** A barrier that waits or runs, and everything that came after it. */
+    /** The spans being read. */
+    private final List<Span> spans = new ArrayList<>();
+
+    /** An operation that meets a span read, or a span read that meets any other, and all that came after it. */
     private final ArrayDeque<Task> held = new ArrayDeque<>(1);
 
     private final ArrayDeque<Task> ready = new ArrayDeque<>(1);
-    private int admitted;
+
+    /** The key that last held up a span read. While it is in use, the other lanes need not be searched again. */
+    private @Nullable Key blocker;
+
     private boolean starting;
 
     Scheduler(Backend backend) {
@@ -34,23 +44,30 @@ final class Scheduler {
     }
 
     void submit(Operation operation, Consumer<Reply> onReply) {
-        Task task = new Task(operation, onReply);
-        if (!held.isEmpty() || task.isBarrier()) {
-            held.add(task);
-            releaseHeld();
-        } else {
-            admit(task);
-        }
+        held.add(new Task(operation, onReply));
+        releaseHeld();
         startReady();
     }
 
     private void releaseHeld() {
-        while (!held.isEmpty() && !held.getFirst().isBarrier()) {
+        while (!held.isEmpty() && mayAdmit(held.getFirst().operation)) {
             admit(held.removeFirst());
         }
-        if (!held.isEmpty() && admitted == 0) {
-            admit(held.getFirst());
+    }
+
+    private boolean mayAdmit(Operation operation) {
+        if (operation instanceof Operation.SpanRead(Span span, _)) {
+            return spans.size() < SPANS_MAX && spans.stream().noneMatch(span::overlaps) && !hasLaneIn(span);
         }
+        return spans.isEmpty()
+                || spans.stream().noneMatch(span -> operation.keys().stream().anyMatch(span::contains));
+    }
+
+    private boolean hasLaneIn(Span span) {
+        if (blocker == null || !lanes.containsKey(blocker)) {
+            blocker = lanes.keySet().stream().filter(span::contains).findAny().orElse(null);
+        }
+        return blocker != null;
     }
 
     private void admit(Task task) {
@@ -58,7 +75,9 @@ final class Scheduler {
         if (task.canShareRead() && joinWaitingRead(keys.getFirst(), task)) {
             return;
         }
-        admitted++;
+        if (task.operation instanceof Operation.SpanRead(Span span, _)) {
+            spans.add(span);
+        }
         for (Key key : keys) {
             Lane lane = lanes.computeIfAbsent(key, Lane::new);
             if (lane.waiting.peekLast() != task) {
@@ -120,7 +139,6 @@ final class Scheduler {
     }
 
     private void finish(Task task, Reply reply) {
-        admitted--;
         for (Lane lane : task.lanes) {
             lane.running--;
             if (lane.running == 0 && lane.waiting.isEmpty()) {
@@ -129,8 +147,8 @@ final class Scheduler {
                 grantNext(lane);
             }
         }
-        if (task.isBarrier()) {
-            held.removeFirst();
+        if (task.operation instanceof Operation.SpanRead(Span span, _)) {
+            spans.remove(span);
         }
         task.deliver(reply);
         releaseHeld();
@@ -164,10 +182,6 @@ final class Scheduler {
         Task(Operation operation, Consumer<Reply> onReply) {
             this.operation = operation;
             this.onReply = onReply;
-        }
-
-        boolean isBarrier() {
-            return operation instanceof Operation.Barrier;
         }
 
         boolean isOrderedWrite() {

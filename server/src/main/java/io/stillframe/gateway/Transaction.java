@@ -79,7 +79,7 @@ final class Transaction {
                 add(
                         read.keys().stream().<Step>map(Step.Read::new).toList(),
                         results -> read.reply().apply(asVersions(read.keys(), results)));
-            case Operation.Commit _, Operation.Deferred _, Operation.Barrier _ ->
+            case Operation.Commit _, Operation.Deferred _, Operation.SpanRead _ ->
                 throw new IllegalArgumentException("cannot be part of a transaction: " + operation);
         }
     }

@@ -78,11 +78,12 @@ final class VersionCommands {
     }
 
     static Operation now() {
-        return new Operation.Barrier(backend -> backend.now().thenApply(Reply::timestamp));
+        return new Operation.SpanRead(Span.ALL, backend -> backend.now().thenApply(Reply::timestamp));
     }
 
     private static Operation scanPage(Span span, long asOf, int limit) {
-        return new Operation.Barrier(backend -> backend.scan(span, asOf, limit).thenApply(VersionCommands::pageReply));
+        return new Operation.SpanRead(
+                span, backend -> backend.scan(span, asOf, limit).thenApply(VersionCommands::pageReply));
     }
 
     private static Operation writeOne(Step step, Arguments arguments) {

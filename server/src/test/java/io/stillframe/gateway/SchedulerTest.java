@@ -54,6 +54,13 @@ class SchedulerTest {
     }
 
     @Test
+    void scanWaitsOnlyForCommandsInItsSpan() {
+        HeldBackend held = new HeldBackend();
+        new Pipeline(held).send("SET a 1", "SF.SCAN b c", "SF.SCAN c d", "SET d 1", "SF.SCAN a b");
+        assertThat(held.calls).hasSize(4);
+    }
+
+    @Test
     void readsOfOneKeyNeverOverlapAndThoseThatQueueShareOneRead() {
         HeldBackend held = new HeldBackend();
         Pipeline pipeline = new Pipeline(held);
@@ -104,7 +111,7 @@ class SchedulerTest {
                 case 6 -> "MGET " + key + " " + other;
                 case 7 -> "MSET " + key + " " + i + " " + other + " " + -i;
                 case 8 -> "DEL " + key + " " + other;
-                case 9 -> "SCAN 0";
+                case 9 -> "SCAN 0 MATCH " + (random.nextBoolean() ? "*" : key);
                 case 10 -> "WATCH " + key;
                 default -> "MULTI;GET " + key + ";INCR " + other + ";EXEC";
             };
