@@ -1,0 +1,36 @@
+"""What each fault cost the clients of the other nodes. Errors break a promise; delays are only reported."""
+
+from typing import NamedTuple
+
+from faults.checker.findings import Promise
+
+
+class Impact(NamedTuple):
+    kind: str
+    start: float
+    stall_seconds: float  # The longest that a write took.
+    errors: int
+
+
+def check(operations, faults, findings):
+    """Returns the impact of each fault, after that of the times without one."""
+    impacts, disturbed, excused = [], set(), set()
+    for fault in faults:
+        during = [item for item in operations if item.start <= fault["end"] and item.end >= fault["start"]]
+        disturbed.update(during)
+        excused.update(item for item in during if item.node in fault["nodes"] or not fault["tolerated"])
+        impacts.append(_impact(fault["kind"], fault["start"], [item for item in during if item not in excused]))
+    for operation in operations:
+        if operation not in excused:
+            findings.expect(Promise.NO_ERRORS, not _is_error(operation), operation.__str__)
+    return [_impact("no fault", 0, [item for item in operations if item not in disturbed]), *impacts]
+
+
+def _impact(kind, start, operations):
+    stall_seconds = max((item.end - item.start for item in operations if item.changes), default=0)
+    return Impact(kind, start, stall_seconds, sum(map(_is_error, operations)))
+
+
+def _is_error(operation):
+    # Clients ask on purpose for moments that GC may have passed.
+    return bool(operation.error) and not ("ASOF" in operation.command and operation.error.startswith("TOOOLD"))

@@ -1,0 +1,48 @@
+"""Checks the timestamps that the cluster hands out against what clients had been told before."""
+
+import bisect
+import collections
+import itertools
+
+from faults.checker.findings import Promise
+from faults.checker.operations import Outcome
+
+
+class Highest:
+    """The highest of some timestamps that was known before a given time."""
+
+    def __init__(self, times_and_timestamps):
+        ordered = sorted(times_and_timestamps)
+        self._times = [time for time, _ in ordered]
+        self._highest = [0, *itertools.accumulate((timestamp for _, timestamp in ordered), max)]
+
+    def before(self, time):
+        return self._highest[bisect.bisect_left(self._times, time)]
+
+
+def check(operations, backups, ledger, findings):
+    _check_connections(operations, ledger, findings)
+    acknowledged = Highest((write.end, at) for write, at in ledger.placed.items() if write.outcome is Outcome.DONE)
+    moments = [(backup["start"], backup["as_of"], f"backup {backup['id']}") for backup in backups if backup["latest"]]
+    moments += [(now.start, now.timestamp, now) for now in operations if now.timestamp and not now.changes]
+    for start, timestamp, source in moments:
+        last = acknowledged.before(start)
+        findings.expect(Promise.NOW, timestamp >= last, lambda: f"{source} is at {timestamp}, before a write at {last}")
+
+
+def _check_connections(operations, ledger, findings):
+    connections = collections.defaultdict(list)
+    for operation in operations:
+        connections[operation.connection].append(operation)
+    for sent in connections.values():
+        seen = Highest((operation.end, _highest_seen(operation, ledger)) for operation in sent)
+        for write in filter(ledger.placed.__contains__, sent):
+            timestamp, highest = ledger.placed[write], seen.before(write.start)
+            findings.expect(Promise.RISING, timestamp > highest, lambda: f"{write} is at {timestamp}, after {highest}")
+
+
+def _highest_seen(operation, ledger):
+    if operation.outcome is not Outcome.DONE:
+        return 0
+    told = [ledger.placed.get(operation), operation.timestamp, operation.as_of if operation.is_latest else None]
+    return max(filter(None, [*told, *(claim.timestamp for claim in operation.claims)]), default=0)

@@ -1,0 +1,71 @@
+"""Runs every check on a record, and reports."""
+
+import collections
+import statistics
+
+from faults.checker import attribution, availability, backups, operations, real_time, timestamps
+from faults.checker.findings import Findings, Promise
+from faults.checker.ledger import Ledger
+
+EXAMPLES_SHOWN = 5
+
+
+class Verdict:
+    def __init__(self, events):
+        by_type = collections.defaultdict(list)
+        for event in events:
+            by_type[event["type"]].append(operations.parse(event) if event["type"] == "request" else event)
+        # The sort is stable, so a pipeline stays together and in order.
+        self._requests = sorted(by_type["request"], key=lambda request: (request.start, request.connection))
+        self._notes = by_type["note"]
+        self.findings = findings = Findings()
+
+        self._ledger = ledger = Ledger(attribution.place_writes(self._requests, by_type["backup"], findings), findings)
+        real_time.check(self._requests, ledger, findings)
+        timestamps.check(self._requests, by_type["backup"], ledger, findings)
+        for backup in by_type["backup"]:
+            backups.check_backup(backup, ledger, findings)
+        for restore in by_type["restore"]:
+            backups.check_restore(restore, ledger, findings)
+        self.impacts = availability.check(self._requests, by_type["fault"], findings)
+        failures = by_type["failure"]
+        findings.expect(Promise.RECOVERY, not failures,
+                        lambda: "\n    ".join(f"{failure['what']}: {failure['detail']}" for failure in failures))
+
+    def passed(self):
+        """A promise that the record never put to the test is not shown to hold."""
+        return not self.findings.broken and all(self.findings.checked[promise] for promise in Promise)
+
+    def report(self):
+        return "\n".join([*self._activity(), "", *self._stalls(), "", *self._promises(), "",
+                          "PASSED" if self.passed() else "FAILED"])
+
+    def _activity(self):
+        unknown = [item for item in self._requests if item.changes and item.outcome is operations.Outcome.UNKNOWN]
+        placed = self._ledger.placed
+        yield (f"{len(self._requests):,} requests; {len(placed):,} writes took effect; of {len(unknown):,} "
+               f"with an unknown outcome, {sum(write in placed for write in unknown):,} did")
+        yield "Errors: " + _counts(collections.Counter(item.error.split()[0] for item in self._requests if item.error))
+        done = collections.Counter()
+        for note in self._notes:
+            done[note["what"]] += note.get("count", 1)
+        yield "Also: " + _counts(done)
+
+    def _stalls(self):
+        yield f"{'Longest write on the other nodes':<36}{'times':>6}{'median ms':>11}{'worst ms':>10}{'errors':>8}"
+        for kind in dict.fromkeys(impact.kind for impact in self.impacts):
+            impacts = [impact for impact in self.impacts if impact.kind == kind]
+            stalls_ms = [1000 * impact.stall_seconds for impact in impacts]
+            yield (f"{kind:<36}{len(impacts):>6}{statistics.median(stalls_ms):>11.0f}{max(stalls_ms):>10.0f}"
+                   f"{sum(impact.errors for impact in impacts):>8}")
+
+    def _promises(self):
+        for promise in Promise:
+            broken, checked = self.findings.broken.get(promise, []), self.findings.checked[promise]
+            state = f"BROKEN {len(broken):,} of" if broken else "held" if checked else "UNTESTED"
+            yield f"{promise.value}: {state} {checked:,} times"
+            yield from (f"    {example}" for example in broken[:EXAMPLES_SHOWN])
+
+
+def _counts(counter):
+    return ", ".join(f"{name} {count:,}" for name, count in sorted(counter.items())) or "none"

@@ -1,0 +1,110 @@
+"""Node processes on this machine."""
+
+import contextlib
+import os
+import random
+import signal
+import socket
+import subprocess
+
+from faults.command_line import CommandLine, Failed, persist, redis_address
+from faults.local import isolation
+
+PORTS_PER_NODE = 3
+HEAL_SECONDS = 120
+STOP_SECONDS = 60
+
+
+class Node:
+    def __init__(self, folder, ip, port, host):
+        self.folder = folder
+        self.port = port
+        self.host = host
+        self.address = f"{ip}:{port}"
+        self.redis_address = redis_address(self.address)
+        self.command = []
+        self._process = None
+
+    def start(self):
+        with open(self.folder.with_suffix(".log"), "a") as log:
+            self._process = subprocess.Popen(self.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                                             env={"STILLFRAME_HEAP": "1g", **os.environ})
+
+    def is_running(self):
+        return self._process is not None and self._process.poll() is None
+
+    def send_signal(self, number):
+        self._process.send_signal(number)
+
+    def stop(self, number=signal.SIGKILL):
+        if self.is_running():
+            self.send_signal(number)
+            self._process.wait(STOP_SECONDS)
+
+
+class Cluster:
+    def __init__(self, program, folder, size, isolated, tls):
+        self.nodes = []
+        for number, port in enumerate(_free_ports(size), start=1):
+            host = isolation.Host(number) if isolated else None
+            self.nodes.append(Node(folder / f"node-{number}", host.ip if host else "127.0.0.1", port, host))
+        self.small_disk = isolation.SmallDisk(self.nodes[-1].folder) if isolated else None
+        self.cli = CommandLine(program, [node.address for node in self.nodes], folder / "certs" if tls else None)
+
+    def start(self, replicas):
+        self.replicas = replicas
+        security = ["--insecure"]
+        if self.cli.certs:
+            hosts = ",".join({node.address.split(":")[0] for node in self.nodes})
+            self.cli.offline("cert", "create", "--dir", self.cli.certs, "--hosts", hosts)
+            security = ["--certs", self.cli.certs]
+        for node in self.nodes:
+            node.command = [*(node.host.launcher.split() if node.host else []), self.cli.program, "node", "start",
+                            "--dir", node.folder, "--listen", node.address, "--join", ",".join(self.cli.addresses),
+                            "--memory", "128MiB", *security]
+            node.start()
+        persist(lambda: self.cli("init"), HEAL_SECONDS)
+        persist(lambda: self.cli("config", "set", "replication.factor", replicas), HEAL_SECONDS)
+        self.await_health()
+
+    def stop(self):
+        for node in self.nodes:
+            node.stop()
+        if self.small_disk:
+            self.small_disk.unmount()
+
+    def status(self):
+        return persist(lambda: self.cli("status"), HEAL_SECONDS)
+
+    def id_of(self, node):
+        return max(item["id"] for item in self.status()["nodes"] if item["addr"] == node.address)
+
+    def metadata_leader(self):
+        status = self.status()
+        addresses = [item["addr"] for item in status["nodes"] if item["id"] == status["meta_leader"]]
+        return next(node for node in self.nodes if node.address in addresses)
+
+    def await_health(self):
+        """Waits until every node serves and every range has all its replicas, so that one more fault is survivable."""
+        persist(self._require_health, HEAL_SECONDS)
+
+    def _require_health(self):
+        for node in self.nodes:
+            if not node.is_running():
+                raise Failed(f"{node.folder.name} has stopped by itself")
+            CommandLine(self.cli.program, [node.address], self.cli.certs)("config", "list")
+        status = self.cli("status")
+        live = {item["id"]: item["addr"] for item in status["nodes"] if item["live"]}
+        if (sorted(live.values()) != sorted(self.cli.addresses) or status["under_replicated_ranges"]
+                or status["unavailable_ranges"] or len(live.keys() & set(status["meta_voters"])) < self.replicas):
+            raise Failed(f"the cluster has not healed: {status}")
+
+
+def _free_ports(count):
+    """Returns first ports of free runs. They are below those that the kernel gives to outgoing connections."""
+    while True:
+        base = random.randrange(15_000, 15_400)
+        with contextlib.ExitStack() as listeners, contextlib.suppress(OSError):
+            for port in range(base, base + count * PORTS_PER_NODE):
+                listeners.enter_context(socket.create_server(("127.0.0.1", port)))
+            return range(base, base + count * PORTS_PER_NODE, PORTS_PER_NODE)

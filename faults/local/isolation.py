@@ -1,0 +1,80 @@
+"""A private network and private mounts, for partitions and full disks. They vanish when the test ends."""
+
+import os
+import subprocess
+import sys
+
+_INSIDE = "STILLFRAME_FAULTS_ISOLATED"
+_SUBNET = "192.0.2"
+
+
+def enter():
+    """Starts this program again in namespaces of its own, unless it is already in them. It needs root."""
+    if _INSIDE not in os.environ:
+        unshare = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
+        os.execvpe("unshare", [*unshare, *sys.orig_argv], {**os.environ, _INSIDE: "1"})
+    _run("mount -t tmpfs tmpfs /run")  # Where `ip netns` keeps its names.
+    _run("ip link set lo up")
+    _run("ip link add switch type bridge")
+    _run(f"ip address add {_SUBNET}.254/24 dev switch")
+    _run("ip link set switch up")
+
+
+class Host:
+    """One node's network namespace. The recorder can always reach it."""
+
+    def __init__(self, number):
+        name = f"host{number}"
+        self.ip = f"{_SUBNET}.{number}"
+        self.launcher = f"ip netns exec {name}"
+        _run(f"ip netns add {name}")
+        _run(f"ip link add {name} type veth peer name eth0 netns {name}")
+        _run(f"ip link set {name} master switch up")
+        _run(f"ip -n {name} address add {self.ip}/24 dev eth0")
+        _run(f"ip -n {name} link set eth0 up")
+        _run(f"ip -n {name} link set lo up")
+        self._nft("add table ip faults")
+        self._nft("add chain ip faults input { type filter hook input priority 0 ; }")
+
+    def drop_packets_from(self, other):
+        self._nft(f"add rule ip faults input ip saddr {other.ip} drop")
+
+    def drop_calls_from(self, other, port):
+        """Cuts the connections that the other host opens, and spares those that this one opens."""
+        self._nft(f"add rule ip faults input ip saddr {other.ip} tcp dport {port} drop")
+
+    def heal(self):
+        self._nft("flush chain ip faults input")
+
+    def _nft(self, command):
+        _run(f"{self.launcher} nft {command}")
+
+
+class SmallDisk:
+    """A file system in memory, which can be made full at once."""
+
+    SIZE = "2g"
+
+    def __init__(self, folder):
+        self._folder = folder
+        folder.mkdir(parents=True)
+        _run(f"mount -t tmpfs -o size={self.SIZE} tmpfs", folder)
+
+    def fill(self):
+        _run(f"fallocate --length {self._free_bytes() - (1 << 20)}", self._folder / "filler")
+        subprocess.run(["dd", "if=/dev/zero", f"of={self._folder / 'rest'}"], stderr=subprocess.DEVNULL)
+
+    def free(self):
+        (self._folder / "filler").unlink()
+        (self._folder / "rest").unlink()
+
+    def unmount(self):
+        _run("umount", self._folder)
+
+    def _free_bytes(self):
+        space = os.statvfs(self._folder)
+        return space.f_bavail * space.f_frsize
+
+
+def _run(command, *paths):
+    subprocess.run([*command.split(), *paths], check=True)

@@ -1,0 +1,74 @@
+"""Takes backups, and records what they hold."""
+
+import base64
+import contextlib
+import json
+import random
+import time
+
+from faults.command_line import Failed, persist
+from faults.record import CLIENT_PREFIXES
+from faults.recorder.jobs import PATIENCE_SECONDS, await_job
+
+OPTIONS = {"full": [], "history": ["--with-history"], "incremental": ["--incremental"]}
+# Each prefix has three bytes, so all its keys start alike in base64. Other lines need not be parsed.
+MARKS = ['"' + base64.b64encode(prefix.encode()).decode() for prefix in CLIENT_PREFIXES]
+
+
+def collection(root_uri, name):
+    path, mark, query = root_uri.partition("?")
+    return f"{path}/{name}{mark}{query}"
+
+
+class Backups:
+    def __init__(self, cli, uri, record):
+        self.uri = uri
+        self._cli = cli
+        self._record = record
+
+    def run_incrementals(self, stop):
+        while not stop.wait(random.uniform(0, 4)):
+            self.take("incremental")
+
+    def run_fulls(self, stop):
+        while not stop.wait(random.uniform(0, 4)):
+            self.take(random.choice(["full", "full", "history"]), pause=random.random() < 0.2)
+
+    def take(self, kind, pause=False):
+        start, job = persist(lambda: self._start(kind), PATIENCE_SECONDS)
+        if pause:
+            self._pause_and_resume(job)
+        done = await_job(self._cli, job)
+        self._record.add("backup", start=start, id=done["id"], kind=kind, after=int(done["from"]),
+                         as_of=int(done["as_of"]), latest=True, versions=list(self._dump(done["id"])))
+        return int(done["as_of"])
+
+    def verify(self):
+        self._cli.offline("backup", "verify", self.uri)
+
+    def _start(self, kind):
+        return time.monotonic(), self._cli("backup", "create", self.uri, "--detach", *OPTIONS[kind])["job"]
+
+    def _pause_and_resume(self, job):
+        with contextlib.suppress(Failed):  # It may have finished.
+            self._cli("job", "pause", job)
+        time.sleep(2)
+
+        def resume():
+            if self._cli("job", "show", job)["state"] == "paused":
+                self._cli("job", "resume", job)
+                self._record.add("note", what="backup paused and resumed")
+
+        persist(resume, PATIENCE_SECONDS)
+
+    def _dump(self, backup_id):
+        for line in self._cli.lines("backup", "dump", self.uri, "--id", backup_id):
+            if any(mark in line for mark in MARKS):
+                version = json.loads(line)
+                key = _decode(version["key"])
+                if key.startswith(CLIENT_PREFIXES):
+                    yield key, int(version["ts"]), _decode(version["value"])
+
+
+def _decode(text):
+    return None if text is None else base64.b64decode(text).decode("latin-1")

@@ -1,0 +1,120 @@
+"""What clients do."""
+
+import random
+
+from faults.record import GROUP_PREFIX
+from faults.recorder import keyspace
+from faults.recorder.keyspace import COUNTERS, GROUP_COUNTERS, GROUP_REGISTERS, in_one_group, register, unique
+from faults.recorder.resp import Error
+
+
+class Client:
+    """Stays with one node whatever happens to it, since a node that is cut off must not give old answers."""
+
+    def __init__(self, session, timestamps):
+        self._session = session
+        self._call = session.call
+        self._timestamps = timestamps
+
+    def run_busy(self, stop, pause_seconds):
+        weights = {
+            self.put: 16, self.set: 4, self.delete: 4, self.get: 14, self.put_if_version: 8, self.set_if_equal: 3,
+            self.increment: 8, self.transfer: 6, self.write_group: 6, self.transaction: 4, self.multi_get: 8,
+            self.get_group: 4, self.scan: 4, self.get_as_of: 4, self.scan_as_of: 2, self.pipeline: 4, self.now: 1,
+        }
+        while not stop.wait(random.uniform(0, 2 * pause_seconds)):
+            if self._session.connect():
+                random.choices(list(weights), list(weights.values()))[0]()
+            else:
+                stop.wait(0.1)
+
+    def run_idle(self, stop):
+        """Busy clients get stuck as a fault begins. This one asks late in it, when its node's data is old."""
+        while not stop.wait(random.uniform(0, 4)):
+            if self._session.connect():
+                self._session.pipeline([("SF.GET", key) for key in random.sample(keyspace.HOT_REGISTERS, 5)])
+
+    def put(self):
+        reply = self._call("SF.PUT", register(), unique())
+        if not isinstance(reply, Error):
+            self._timestamps.append(reply)
+
+    def set(self):
+        self._call("SET", register(), unique())
+
+    def delete(self):
+        self._call("SF.DEL", register())
+
+    def get(self):
+        self._call(random.choice(["GET", "SF.GET"]), register())
+
+    def put_if_version(self):
+        key = register()
+        found = self._call("SF.GET", key)
+        if not isinstance(found, Error):
+            self._call("SF.PUT", key, unique(), "IFVERSION", found[1] if found else "0")
+
+    def set_if_equal(self):
+        key = register()
+        found = self._call("GET", key)
+        if not isinstance(found, Error):
+            self._call("SET", key, unique(), *(("IFEQ", found) if found else ("NX",)))
+
+    def increment(self):
+        self._call("INCRBY", random.choice(COUNTERS), unique())
+
+    def transfer(self):
+        source, target = in_one_group(random.sample(GROUP_COUNTERS, 2))
+        amount = unique()
+        self._call("SF.TXN", "INCRBY", source, "-" + amount, "INCRBY", target, amount)
+
+    def write_group(self):
+        first, second, third = in_one_group(random.sample(GROUP_REGISTERS, 3))
+        value = unique()
+        if random.random() < 0.5:
+            self._call("MSET", first, value, second, value, third, value)
+        else:
+            self._call("SF.TXN", "PUT", first, value, "PUT", second, value, "DEL", third)
+
+    def transaction(self):
+        watched, other, counter = in_one_group([*random.sample(GROUP_REGISTERS, 2), GROUP_COUNTERS[0]])
+        replies = self._session.pipeline([("WATCH", watched), ("GET", watched)])
+        if any(isinstance(reply, Error) for reply in replies):
+            self._call("UNWATCH")
+        else:
+            steps = ("SET", other, unique()), ("INCRBY", counter, unique())
+            self._call("EXEC", *steps, watched=[watched, replies[1]])
+
+    def multi_get(self):
+        self._call("MGET", *random.sample(keyspace.HOT_REGISTERS + COUNTERS, random.randint(2, 10)))
+
+    def get_group(self):
+        self._call("MGET", *in_one_group(GROUP_REGISTERS + GROUP_COUNTERS))
+
+    def scan(self, *options):
+        if random.random() < 0.3:
+            start, end = random.choice(keyspace.GROUPS), keyspace.prefix_end(GROUP_PREFIX)
+        else:
+            first = random.randrange(len(keyspace.REGISTERS) - 60)
+            start, end = keyspace.REGISTERS[first], keyspace.REGISTERS[first + 60]
+        self._call("SF.SCAN", start, end, *options, "LIMIT", random.choice(["10", "60"]))
+
+    def get_as_of(self):
+        self._call("SF.GET", register(), "ASOF", self._past())
+
+    def scan_as_of(self):
+        self.scan("ASOF", self._past())
+
+    def pipeline(self):
+        key, counter = register(), random.choice(COUNTERS)
+        self._session.pipeline([
+            random.choice([("SF.PUT", key, unique()), ("SF.GET", key), ("INCRBY", counter, unique()), ("GET", counter)])
+            for _ in range(8)
+        ])
+
+    def now(self):
+        self._call("SF.NOW")
+
+    def _past(self):
+        """The moment of a write: the very last, which is not yet sealed everywhere, or one that GC may be passing."""
+        return self._timestamps[-1] if random.random() < 0.5 else random.choice(self._timestamps)

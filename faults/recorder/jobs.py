@@ -1,0 +1,20 @@
+"""Follows jobs to their end."""
+
+import time
+
+from faults.command_line import Failed, persist
+
+# No fault lasts nearly this long, so a job or a cluster that takes longer is stuck.
+PATIENCE_SECONDS = 180
+
+
+def await_job(cli, job, meanwhile=lambda: None):
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while True:
+        shown = persist(lambda: cli("job", "show", job), PATIENCE_SECONDS)
+        if shown["state"] == "complete":
+            return shown
+        if shown["state"] in ("failed", "cancelled") or time.monotonic() > deadline:
+            raise Failed(f"a job did not complete: {shown}")
+        meanwhile()
+        time.sleep(1)

@@ -1,0 +1,39 @@
+"""The keys that clients use. A few are hot, so that clients collide, and they lie far apart, in different ranges."""
+
+import itertools
+import random
+
+from faults.record import GROUP_PREFIX, PLAIN_PREFIX
+
+REGISTERS = [f"{PLAIN_PREFIX}{number:04}" for number in range(1000)]
+HOT_REGISTERS = REGISTERS[::50]
+COUNTERS = [f"{key}/count" for key in REGISTERS[25::100]]
+GROUPS = [f"{GROUP_PREFIX}{number:02}}}" for number in range(24)]
+GROUP_REGISTERS = "abc"
+GROUP_COUNTERS = "xy"
+
+# Written once. They are then erased and restored again and again, while faults strike.
+RESTORED_PREFIX = "fr/"
+RESTORED = [f"{RESTORED_PREFIX}{number:04}" for number in range(200)]
+
+BOUNDARIES = REGISTERS[40::80] + GROUPS[::6] + RESTORED[::70]
+
+_numbers = itertools.count(1)
+
+
+def unique():
+    """A value, or an amount to add, that no other write has. By it the checker tells which write made a version."""
+    return str(next(_numbers))
+
+
+def register():
+    return random.choice(HOT_REGISTERS if random.random() < 0.7 else REGISTERS)
+
+
+def in_one_group(names):
+    group = random.choice(GROUPS)
+    return [group + name for name in names]
+
+
+def prefix_end(prefix):
+    return prefix[:-1] + chr(ord(prefix[-1]) + 1)

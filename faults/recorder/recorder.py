@@ -1,0 +1,129 @@
+"""One run of the recorder: prepare, keep the cluster busy for a time, then settle every open question."""
+
+import collections
+import random
+import threading
+import traceback
+
+from faults.command_line import Failed, persist, redis_address
+from faults.record import CLIENT_PREFIXES
+from faults.recorder import keyspace
+from faults.recorder.background import Background
+from faults.recorder.backups import Backups, collection
+from faults.recorder.clients import Client
+from faults.recorder.jobs import PATIENCE_SECONDS
+from faults.recorder.reshaper import Reshaper
+from faults.recorder.resp import Error, tls_context
+from faults.recorder.restores import Restores
+from faults.recorder.session import Session
+
+BUSY_CLIENTS_PER_NODE = 4
+IDLE_CLIENTS_PER_NODE = 6
+
+
+def add_options(parser):
+    parser.add_argument("--seconds", type=int, default=120, help="how long clients run")
+    parser.add_argument("--rate", type=int, default=600, help="recorded actions a second, at most")
+    parser.add_argument("--background-keys", type=int, default=20_000, help="keys of `stillframe workload`")
+    parser.add_argument("--background-rate", type=int, default=2000, help="its operations a second; 0 for none")
+    parser.add_argument("--export-rate", default="1MiB", help="slow enough that faults strike during backups")
+    parser.add_argument("--retention", default="60s", help="short, so that GC runs; longer than any outage")
+    parser.add_argument("--restores", type=int, default=3, help="moments to restore at the end")
+
+
+class Recorder:
+    def __init__(self, cli, backup_uri, record, options):
+        self._cli = cli
+        self._record = record
+        self._options = options
+        self._nodes = [redis_address(address) for address in cli.addresses]
+        self._tls = tls_context(cli.certs) if cli.certs else None
+        self._stop = threading.Event()
+        self._timestamps = collections.deque(maxlen=20_000)
+        self._background = Background(cli, options.background_keys, record)
+        # The chain is one full backup and incrementals, so that it holds every version of the run.
+        self._chain = Backups(cli, collection(backup_uri, "chain"), record)
+        self._fulls = Backups(cli, collection(backup_uri, "fulls"), record)
+        self._restores = Restores(cli, self._nodes, self._tls, self._chain.uri, record)
+
+    def run(self, inject_faults=None):
+        """`inject_faults(stop)` runs beside the clients, and leaves the cluster whole."""
+        first_as_of = self._prepare()
+        print("Clients are running.", flush=True)
+        threads = [self._start(*task) for task in self._tasks(first_as_of)]
+        if inject_faults:
+            threads.append(self._start(inject_faults, self._stop))
+        self._stop.wait(self._options.seconds)
+        self._stop.set()
+        print("Clients are stopping.", flush=True)
+        # Until the others have stopped the chain must go on, or GC would overtake it.
+        for thread in threads:
+            while thread.is_alive():
+                thread.join(15)
+                if thread.is_alive():
+                    self._guard(self._chain.take, "incremental")
+        self._guard(self._settle, first_as_of)
+
+    def _prepare(self):
+        if self._options.background_rate:
+            self._background.load()
+        self._cli("range", "split", *keyspace.BOUNDARIES[::2])
+        self._cli("config", "set", "history.retention", self._options.retention)
+        self._cli("config", "set", "export.page-size", "16KiB")
+        self._timestamps += self._insist([("SF.PUT", key, keyspace.unique()) for key in keyspace.RESTORED])
+        as_of = self._chain.take("full")
+        self._cli("config", "set", "export.rate", self._options.export_rate)
+        return as_of
+
+    def _tasks(self, first_as_of):
+        stop = self._stop
+        pause_seconds = len(self._nodes) * BUSY_CLIENTS_PER_NODE / self._options.rate
+        for node in self._nodes:
+            for _ in range(BUSY_CLIENTS_PER_NODE):
+                yield self._client(node).run_busy, stop, pause_seconds
+            for _ in range(IDLE_CLIENTS_PER_NODE):
+                yield self._client(node).run_idle, stop
+        yield self._chain.run_incrementals, stop
+        yield self._fulls.run_fulls, stop
+        yield self._restores.run, stop, keyspace.RESTORED_PREFIX, first_as_of
+        yield Reshaper(self._cli, self._record).run, stop
+        if self._options.background_rate:
+            yield self._background.run, self._options.background_rate, self._options.seconds
+
+    def _settle(self, first_as_of):
+        persist(lambda: self._cli("config", "set", "export.rate", "unlimited"), PATIENCE_SECONDS)
+        self._insist([("SF.SCAN", prefix, keyspace.prefix_end(prefix), "LIMIT", "5000") for prefix in CLIENT_PREFIXES])
+        last_as_of = self._chain.take("incremental")
+        self._fulls.take("full")
+        self._chain.verify()
+        self._fulls.verify()
+        for index in range(self._options.restores):
+            prefix = CLIENT_PREFIXES[index % len(CLIENT_PREFIXES)]
+            self._restores.restore(prefix, last_as_of if index == 0 else random.randint(first_as_of, last_as_of))
+
+    def _client(self, node):
+        return Client(Session(node, self._tls, self._record), self._timestamps)
+
+    def _insist(self, commands):
+        session = Session(self._nodes[0], self._tls, self._record)
+        session.connect()
+        replies = session.pipeline(commands)
+        for reply in replies:
+            if isinstance(reply, Error):
+                raise Failed(f"a cluster without faults answered {reply}")
+        return replies
+
+    def _start(self, task, *arguments):
+        thread = threading.Thread(target=self._guard, args=(task, *arguments), daemon=True)
+        thread.start()
+        return thread
+
+    def _guard(self, task, *arguments):
+        """A task that fails ends the run, and fails it."""
+        try:
+            task(*arguments)
+        except Exception as failure:
+            detail = str(failure) if isinstance(failure, Failed) else traceback.format_exc()
+            print(f"{task.__qualname__} failed: {detail}", flush=True)
+            self._record.add("failure", what=task.__qualname__, detail=detail)
+            self._stop.set()

@@ -1,0 +1,64 @@
+"""Erases a prefix, restores it, and records what comes back."""
+
+import contextlib
+import random
+
+from faults.command_line import Failed, persist
+from faults.recorder.jobs import PATIENCE_SECONDS, await_job
+from faults.recorder.keyspace import prefix_end
+from faults.recorder.resp import Connection, Error
+
+
+class Restores:
+    """Its own reads and deletes stay out of the record, so clients must be done with the prefix."""
+
+    def __init__(self, cli, nodes, tls, uri, record):
+        self._cli = cli
+        self._nodes = nodes
+        self._tls = tls
+        self._uri = uri
+        self._record = record
+
+    def run(self, stop, prefix, as_of):
+        while not stop.wait(random.uniform(2, 12)):
+            self.restore(prefix, as_of)
+
+    def restore(self, prefix, as_of):
+        def look(complete):
+            rows = [(key, value) for key, value, _ in self._scan(prefix)]
+            self._record.add("restore", prefix=prefix, as_of=as_of, complete=complete, rows=rows)
+
+        def peek():
+            with contextlib.suppress(Failed):
+                look(complete=False)
+
+        def start():
+            self._erase(prefix)
+            return self._cli("restore", self._uri, "--prefix", prefix, "--as-of", as_of, "--detach")["job"]
+
+        await_job(self._cli, persist(start, PATIENCE_SECONDS), peek)
+        persist(lambda: look(complete=True), PATIENCE_SECONDS)
+
+    def _erase(self, prefix):
+        # With a condition, a delete that went unanswered cannot come late and remove a restored key.
+        self._ask([("SF.DEL", key, "IFVERSION", timestamp) for key, _, timestamp in self._scan(prefix)])
+
+    def _scan(self, prefix):
+        rows, start, options = [], prefix, ()
+        while start is not None:
+            [(timestamp, start, page)] = self._ask([("SF.SCAN", start, prefix_end(prefix), *options)])
+            rows += page
+            options = ("ASOF", timestamp)
+        return rows
+
+    def _ask(self, commands):
+        try:
+            with contextlib.closing(Connection(random.choice(self._nodes), self._tls)) as connection:
+                connection.send(commands)
+                replies = [connection.receive() for _ in commands]
+        except OSError as failure:
+            raise Failed(f"{commands[:1]}: {failure}") from None
+        for command, reply in zip(commands, replies):
+            if isinstance(reply, Error):
+                raise Failed(f"{command}: {reply}")
+        return replies

@@ -1,0 +1,45 @@
+"""Builds records by hand."""
+
+import itertools
+import unittest
+
+from faults.checker.verdict import Verdict
+
+A, B = "ft/a", "ft/b"
+GROUP_A, GROUP_B = "{ft}a", "{ft}b"
+
+
+class HistoryTest(unittest.TestCase):
+    """Unless told otherwise, each request has its own connection, and begins after the last one ended."""
+
+    def setUp(self):
+        self.events = []
+        self._clock = itertools.count(10, 10)
+
+    def send(self, command, reply=None, error=None, **fields):
+        start = next(self._clock)
+        outcome = {"error": error} if error else {"reply": reply}
+        self.events.append({"type": "request", "connection": start, "node": "n1", "start": start, "end": start + 1,
+                            "command": command.split() if isinstance(command, str) else command, **outcome, **fields})
+
+    def backup(self, kind, after, as_of, *versions, latest=False):
+        self.events.append({"type": "backup", "start": next(self._clock), "id": "b", "kind": kind, "after": after,
+                            "as_of": as_of, "latest": latest, "versions": versions})
+
+    def changes(self, *versions):
+        """An incremental backup of the whole history."""
+        self.backup("incremental", 0, 1000, *versions)
+
+    def assert_allowed(self):
+        self.assertEqual(self._broken(), {})
+
+    def assert_breaks(self, promise):
+        self.assertIn(promise, self._broken())
+
+    def _broken(self):
+        # Most of these histories have errors only to leave an outcome open.
+        outage = {"type": "fault", "kind": "kill-all", "nodes": [], "start": 0, "end": 1000, "tolerated": False}
+        has_fault = any(event["type"] == "fault" for event in self.events)
+        verdict = Verdict(self.events if has_fault else [*self.events, outage])
+        verdict.report()
+        return dict(verdict.findings.broken)

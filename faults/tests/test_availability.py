@@ -1,0 +1,33 @@
+from faults.checker.findings import Promise
+from faults.checker.verdict import Verdict
+from faults.tests.history import A, HistoryTest
+
+
+class AvailabilityTest(HistoryTest):
+    def setUp(self):
+        super().setUp()
+        self.events.append({"type": "fault", "kind": "kill", "nodes": ["n2"], "start": 0, "end": 50, "tolerated": True})
+
+    def test_the_faulty_node_may_give_errors(self):
+        self.send(f"GET {A}", error="UNAVAILABLE", node="n2")
+        self.assert_allowed()
+
+    def test_an_error_from_a_healthy_node(self):
+        self.send(f"GET {A}", error="UNAVAILABLE")
+        self.assert_breaks(Promise.NO_ERRORS)
+
+    def test_an_error_after_the_fault(self):
+        self.send(f"GET {A}", error="UNAVAILABLE", node="n2", start=60, end=61)
+        self.assert_breaks(Promise.NO_ERRORS)
+
+    def test_the_stall_is_the_longest_write_on_a_healthy_node(self):
+        self.send(f"SF.PUT {A} 1", "10", start=1, end=4)
+        self.send(f"SF.PUT {A} 2", "20", start=1, end=40, node="n2")
+        self.assertEqual(Verdict(self.events).impacts[-1].stall_seconds, 3)
+
+    def test_a_job_that_failed(self):
+        self.events.append({"type": "failure", "what": "backup", "detail": "stuck"})
+        self.assert_breaks(Promise.RECOVERY)
+
+    def test_a_record_that_tests_nothing_does_not_pass(self):
+        self.assertFalse(Verdict(self.events).passed())

@@ -1,0 +1,110 @@
+from faults.checker.findings import Promise
+from faults.tests.history import GROUP_A, GROUP_B, A, B, HistoryTest
+
+
+class WriteTest(HistoryTest):
+    def test_a_write_with_an_unknown_outcome_may_happen_late_or_never(self):
+        self.send(f"SF.PUT {A} 1", error="UNKNOWN")
+        self.send(f"SF.PUT {A} 2", error="DISCONNECTED")
+        self.send(f"SF.DEL {A}", error="UNKNOWN")
+        self.send(f"SF.PUT {A} 3", "10")
+        self.send(f"GET {A}", "1")
+        self.send(f"GET {A}", None)
+        self.changes((A, 10, "3"), (A, 20, "1"), (A, 30, None))
+        self.assert_allowed()
+
+    def test_an_acknowledged_write_without_a_trace(self):
+        self.send(f"SET {A} 1", "OK")
+        self.changes()
+        self.assert_breaks(Promise.SAVED)
+
+    def test_a_put_applied_twice(self):
+        self.send(f"SF.PUT {A} 1", "20")
+        self.changes((A, 10, "1"), (A, 20, "1"))
+        self.assert_breaks(Promise.WRITTEN_ONCE)
+
+    def test_a_delete_applied_twice(self):
+        self.send(f"SF.DEL {A}", error="UNKNOWN")
+        self.changes((A, 10, None), (A, 20, None))
+        self.assert_breaks(Promise.WRITTEN_ONCE)
+
+    def test_an_increment_applied_twice(self):
+        self.send(f"INCRBY {A} 7", 14)
+        self.changes((A, 10, "7"), (A, 20, "14"))
+        self.assert_breaks(Promise.WRITTEN_ONCE)
+
+    def test_an_increment_with_the_wrong_answer(self):
+        self.send(f"SF.TXN INCRBY {A} 7", ["10", 7])
+        self.send(f"SF.TXN INCRBY {A} 3", ["20", 3])
+        self.assert_breaks(Promise.INCREMENT)
+
+    def test_a_value_that_nobody_wrote(self):
+        self.send(f"SF.GET {A}", ["1", "10"])
+        self.assert_breaks(Promise.WRITTEN_ONCE)
+
+    def test_two_writes_of_a_key_at_one_timestamp(self):
+        self.send(f"SF.PUT {A} 1", "10", end=99)
+        self.send(f"SF.PUT {A} 2", "10")
+        self.assert_breaks(Promise.WRITTEN_ONCE)
+
+    def test_a_refused_write_that_took_effect(self):
+        self.send(f"SF.PUT {A} 1", error="UNAVAILABLE no leader")
+        self.send(f"SF.GET {A}", ["1", "10"])
+        self.assert_breaks(Promise.REFUSED)
+
+    def test_a_failed_condition_that_wrote(self):
+        self.send(f"SF.PUT {A} 1 IFVERSION 0", None)
+        self.changes((A, 10, "1"))
+        self.assert_breaks(Promise.REFUSED)
+
+    def test_two_winners_of_one_condition(self):
+        self.send(f"SF.PUT {A} 1 IFVERSION 0", "10")
+        self.send(f"SF.PUT {A} 2 IFVERSION 0", "20")
+        self.assert_breaks(Promise.CONDITION)
+
+    def test_a_transaction_over_a_watched_key_that_changed(self):
+        self.send(f"SF.PUT {GROUP_A} 1", "10")
+        self.send(["EXEC", ["SET", GROUP_B, "2"]], ["OK"], watched=[GROUP_A, None])
+        self.changes((GROUP_A, 10, "1"), (GROUP_B, 20, "2"))
+        self.assert_breaks(Promise.CONDITION)
+
+    def test_a_condition_that_held_but_failed(self):
+        self.send(f"SF.PUT {A} 1", "10")
+        self.send(f"SET {A} 2 IFEQ 1", None)
+        self.assert_breaks(Promise.LINEARIZABLE)
+
+    def test_a_group_write_at_two_timestamps(self):
+        self.send(f"MSET {GROUP_A} 1 {GROUP_B} 1", "OK")
+        self.changes((GROUP_A, 10, "1"), (GROUP_B, 20, "1"))
+        self.assert_breaks(Promise.ATOMIC)
+
+    def test_half_a_group_write(self):
+        self.send(f"MSET {GROUP_A} 1 {GROUP_B} 1", error="UNKNOWN")
+        self.changes((GROUP_A, 10, "1"))
+        self.assert_breaks(Promise.INCREMENTAL_BACKUP)
+
+    def test_a_write_below_an_earlier_one(self):
+        self.send(f"SF.PUT {A} 1", "20")
+        self.send(f"SF.PUT {A} 2", "10")
+        self.assert_breaks(Promise.LINEARIZABLE)
+
+    def test_pipelined_writes_out_of_order(self):
+        self.send(f"SF.PUT {A} 1", "20", connection=1, start=1)
+        self.send(f"SF.PUT {A} 2", "10", connection=1, start=1)
+        self.assert_breaks(Promise.PIPELINE)
+
+    def test_a_pipelined_read_that_sees_the_write_behind_it(self):
+        self.send(f"GET {A}", "1", connection=1, start=1)
+        self.send(f"SF.PUT {A} 1", "10", connection=1, start=1)
+        self.assert_breaks(Promise.PIPELINE)
+
+    def test_pipelined_writes_of_different_keys_have_any_order(self):
+        self.send(f"SF.PUT {A} 1", "20", connection=1, start=1)
+        self.send(f"SF.PUT {B} 2", "10", connection=1, start=1)
+        self.assert_allowed()
+
+    def test_a_write_below_what_its_connection_read(self):
+        self.send(f"SF.PUT {A} 1", "20")
+        self.send(f"SF.GET {A}", ["1", "20"], connection=1)
+        self.send(f"SF.PUT {B} 2", "10", connection=1)
+        self.assert_breaks(Promise.RISING)
