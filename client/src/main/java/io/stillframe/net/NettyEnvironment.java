@@ -18,6 +18,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -78,13 +79,32 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
 
     @Override
     public Executor newWorkers(String name, int threads) {
+        return newPool(threads, daemons(name));
+    }
+
+    @Override
+    public Executor newBackgroundWorkers(String name, int threads) {
+        ThreadFactory daemons = daemons(name);
+        return newPool(
+                threads,
+                work -> daemons.newThread(() -> {
+                    Niceness.lowerThisThread();
+                    work.run();
+                }));
+    }
+
+    private static ThreadFactory daemons(String name) {
+        return Thread.ofPlatform().name(name + "-", 1).daemon().factory();
+    }
+
+    private Executor newPool(int threads, ThreadFactory factory) {
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 threads,
                 threads,
                 WORKER_IDLE_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name(name + "-", 1).daemon().factory(),
+                factory,
                 new ThreadPoolExecutor.DiscardPolicy());
         pool.allowCoreThreadTimeOut(true);
         workerPools.add(pool);

@@ -11,6 +11,11 @@ public interface Environment {
     /** Threads for work that may block. With one thread, tasks run in order. Callers bound what they queue. */
     Executor newWorkers(String name, int threads);
 
+    /** Like {@link #newWorkers}, for long work that should give the processor up to clients' requests. */
+    default Executor newBackgroundWorkers(String name, int threads) {
+        return newWorkers(name, threads);
+    }
+
     /** A generator for one owner's use. */
     RandomGenerator newRandom();
 

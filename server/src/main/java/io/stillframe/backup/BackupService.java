@@ -53,11 +53,15 @@ public final class BackupService implements AutoCloseable {
             Function<String, Destination> destinations) {
         Loop loop = cluster.loop();
         Archives transfers = new Archives(
-                new Blocking(loop, environment.newWorkers("backup-transfer", TRANSFER_THREADS)), destinations);
+                new Blocking(loop, environment.newBackgroundWorkers("backup-transfer", TRANSFER_THREADS)),
+                destinations);
         Archives coordinating = new Archives(
                 new Blocking(loop, environment.newWorkers("backup-coordinator", COORDINATOR_THREADS)), destinations);
         admission = new Admission(
-                loop, environment.newWorkers("export", PAGE_THREADS), ranges.sealedData(), limits(cluster.settings()));
+                loop,
+                environment.newBackgroundWorkers("export", PAGE_THREADS),
+                ranges.sealedData(),
+                limits(cluster.settings()));
         exporter = new Exporter(ranges.sealedData(), admission, transfers, environment.newRandom());
         loader = new Loader(transfers, sender);
         work = new WorkHost(cluster, this::newWorker);

@@ -11,7 +11,6 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.MetaLease;
 import io.stillframe.range.RangeHostConfig;
 import io.stillframe.range.Ranges;
-import io.stillframe.rpc.PeerLinks;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.RpcServer;
 import io.stillframe.rpc.Self;
@@ -199,12 +198,11 @@ public final class Node implements Self {
         LOG.info("This is node {} of cluster {}", nodeId(), clusterId());
         Founding founding = Objects.requireNonNull(saved.identity().founding());
         Roster roster = new Roster(Objects.requireNonNullElse(saved.view(), founding.firstView()), files::saveView);
-        PeerLinks links = new PeerLinks(config.environment(), loop, this, roster::addressOf);
         return files.run(() -> {
             if (stopping) {
                 throw new StillframeException(ErrorCode.UNAVAILABLE, "the node is stopping");
             }
-            Replicas open = Replicas.open(config, files, saved.identity(), roster, links, new RangeEvents());
+            Replicas open = Replicas.open(config, files, saved.identity(), roster, this, new RangeEvents());
             replicas = open;
             return open;
         });

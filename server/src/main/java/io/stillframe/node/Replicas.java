@@ -5,6 +5,7 @@ import io.stillframe.range.Peers;
 import io.stillframe.range.RangeHost;
 import io.stillframe.range.RangeHostConfig;
 import io.stillframe.rpc.PeerLinks;
+import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
@@ -25,7 +26,7 @@ record Replicas(
             NodeFiles files,
             Identity identity,
             Roster roster,
-            PeerLinks links,
+            Self self,
             RangeHostConfig.Listener listener)
             throws IOException {
         Environment environment = config.environment();
@@ -38,6 +39,8 @@ record Replicas(
         }
         boolean isCopy = config.disk().isCopy();
         Wal log = config.disk().openLog(environment, rangeLoop);
+        // On the range loop, so that nothing the control loop does can delay a heartbeat or an entry.
+        PeerLinks links = new PeerLinks(environment, rangeLoop, self, roster::addressOf);
         Peers peers = (node, lane, frame) -> links.send(node, lane.ordinal(), frame);
         RangeHost ranges = RangeHost.start(new RangeHostConfig(
                 identity.nodeId(), environment, rangeLoop, writer, log, store, peers, isCopy, listener));

@@ -30,6 +30,8 @@ final class Scheduler {
     private boolean tickQueued;
     private int syncsInFlight;
     private boolean stopped;
+    private long lastRound;
+    private static final long GAP = Long.getLong("sf.gap", 0) * 1000;
 
     Scheduler(Loop loop, Wal wal, Outbox outbox) {
         this.loop = loop;
@@ -78,7 +80,9 @@ final class Scheduler {
     void requestRound() {
         if (!roundQueued) {
             roundQueued = true;
-            loop.execute(this::runRound);
+            long wait = GAP - (loop.nanoTime() - lastRound);
+            if (wait > 0 && GAP > 0) loop.schedule(Duration.ofNanos(wait), this::runRound);
+            else loop.execute(this::runRound);
         }
     }
 
@@ -95,6 +99,7 @@ final class Scheduler {
             }
         }
         roundQueued = false;
+        lastRound = loop.nanoTime();
         outbox.flush();
         sync();
         eachRound.run();
