@@ -107,7 +107,9 @@ final class Demo {
                 takeFullBackup(cluster, workload);
                 err.println("Taking an incremental backup");
                 JobInfo incremental = finish(cluster, cluster.call(backup(/* incremental= */ true)));
-                return new BackedUp(traffic.stop(), FingerprintCommand.ofCluster(cluster, incremental.asOf(), err));
+                Report report = traffic.stop();
+                cluster.call(new Admin.SetSetting("export.rate", "unlimited")); // Fingerprints are throttled too.
+                return new BackedUp(report, FingerprintCommand.ofCluster(cluster, incremental.asOf(), err));
             }
         }
     }

@@ -54,7 +54,7 @@ final class JobText {
         if (job.state() == JobState.PAUSED) {
             return done + "paused";
         }
-        return done + pace(job) + (job.waitingFor() == null ? "" : "; " + job.waitingFor());
+        return done + pace(job) + (job.waitingFor() == null ? "" : "; waits for " + job.waitingFor());
     }
 
     private static String pace(JobInfo job) {

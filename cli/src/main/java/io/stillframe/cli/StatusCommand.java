@@ -62,7 +62,7 @@ final class StatusCommand extends ClusterAction {
             table.row(
                     protection.owner(),
                     Text.time(protection.timestamp()),
-                    protection.expiresAt() == Protection.NEVER ? "released" : Text.time(protection.expiresAt()));
+                    protection.expiresAt() == Protection.NEVER ? "its owner ends" : Text.time(protection.expiresAt()));
         }
         return table.toString();
     }

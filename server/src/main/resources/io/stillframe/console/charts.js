@@ -2,7 +2,7 @@
 
 import { bytes, clock, count, element, fill, table } from "./dom.js";
 
-const PLOT = { width: 640, height: 270, left: 52, right: 632, top: 10, bottom: 246 };
+const PLOT = { width: 640, height: 330, left: 52, right: 632, top: 10, bottom: 306 };
 const GRID_STEPS = 4;
 const HOTTEST_SHOWN = 3;
 
@@ -58,7 +58,7 @@ const bounds = (cell) => `${cell.start || "(first)"} … ${cell.end || "(last)"}
 function square(cell, busiest) {
   const made = element("div", "cell");
   made.style.setProperty("--done", `${(100 * cell.done_ranges) / cell.ranges}%`);
-  made.style.setProperty("--heat", cell.requests_per_second / busiest);
+  made.style.setProperty("--heat", (cell.requests_per_second / busiest) ** 1.5);
   made.title = `${bounds(cell)}, ${bytes(cell.bytes)}, ${count(cell.requests_per_second)}/s, node ${cell.leader}`;
   made.onmouseenter = () => fill("cell", made.title);
   return made;

@@ -82,7 +82,7 @@ function drawBackups(backups) {
     Left: (job) => (isUnfinished(job) && job.seconds_left != null ? duration(job.seconds_left) : null),
     "As of": (job) => time(job.as_of),
     Collection: (job) => job.uri && element("span", "key", job.uri),
-    Note: (job) => job.error ?? job.waiting_for,
+    Note: (job) => job.error ?? (job.waiting_for && `waits for ${job.waiting_for}`),
   }));
   fill("schedules", table(backups?.schedules ?? [], backups ? "No schedules." : ADMINS_ONLY, {
     Schedule: (schedule) => schedule.schedule,
@@ -98,7 +98,7 @@ function drawProtections({ status, now_millis }) {
     Owner: (protection) => protection.owner,
     From: (protection) => time(protection.timestamp),
     Age: (protection) => duration((now_millis - toMillis(protection.timestamp)) / 1000),
-    Until: (protection) => (protection.expires_at === NEVER ? "released" : time(protection.expires_at)),
+    Until: (protection) => (protection.expires_at === NEVER ? "its owner ends" : time(protection.expires_at)),
   }));
 }
 
