@@ -17,7 +17,7 @@ running each command alone.
 **A wrong guess:** scans first waited for everything before them, and held up everything after. I took them to be rare.
 With 5% scans at 5,000 operations/s over six connections, the open loop fell seconds behind (read p99 4.6 s). The
 machine was overloaded too, so the share of each cause was not measured. A scan now waits only for commands in its
-span.
+span, and the same traffic on a new, unpinned cluster kept up, with a read p99 of 20 ms.
 
 **Still open:** on a hot key, each change from write to read and back costs a round trip. Three unpinned nodes on a
 machine shared with other work (load average 67 on 32 cores), default workload, 8,192 in flight, one run each:
@@ -43,7 +43,9 @@ the oldest entry first: a frequency-based cache would turn away the newest, whic
 A `GET` of 20 bytes can bring 4 MiB. The first version charged each command for a reply of 64 KiB, or as large as the
 recent ones. A test with a client that never reads showed the hole: 273 reads of 1 MiB were started. A run of small
 replies would have opened the window to 4,096. The guess now starts at 1 MiB, and real sizes count against a budget for
-the node. When that is used up, a large read that cannot be sent at once is answered with `OVERLOADED`.
+the node. When that is used up, a large read that cannot be sent at once is answered with `OVERLOADED`. Twenty
+connections that each pipelined 120 reads of 4 MiB at a node with a 1 GiB heap got 1,271 values and 1,129 refusals, and
+the node went on serving.
 
 ## Where it differs from Redis
 

@@ -56,7 +56,8 @@ final class Scheduler {
     }
 
     private boolean mayAdmit(Operation operation) {
-        if (operation instanceof Operation.SpanRead(Span span, _)) {
+        if (operation instanceof Operation.SpanRead read) {
+            Span span = read.span();
             return spans.size() < SPANS_MAX && spans.stream().noneMatch(span::overlaps) && !hasLaneIn(span);
         }
         return spans.isEmpty()
@@ -75,8 +76,8 @@ final class Scheduler {
         if (task.canShareRead() && joinWaitingRead(keys.getFirst(), task)) {
             return;
         }
-        if (task.operation instanceof Operation.SpanRead(Span span, _)) {
-            spans.add(span);
+        if (task.operation instanceof Operation.SpanRead read) {
+            spans.add(read.span());
         }
         for (Key key : keys) {
             Lane lane = lanes.computeIfAbsent(key, Lane::new);
@@ -147,8 +148,8 @@ final class Scheduler {
                 grantNext(lane);
             }
         }
-        if (task.operation instanceof Operation.SpanRead(Span span, _)) {
-            spans.remove(span);
+        if (task.operation instanceof Operation.SpanRead read) {
+            spans.remove(read.span());
         }
         task.deliver(reply);
         releaseHeld();
