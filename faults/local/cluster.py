@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 
+from faults import resp
 from faults.command_line import CommandLine, Failed, persist, redis_address
 from faults.local import isolation
 
@@ -79,6 +80,13 @@ class Cluster:
     def id_of(self, node):
         return max(item["id"] for item in self.status()["nodes"] if item["addr"] == node.address)
 
+    def await_new_id(self, node, old_id):
+        def require_new_id():
+            if self.id_of(node) == old_id:
+                raise Failed(f"{node.folder.name} has lost data, but is still node {old_id}")
+
+        persist(require_new_id, HEAL_SECONDS)
+
     def metadata_leader(self):
         status = self.status()
         addresses = [item["addr"] for item in status["nodes"] if item["id"] == status["meta_leader"]]
@@ -92,7 +100,7 @@ class Cluster:
         for node in self.nodes:
             if not node.is_running():
                 raise Failed(f"{node.folder.name} has stopped by itself")
-            CommandLine(self.cli.program, [node.address], self.cli.certs)("config", "list")
+            resp.ask(node.redis_address, resp.tls_context(self.cli.certs), [("SF.NOW",)])
         status = self.cli("status")
         live = {item["id"]: item["addr"] for item in status["nodes"] if item["live"]}
         if (sorted(live.values()) != sorted(self.cli.addresses) or status["under_replicated_ranges"]

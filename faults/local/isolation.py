@@ -1,5 +1,6 @@
 """A private network and private mounts, for partitions and full disks. They vanish when the test ends."""
 
+import contextlib
 import os
 import subprocess
 import sys
@@ -51,29 +52,26 @@ class Host:
 
 
 class SmallDisk:
-    """A file system in memory, which can be made full at once."""
+    """A file system in memory, small enough to fill."""
 
     SIZE = "2g"
 
     def __init__(self, folder):
         self._folder = folder
+        self._filler = folder / "filler"
         folder.mkdir(parents=True)
         _run(f"mount -t tmpfs -o size={self.SIZE} tmpfs", folder)
 
     def fill(self):
-        _run(f"fallocate --length {self._free_bytes() - (1 << 20)}", self._folder / "filler")
-        subprocess.run(["dd", "if=/dev/zero", f"of={self._folder / 'rest'}"], stderr=subprocess.DEVNULL)
+        with contextlib.suppress(OSError), open(self._filler, "wb", buffering=0) as filler:
+            while True:
+                filler.write(bytes(16 << 20))
 
     def free(self):
-        (self._folder / "filler").unlink()
-        (self._folder / "rest").unlink()
+        self._filler.unlink()
 
     def unmount(self):
         _run("umount", self._folder)
-
-    def _free_bytes(self):
-        space = os.statvfs(self._folder)
-        return space.f_bavail * space.f_frsize
 
 
 def _run(command, *paths):

@@ -6,6 +6,7 @@ import shutil
 import signal
 import time
 
+from faults.command_line import Failed
 from faults.local import disks
 from faults.local.cluster import HEAL_SECONDS
 
@@ -27,7 +28,6 @@ class Nemesis:
             if stop.wait(random.uniform(1, 3)):
                 return
             victims = self._victims(kind)
-            ids = [self._cluster.id_of(node) for node in victims]
             start = time.monotonic()
             print(f"{time.strftime('%X')} {start:.1f} {kind}: {[node.folder.name for node in victims]}", flush=True)
             try:
@@ -36,8 +36,6 @@ class Nemesis:
             finally:
                 self._record.add("fault", kind=kind, nodes=[node.redis_address for node in victims], start=start,
                                  end=time.monotonic(), tolerated=kind not in OUTAGES)
-            if ids != [self._cluster.id_of(node) for node in victims]:
-                self._record.add("note", what=f"new node after {kind}")
 
     def _victims(self, kind):
         nodes = self._cluster.nodes
@@ -93,7 +91,7 @@ class Nemesis:
         cli("node", "drain", node_id, "--undo")
 
     def empty_disk(self, victims):
-        self.kill(victims, disks.erase)
+        self._lose_data(*victims, disks.erase)
 
     def copied_disk(self, victims):
         self._old_disk(*victims, disks.copy_back)
@@ -106,11 +104,20 @@ class Nemesis:
         self.kill([node], lambda folder: shutil.copytree(folder, saved))
         self._cluster.await_health()
         _let_it_last()
-        self.kill([node], lambda folder: put_back(saved, folder))
+        self._lose_data(node, lambda folder: put_back(saved, folder))
         shutil.rmtree(saved)
 
+    def _lose_data(self, node, change_disk):
+        old_id = self._cluster.id_of(node)
+        self.kill([node], change_disk)
+        self._cluster.await_new_id(node, old_id)
+
     def torn_tail(self, victims):
+        old_id = self._cluster.id_of(*victims)
         self.kill(victims, disks.tear_log_tail)
+        self._cluster.await_health()
+        if self._cluster.id_of(*victims) != old_id:
+            raise Failed(f"node {old_id} gave up its data over a torn write")
 
     def damaged_log(self, victims):
         self._damage(*victims, disks.damage_log)

@@ -26,13 +26,8 @@ class Backups:
         self._cli = cli
         self._record = record
 
-    def run_incrementals(self, stop):
-        while not stop.wait(random.uniform(0, 4)):
-            self.take("incremental")
-
-    def run_fulls(self, stop):
-        while not stop.wait(random.uniform(0, 4)):
-            self.take(random.choice(["full", "full", "history"]), pause=random.random() < 0.2)
+    def take_any_full(self):
+        self.take(random.choice(["full", "full", "history"]), pause=random.random() < 0.2)
 
     def take(self, kind, pause=False):
         start, job = persist(lambda: self._start(kind), PATIENCE_SECONDS)

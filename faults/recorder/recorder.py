@@ -13,9 +13,9 @@ from faults.recorder.backups import Backups, collection
 from faults.recorder.clients import Client
 from faults.recorder.jobs import PATIENCE_SECONDS
 from faults.recorder.reshaper import Reshaper
-from faults.recorder.resp import Error, tls_context
 from faults.recorder.restores import Restores
 from faults.recorder.session import Session
+from faults.resp import Error, tls_context
 
 BUSY_CLIENTS_PER_NODE = 4
 IDLE_CLIENTS_PER_NODE = 6
@@ -37,7 +37,7 @@ class Recorder:
         self._record = record
         self._options = options
         self._nodes = [redis_address(address) for address in cli.addresses]
-        self._tls = tls_context(cli.certs) if cli.certs else None
+        self._tls = tls_context(cli.certs)
         self._stop = threading.Event()
         self._timestamps = collections.deque(maxlen=20_000)
         self._background = Background(cli, options.background_keys, record)
@@ -83,10 +83,10 @@ class Recorder:
                 yield self._client(node).run_busy, stop, pause_seconds
             for _ in range(IDLE_CLIENTS_PER_NODE):
                 yield self._client(node).run_idle, stop
-        yield self._chain.run_incrementals, stop
-        yield self._fulls.run_fulls, stop
-        yield self._restores.run, stop, keyspace.RESTORED_PREFIX, first_as_of
-        yield Reshaper(self._cli, self._record).run, stop
+        yield self._repeat, 2, self._chain.take, "incremental"
+        yield self._repeat, 2, self._fulls.take_any_full
+        yield self._repeat, 6, self._restores.restore, keyspace.RESTORED_PREFIX, first_as_of
+        yield self._repeat, 0.7, Reshaper(self._cli, self._record).reshape
         if self._options.background_rate:
             yield self._background.run, self._options.background_rate, self._options.seconds
 
@@ -118,12 +118,15 @@ class Recorder:
         thread.start()
         return thread
 
+    def _repeat(self, mean_pause_seconds, task, *arguments):
+        while not self._stop.wait(random.uniform(0, 2 * mean_pause_seconds)):
+            self._guard(task, *arguments)
+
     def _guard(self, task, *arguments):
-        """A task that fails ends the run, and fails it."""
+        """A task that fails spoils the run, but the others go on, to find what else is wrong."""
         try:
             task(*arguments)
         except Exception as failure:
             detail = str(failure) if isinstance(failure, Failed) else traceback.format_exc()
             print(f"{task.__qualname__} failed: {detail}", flush=True)
             self._record.add("failure", what=task.__qualname__, detail=detail)
-            self._stop.set()

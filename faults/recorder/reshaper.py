@@ -13,12 +13,11 @@ class Reshaper:
         self._cli = cli
         self._record = record
 
-    def run(self, stop):
-        while not stop.wait(random.uniform(0, 1.5)):
-            action = random.choice([self.split, self.merge, self.move_lease])
-            with contextlib.suppress(Failed):  # During a fault any of them may be refused.
-                action()
-                self._record.add("note", what=action.__name__.replace("_", " "))
+    def reshape(self):
+        action = random.choice([self.split, self.merge, self.move_lease])
+        with contextlib.suppress(Failed):  # During a fault any of them may be refused.
+            action()
+            self._record.add("note", what=action.__name__.replace("_", " "))
 
     def split(self):
         self._cli("range", "split", random.choice(keyspace.BOUNDARIES))

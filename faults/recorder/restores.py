@@ -6,7 +6,7 @@ import random
 from faults.command_line import Failed, persist
 from faults.recorder.jobs import PATIENCE_SECONDS, await_job
 from faults.recorder.keyspace import prefix_end
-from faults.recorder.resp import Connection, Error
+from faults.resp import ask
 
 
 class Restores:
@@ -18,10 +18,6 @@ class Restores:
         self._tls = tls
         self._uri = uri
         self._record = record
-
-    def run(self, stop, prefix, as_of):
-        while not stop.wait(random.uniform(2, 12)):
-            self.restore(prefix, as_of)
 
     def restore(self, prefix, as_of):
         def look(complete):
@@ -52,13 +48,4 @@ class Restores:
         return rows
 
     def _ask(self, commands):
-        try:
-            with contextlib.closing(Connection(random.choice(self._nodes), self._tls)) as connection:
-                connection.send(commands)
-                replies = [connection.receive() for _ in commands]
-        except OSError as failure:
-            raise Failed(f"{commands[:1]}: {failure}") from None
-        for command, reply in zip(commands, replies):
-            if isinstance(reply, Error):
-                raise Failed(f"{command}: {reply}")
-        return replies
+        return ask(random.choice(self._nodes), self._tls, commands)

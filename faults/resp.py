@@ -1,8 +1,11 @@
 """A connection that speaks RESP2."""
 
+import contextlib
 import socket
 import ssl
 from pathlib import Path
+
+from faults.command_line import Failed
 
 CONNECT_SECONDS = 2
 # Longer than a node goes on retrying, so that its own verdict is heard.
@@ -13,7 +16,23 @@ class Error(str):
     """An error reply."""
 
 
+def ask(address, tls, commands):
+    """Returns the replies to some commands, on a connection of their own. Any error is a failure."""
+    try:
+        with contextlib.closing(Connection(address, tls)) as connection:
+            connection.send(commands)
+            replies = [connection.receive() for _ in commands]
+    except OSError as failure:
+        raise Failed(f"{address}: {failure}") from None
+    for command, reply in zip(commands, replies):
+        if isinstance(reply, Error):
+            raise Failed(f"{address}: {command}: {reply}")
+    return replies
+
+
 def tls_context(certs):
+    if certs is None:
+        return None
     context = ssl.create_default_context(cafile=Path(certs, "ca.crt"))
     context.load_cert_chain(Path(certs, "write.crt"), Path(certs, "write.key"))
     return context
