@@ -179,7 +179,8 @@ final class Lane {
     private void onFailure(Extent from, Throwable failure) {
         sealed = null;
         ErrorCode code = Futures.codeOf(failure);
-        if (code != ErrorCode.NOT_HERE && code != ErrorCode.UNAVAILABLE) {
+        // No job reads inside a restore, so RESTORING means that this replica has yet to hear that one has ended.
+        if (code != ErrorCode.NOT_HERE && code != ErrorCode.UNAVAILABLE && code != ErrorCode.RESTORING) {
             assignment.fail(Trouble.of(failure));
         } else if (!advancedSinceSeal) {
             assignment.refuse(from);

@@ -12,6 +12,7 @@ import io.stillframe.sim.Simulator;
 import io.stillframe.storage.Selection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -37,12 +38,22 @@ final class Restores {
     /** One that does not complete must leave nothing behind. */
     void restore(long asOf) {
         overwrite(0);
+        long newestBefore = timestampsAfter(0).getMax();
         long requestId = simulator.random().nextLong();
         JobInfo job = jobs.start(new JobCalls.StartRestore(requestId, Jobs.URI, null, asOf, Keyspace.RESTORED_PREFIX));
         if (job != null && jobs.finish(job).state() == JobState.COMPLETE) {
             expected = valuesOf(world.ledger().select(Keyspace.RESTORED, Selection.stateAt(asOf)));
         }
         requireExpected();
+        LongSummaryStatistics written = timestampsAfter(newestBefore);
+        world.history().hide(Keyspace.RESTORED, written.getMin(), written.getMax());
+    }
+
+    private LongSummaryStatistics timestampsAfter(long timestamp) {
+        return world.ledger().all(Keyspace.RESTORED).stream()
+                .mapToLong(Version::timestamp)
+                .filter(each -> each > timestamp)
+                .summaryStatistics();
     }
 
     /** Gives each key a new value with this probability, and deletes it otherwise. */

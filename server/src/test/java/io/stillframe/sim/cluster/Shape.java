@@ -15,6 +15,7 @@ record Shape(
         int users,
         Duration thinkTimeMax,
         int valueBytesMax,
+        int pageVersionsMax,
         Duration faultGapMax,
         Duration changeGapMax,
         WalOptions log,
@@ -40,6 +41,7 @@ record Shape(
                 simulator.random().nextInt(2, 5),
                 Duration.ofMillis(simulator.pick(List.of(60, 150, 150, 1000))),
                 simulator.pick(List.of(1, 100, 1500)),
+                simulator.pick(List.of(3, 20, Integer.MAX_VALUE)),
                 Duration.ofMillis(simulator.pick(List.of(600, 1500, 4000))),
                 Duration.ofMillis(simulator.pick(List.of(300, 1000, 4000))),
                 new WalOptions(

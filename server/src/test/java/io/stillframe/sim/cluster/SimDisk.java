@@ -5,7 +5,6 @@ import io.stillframe.node.NodeDisk;
 import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Loop;
 import io.stillframe.sim.SimFolder;
-import io.stillframe.sim.history.RecordingStore;
 import io.stillframe.storage.MemoryDisk;
 import io.stillframe.storage.Store;
 import io.stillframe.wal.Wal;
@@ -89,7 +88,7 @@ final class SimDisk implements NodeDisk {
     @Override
     public Store openStore(Environment environment, Loop timers, Executor writer) {
         store = data.open(environment, timers, writer);
-        return RecordingStore.wrap(store, world.ledger());
+        return WatchedStore.wrap(store, world);
     }
 
     @Override

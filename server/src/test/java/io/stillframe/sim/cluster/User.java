@@ -114,7 +114,10 @@ final class User {
     }
 
     private void writeGroup(List<Key> group) {
-        List<Condition> conditions = random.nextInt(3) == 0 ? List.of(unchanged(group.get(1))) : List.of();
+        Key watched = group.get(1);
+        Condition unchangedSince = new Condition.UnchangedSince(watched, knownVersions.getOrDefault(watched, 0L));
+        List<Condition> conditions =
+                simulator.pick(List.of(List.of(), List.of(), List.of(unchanged(watched)), List.of(unchangedSince)));
         Step last = random.nextInt(4) == 0 ? Step.delete(group.get(2)) : Step.put(group.get(2), newValue());
         write(
                 conditions,
@@ -131,7 +134,9 @@ final class User {
             if (failure == null) {
                 history.endWrite(call, answer);
                 newestSeen = Math.max(newestSeen, answer.timestamp());
-                write.steps().forEach(step -> knownVersions.put(step.key(), answer.timestamp()));
+                if (answer.applied()) {
+                    write.steps().forEach(step -> knownVersions.put(step.key(), answer.timestamp()));
+                }
             } else {
                 history.failWrite(call, Futures.codeOf(failure));
             }

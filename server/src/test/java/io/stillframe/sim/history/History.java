@@ -27,12 +27,15 @@ public final class History {
     private final Ledger ledger;
     private final List<WriteCall> writes = new ArrayList<>();
     private final List<Runnable> checks = new ArrayList<>();
+    private final List<Hidden> hidden = new ArrayList<>();
 
     /** For each key, the newest version that any client has been told of. */
     private final Map<Key, Long> newestSeen = new TreeMap<>();
 
     private Map<Version, WriteCall> authors = new HashMap<>();
     private long newestAcknowledged;
+
+    private record Hidden(Span span, long from, long until) {}
 
     public History(Simulator simulator, Ledger ledger) {
         this.simulator = simulator;
@@ -119,7 +122,22 @@ public final class History {
 
     /** Records versions that must be exactly what the selection picks. */
     public void sawExactly(String what, List<Version> versions, Span span, Selection selection) {
-        checks.add(() -> ledger.requireExactly(what, versions, span, selection));
+        checks.add(() -> {
+            ledger.requireExactly(what, versions, span, selection);
+            for (Hidden period : hidden) {
+                boolean inside = period.from() <= selection.to() && selection.to() < period.until();
+                require(
+                        !inside || !span.overlaps(period.span()),
+                        what,
+                        "saw half of a restore, in " + period,
+                        versions);
+            }
+        });
+    }
+
+    /** Nobody may have read the span as of a time from {@code from} up to, but not including, {@code until}. */
+    public void hide(Span span, long from, long until) {
+        hidden.add(new Hidden(span, from, until));
     }
 
     /** Only client writes may have made the versions in {@code clientKeys}. */

@@ -84,6 +84,13 @@ class HistoryTest {
     }
 
     @Test
+    void catchesAScanOfHalfARestore() {
+        history.sawExactly("A scan", List.of(put(A, 10, "x")), Span.ALL, Selection.stateAt(15));
+        history.hide(Span.ALL, 10, 20);
+        assertFault("half of a restore");
+    }
+
+    @Test
     void catchesABackupTimeBelowAnAcknowledgedWrite() {
         put(A, 10, "x");
         history.beginNow("A backup", Span.ALL).accept(9);

@@ -19,7 +19,7 @@ public final class Ledger {
     private final NavigableMap<Key, NavigableMap<Long, Version>> keys = new TreeMap<>();
     private final List<String> conflicts = new ArrayList<>();
 
-    void add(Version version) {
+    public void add(Version version) {
         Version earlier =
                 keys.computeIfAbsent(version.key(), _ -> new TreeMap<>()).putIfAbsent(version.timestamp(), version);
         if (earlier != null && !earlier.equals(version)) {
@@ -37,7 +37,7 @@ public final class Ledger {
         return keys.getOrDefault(key, Collections.emptyNavigableMap());
     }
 
-    List<Version> all(Span span) {
+    public List<Version> all(Span span) {
         return select(span, EVERYTHING);
     }
 

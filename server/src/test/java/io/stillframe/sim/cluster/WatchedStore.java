@@ -1,0 +1,67 @@
+package io.stillframe.sim.cluster;
+
+import io.stillframe.protocol.Version;
+import io.stillframe.storage.PageLimits;
+import io.stillframe.storage.Store;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A store that tells the ledger of each version that it commits, and ends its pages early. Copies, exports and scans
+ * of a few keys then take many pages, as those of a large range do.
+ */
+final class WatchedStore {
+    private final World world;
+
+    private WatchedStore(World world) {
+        this.world = world;
+    }
+
+    static Store wrap(Store store, World world) {
+        WatchedStore watcher = new WatchedStore(world);
+        return proxy(Store.class, (_, method, arguments) -> switch (forward(store, method, arguments)) {
+            case Store.Batch batch -> watcher.record(batch);
+            case Store.Snapshot snapshot -> watcher.shortenPages(snapshot);
+            case null -> null;
+            case Object other -> other;
+        });
+    }
+
+    private Store.Batch record(Store.Batch batch) {
+        List<Version> versions = new ArrayList<>();
+        return proxy(Store.Batch.class, (_, method, arguments) -> {
+            if (method.getName().equals("put")) {
+                versions.add((Version) arguments[0]);
+            } else if (method.getName().equals("commit")) {
+                versions.forEach(world.ledger()::add);
+            }
+            return forward(batch, method, arguments);
+        });
+    }
+
+    private Store.Snapshot shortenPages(Store.Snapshot snapshot) {
+        return proxy(Store.Snapshot.class, (_, method, arguments) -> {
+            if (method.getName().equals("read") && arguments[arguments.length - 1] instanceof PageLimits asked) {
+                int versions = Math.min(asked.versions(), world.shape().pageVersionsMax());
+                arguments[arguments.length - 1] = new PageLimits(asked.scannedBytes(), versions);
+            }
+            return forward(snapshot, method, arguments);
+        });
+    }
+
+    private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+    }
+
+    private static Object forward(Object target, Method method, Object[] arguments) throws Throwable {
+        try {
+            return method.invoke(target, arguments);
+        } catch (InvocationTargetException e) {
+            throw e.getCause();
+        }
+    }
+}
