@@ -50,6 +50,8 @@ final class BackupProcedure implements Procedure {
 
     private CompletableFuture<Job> prepare(Job job, Run run) {
         Location location = job.order().collection();
+        // First, so that a wait of hours does not ask the destination and every node twice a second.
+        times.requireNoRestoreAhead(job.order());
         run.waitFor("the destination");
         return term.archives()
                 .call(location, archive -> markAndFindStart(archive, job))

@@ -33,12 +33,19 @@ final class ReadTimes {
             // A restore that is still preparing may yet put its fence below this timestamp.
             boolean preparing = job.kind() == JobKind.RESTORE && job.phase() == Phase.PREPARING;
             if (preparing || (window != null && window.contains(asOf))) {
-                throw new StillframeException(
-                        ErrorCode.UNAVAILABLE,
-                        "the end of job " + job.id() + ", since no snapshot can be taken in the middle of a restore");
+                throw waitFor(job);
             }
         }
         return asOf;
+    }
+
+    /** Fails for now if the order is for the newest state, and a restore is under way. */
+    void requireNoRestoreAhead(Order order) {
+        for (Job job : store.unfinished()) {
+            if (order.asOf() == JobCalls.NEWEST && job.kind() == JobKind.RESTORE) {
+                throw waitFor(job);
+            }
+        }
     }
 
     /** The restores that were under way at some time in the period. */
@@ -59,7 +66,13 @@ final class ReadTimes {
                 .orElse(0);
     }
 
-    static void requireNotFuture(long asOf, long now) {
+    private static StillframeException waitFor(Job restore) {
+        return new StillframeException(
+                ErrorCode.UNAVAILABLE,
+                "the end of job " + restore.id() + ", since no snapshot can be taken in the middle of a restore");
+    }
+
+    private static void requireNotFuture(long asOf, long now) {
         if (asOf > now) {
             throw new StillframeException(
                     ErrorCode.ERR,

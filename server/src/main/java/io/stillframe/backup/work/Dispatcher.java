@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class Dispatcher {
     private static final Duration TICK = Duration.ofMillis(200);
 
+    /** In an outage every range may be without a node, and looking at them all is not worth doing each tick. */
+    private static final int TICKS_PER_RETRY = 5;
+
     /** A replica of the wrong kind is chosen only when it has this many times less to do. */
     private static final int WRONG_KIND_COST = 4;
 
@@ -58,6 +61,7 @@ public final class Dispatcher {
     private final Loop.Timer ticking;
     private List<Unassigned> unassigned = new ArrayList<>();
     private @Nullable String blockedBy;
+    private long ticksBlocked;
     private boolean preferLeaders;
     private boolean stopped;
 
@@ -114,7 +118,9 @@ public final class Dispatcher {
                 dismiss(crew, "it has stopped reporting");
             }
         }
-        handOut();
+        if (blockedBy == null || ++ticksBlocked % TICKS_PER_RETRY == 0) {
+            handOut();
+        }
         crews.values().forEach(this::relieveIfBehind);
         crews.values().forEach(Crew::send);
     }

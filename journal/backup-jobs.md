@@ -1,0 +1,63 @@
+# Sharing a job out among nodes
+
+**Problem.** A backup must cover each version exactly once while ranges split, merge and move, and while nodes and the
+coordinator die. The coordinator shares a thread with the metadata leader, so it must stay cheap.
+
+## Ownership
+
+A job's work is a set of extents, each between two (key, timestamp) cursors. An extent is always in one place:
+unassigned, with one node's assignment, or checkpointed. `ExtentSet` stops the node if anything is added or removed
+twice, and the archive proves the tiling again before it writes the manifest.
+
+The options were reasoned about, not measured:
+
+| Option | Why not, or why |
+|---|---|
+| One call for each range | The coordinator would hold the queue, so it would sit between every two ranges of every node |
+| Accept results from anyone, and drop those that overlap | Two attempts cut their files at different places, so one overlap wastes both, and leaves slivers |
+| One assignment for each node, polled once a second | Chosen. No call is retried: after any failure the whole assignment is taken back and never heard again |
+
+The price is that one lost call costs that node's open files, which hold at most four seconds of work.
+
+Nodes that run out take half of a neighbour's unstarted extents. A node with nothing queued halves the extent that it
+is reading, so one large range is read by several cores and nodes.
+
+We first kept adjacent small ranges on one node, so that they could share a file. That fought the preference for
+followers. It was dropped when the file format learnt to hold pieces that are not adjacent.
+
+## Phases
+
+A job is one row, and each phase is a repeatable function from a row to the next. Its GC protection is computed from
+the row and committed with it, so there is no separate record to reconcile. A schedule's protection moves in the
+commit that ends its job.
+
+A cancelled restore cannot simply erase its rows and lift its fence: a frozen node's late load still carries the
+token, and would bring a row back. It first replaces the fence with one under another token. A restore that is given
+up before it loads does not erase at all, because a key found behind its fence belongs to somebody else.
+
+## What the tests found
+
+- A node whose page threads were all stuck kept its work for ever. The stall check timed each read from its start, and
+  these reads never started. It now times how long a slot has been held (`workOnALiveNodeThatIsStuckMoves`).
+- Progress jumped to 99% when a backup followed a bulk load, since the directory's sizes lagged. Ranges are now weighed
+  again after 1, 2, 4, 8 and so on seconds.
+
+## Figures
+
+Three nodes on a shared 32-core machine with a load average of 37 to 44, 4 million keys and 1.12 GB, in 24 ranges.
+Each JVM was told that it had 3 cores, but was not pinned.
+
+| | |
+|---|---|
+| Unthrottled full backup to a directory, five runs, the first cold | 595, 1,293, 1,146, 942 and 978 MB/s |
+| Its CPU time over all nodes, warm | 10.5 to 11.2 s |
+| Restore into three nodes, two runs | 13.5 and 10.6 s, or 83 and 105 MB/s |
+
+A backup's profile is flat: RocksDB and zstd, then the file system. A restore spends 58% of its CPU in RocksDB's
+compaction, flushes and the store's writer, so a faster one needs a bulk path in the store.
+
+## Still open
+
+Checkpoints are JSON rows in the metadata group, one piece for each range or file. At 200 GB that is tens of
+thousands of pieces. At 40 TB it would be millions (calculated, not run). Moving finished pieces out to the destination
+in batches would bound that.
