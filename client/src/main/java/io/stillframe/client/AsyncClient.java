@@ -57,6 +57,11 @@ public final class AsyncClient implements AutoCloseable {
         clock = new SnapshotClock(dispatcher);
     }
 
+    /** Fetches the first routes in the background, so that the first requests need not wait for them. */
+    public void prefetchRoutes() {
+        loop.execute(() -> dispatcher.locator.refresh(Key.EMPTY));
+    }
+
     /** See {@link StillframeClient#get}. */
     public CompletableFuture<Version> get(Key key) {
         return getAsOf(key, Request.LATEST);

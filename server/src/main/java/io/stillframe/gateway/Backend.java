@@ -21,5 +21,8 @@ interface Backend {
 
     CompletableFuture<Long> now();
 
+    /** Gets ready for the first request, in the background. */
+    default void warmUp() {}
+
     void close();
 }

@@ -35,6 +35,11 @@ record ClientBackend(AsyncClient client) implements Backend {
     }
 
     @Override
+    public void warmUp() {
+        client.prefetchRoutes();
+    }
+
+    @Override
     public void close() {
         client.close();
     }

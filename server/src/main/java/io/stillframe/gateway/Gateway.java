@@ -4,7 +4,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.ClientAuth;
@@ -20,15 +19,16 @@ import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Loop;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the Redis protocol on a node's network loops. Each loop has one client, which all its connections share. */
 public final class Gateway implements AutoCloseable {
     private final GatewayState state;
-    private final Map<EventLoop, Backend> backends = new ConcurrentHashMap<>();
+    private final Map<Loop, Backend> backends = new ConcurrentHashMap<>();
     private final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
     private final Channel listener;
 
@@ -39,6 +39,7 @@ public final class Gateway implements AutoCloseable {
             GatewayLimits limits,
             Function<Loop, Backend> newBackend) {
         state = new GatewayState(limits);
+        environment.networkLoops().forEach(loop -> backends.put(loop, newBackend.apply(loop)));
         ChannelFuture bound = environment
                 .serverBootstrap()
                 .childOption(ChannelOption.TCP_NODELAY, true)
@@ -46,7 +47,7 @@ public final class Gateway implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        accept(channel, tls, () -> newBackend.apply(environment.loopOf(channel)));
+                        accept(channel, tls, Objects.requireNonNull(backends.get(environment.loopOf(channel))));
                     }
                 })
                 .bind(Addresses.resolve(address))
@@ -76,6 +77,11 @@ public final class Gateway implements AutoCloseable {
                 loop -> new ClientBackend(new AsyncClient(environment, loop, cluster, self)));
     }
 
+    /** Call it once the node serves. Cold clients that all look up routes at once delay the first requests. */
+    public void warmUp() {
+        backends.values().forEach(Backend::warmUp);
+    }
+
     public int port() {
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
@@ -93,16 +99,16 @@ public final class Gateway implements AutoCloseable {
     @Override
     public void close() {
         channels.close().awaitUninterruptibly();
-        backends.forEach((loop, backend) -> loop.submit(backend::close).awaitUninterruptibly());
+        backends.forEach((loop, backend) ->
+                CompletableFuture.runAsync(backend::close, loop).join());
         backends.clear();
     }
 
-    private void accept(Channel channel, @Nullable Tls tls, Supplier<Backend> newBackend) {
+    private void accept(Channel channel, @Nullable Tls tls, Backend backend) {
         channels.add(channel);
         if (tls != null) {
             channel.pipeline().addLast(tls.newServerHandler(channel.alloc(), ClientAuth.REQUIRE));
         }
-        Backend backend = backends.computeIfAbsent(channel.eventLoop(), _ -> newBackend.get());
         channel.pipeline().addLast(new Doorman(state, backend));
     }
 }

@@ -54,8 +54,10 @@ final class Incarnation {
             console.listen(endpoints.listen(NodeOptions.HTTP_PORT_OFFSET), node::describe);
             closers.push(console::close);
             ClientOptions self = ClientOptions.of(endpoints.advertised());
-            closers.push(
-                    Gateway.start(environment, endpoints.listen(NodeOptions.RESP_PORT_OFFSET), tls, self, node)::close);
+            Gateway gateway =
+                    Gateway.start(environment, endpoints.listen(NodeOptions.RESP_PORT_OFFSET), tls, self, node);
+            closers.push(gateway::close);
+            node.serving().thenRun(gateway::warmUp);
         } catch (RuntimeException failure) {
             close();
             throw failure;

@@ -12,12 +12,17 @@ import io.stillframe.backup.api.JobCalls.CreateBackup;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What backups hold, and what operators can do with their jobs. */
 class BackupTest extends ClusterFixture {
@@ -83,6 +88,19 @@ class BackupTest extends ClusterFixture {
         assertThat(full.asOf()).isEqualTo(written);
         assertExact(full);
         assertExact(cluster.completed(cluster.startIncremental()));
+    }
+
+    @Test
+    void exportingAgainAtOneTimestampGivesTheSameAfterAMergeAndMoreWrites() {
+        cluster.load(20, 10);
+        cluster.splitEvery(20, 10);
+        JobInfo first = cluster.completed(cluster.startFull());
+        cluster.call(new Admin.MergeRanges(key(10)));
+        cluster.load(20, 10);
+
+        JobInfo again = cluster.completed(cluster.call(new CreateBackup(1001, URI, null, false, first.asOf(), false)));
+
+        assertThat(Acknowledged.dump(archive, again)).hasSize(20).isEqualTo(Acknowledged.dump(archive, first));
     }
 
     @Test
@@ -183,6 +201,25 @@ class BackupTest extends ClusterFixture {
         cluster.nodes.getLast().destinations = _ -> itsOwn;
 
         assertThatThrownBy(cluster::startFull).hasMessageContaining("a directory that all nodes share");
+    }
+
+    @Test
+    void anEncryptedBackupRestoresOnlyWithItsKeyAndNoJobShowsTheKey(@TempDir Path folder) throws IOException {
+        String secret = "5a".repeat(32);
+        String right = Files.writeString(folder.resolve("right"), secret).toString();
+        String wrong =
+                Files.writeString(folder.resolve("wrong"), "6b".repeat(32)).toString();
+        cluster.load(50, 50);
+        JobInfo full =
+                cluster.completed(cluster.call(new CreateBackup(1001, URI, right, false, JobCalls.NEWEST, false)));
+        TestCluster target = anotherCluster("b", 3);
+
+        assertThatThrownBy(() -> target.call(new JobCalls.StartRestore(1, URI, wrong, JobCalls.NEWEST, Key.EMPTY)))
+                .hasMessageContainingAll("key", full.id());
+        target.completed(target.call(new JobCalls.StartRestore(2, URI, right, JobCalls.NEWEST, Key.EMPTY)));
+
+        assertThat(target.contents()).isEqualTo(cluster.acknowledged.contentsAt(full.asOf()));
+        assertThat(target.call(new JobCalls.ListJobs()).toString()).doesNotContain(secret, "6b6b6b6b");
     }
 
     @Test

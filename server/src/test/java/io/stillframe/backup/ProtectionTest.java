@@ -11,6 +11,7 @@ import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.DiskUse;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +64,38 @@ class ProtectionTest extends ClusterFixture {
 
         assertExact(cluster.completed(job));
         assertExact(cluster.completed(cluster.startIncremental()));
+    }
+
+    @Test
+    void replicasThatAreCopiedDuringABackupBringItsHistoryAlong() {
+        TestCluster wide = anotherCluster("b", 4);
+        wide.set("history.retention", "2s");
+        wide.load(KEYS, 800);
+        wide.splitEvery(KEYS, 40);
+        wide.set("export.rate", "1KiB");
+        JobInfo job = wide.startFull();
+        wide.call(new JobCalls.PauseJob(job.job()));
+        wide.load(KEYS, 20);
+        pass(10);
+
+        wide.call(new Admin.DrainNode(1, false));
+        wide.call(new JobCalls.ResumeJob(job.job()));
+        wide.until(Admin.ListNodes::new, list -> list.nodes().getFirst().replicas() == 0);
+
+        wide.acknowledged.assertExact(archive, wide.hurry(job));
+    }
+
+    @Test
+    void collectingWhileRangesSplitTakesNoLiveKey() {
+        for (int step : List.of(200, 100, 50, 25, 5)) {
+            cluster.splitEvery(KEYS, step);
+            cluster.write(List.of(TestCluster.key(step), TestCluster.key(step + 1)), 20);
+            cluster.write(List.of(TestCluster.key(step - 1)), -1);
+            pass(2);
+        }
+
+        assertThat(cluster.status().nodes()).allMatch(node -> node.collectedVersions() > 0);
+        assertThat(cluster.contents()).isEqualTo(cluster.acknowledged.contentsAt(Long.MAX_VALUE));
     }
 
     @Test
