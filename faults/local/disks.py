@@ -3,6 +3,8 @@
 import random
 import shutil
 
+TABLES = ("data/store/*.sst", "data/store/history/*.seg")
+
 
 def erase(folder):
     for path in folder.iterdir():
@@ -28,7 +30,7 @@ def damage_log(folder):
 
 
 def damage_table(folder):
-    tables = list(folder.glob("data/store/*.sst"))
+    tables = [path for pattern in TABLES for path in folder.glob(pattern) if _written_length(path)]
     _flip_a_byte(*random.choices(tables, [path.stat().st_size for path in tables]))
 
 

@@ -28,7 +28,7 @@ def add_options(parser):
     parser.add_argument("--background-rate", type=int, default=2000, help="its operations a second; 0 for none")
     parser.add_argument("--export-rate", default="1MiB", help="slow enough that faults strike during backups")
     parser.add_argument("--retention", default="60s", help="short, so that GC runs; longer than any outage")
-    parser.add_argument("--restores", type=int, default=3, help="moments to restore at the end")
+    parser.add_argument("--restores", type=int, default=3, help="random moments to restore at the end")
 
 
 class Recorder:
@@ -97,9 +97,9 @@ class Recorder:
         self._fulls.take("full")
         self._chain.verify()
         self._fulls.verify()
-        for index in range(self._options.restores):
-            prefix = CLIENT_PREFIXES[index % len(CLIENT_PREFIXES)]
-            self._restores.restore(prefix, last_as_of if index == 0 else random.randint(first_as_of, last_as_of))
+        self._restores.restore(CLIENT_PREFIXES[0], last_as_of)
+        for _ in range(self._options.restores):
+            self._restores.restore_some_moment(random.choice(CLIENT_PREFIXES), first_as_of, last_as_of)
 
     def _client(self, node):
         return Client(Session(node, self._tls, self._record), self._timestamps)

@@ -8,6 +8,12 @@ from faults.recorder.jobs import PATIENCE_SECONDS, await_job
 from faults.recorder.keyspace import prefix_end
 from faults.resp import ask
 
+MOMENTS_TRIED = 30
+
+
+class _DuringRestore(Exception):
+    pass
+
 
 class Restores:
     """Its own reads and deletes stay out of the record, so clients must be done with the prefix."""
@@ -18,6 +24,13 @@ class Restores:
         self._tls = tls
         self._uri = uri
         self._record = record
+
+    def restore_some_moment(self, prefix, earliest, latest):
+        """A moment at which an earlier restore was running is rightly refused, so it tries others."""
+        for _ in range(MOMENTS_TRIED):
+            with contextlib.suppress(_DuringRestore):
+                return self.restore(prefix, random.randint(earliest, latest))
+        raise Failed("every moment was refused as being during a restore")
 
     def restore(self, prefix, as_of):
         def look(complete):
@@ -30,7 +43,12 @@ class Restores:
 
         def start():
             self._erase(prefix)
-            return self._cli("restore", self._uri, "--prefix", prefix, "--as-of", as_of, "--detach")["job"]
+            try:
+                return self._cli("restore", self._uri, "--prefix", prefix, "--as-of", as_of, "--detach")["job"]
+            except Failed as refusal:
+                if "part of a restore" in str(refusal):
+                    raise _DuringRestore(refusal) from None
+                raise
 
         await_job(self._cli, persist(start, PATIENCE_SECONDS), peek)
         persist(lambda: look(complete=True), PATIENCE_SECONDS)

@@ -1,0 +1,76 @@
+package io.stillframe.range;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Version;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** GC beside the things that move a range's data. */
+class CollectionTest {
+    private final TestCluster cluster = new TestCluster();
+
+    @Test
+    void aReplicaBeingCopiedNeverServesHistoryThatItsSenderCollected() {
+        long overwritten = cluster.put("k", "old");
+        collectThrough(cluster.put("k", "new"));
+        awaitCollected(1);
+        Request past = new Request.Get(List.of(Key.of("k")), overwritten);
+
+        cluster.startChange("k", new RangeChange.AddReplica(4));
+        while (!cluster.descriptor("k").voters().contains(4)) {
+            assertThat(cluster.await(cluster.send(cluster.node(4), past))).isNotInstanceOf(Response.Values.class);
+            cluster.run(1);
+        }
+
+        assertThat(cluster.node(4).store.gcThreshold()).isGreaterThan(overwritten);
+        assertThat(((Response.Failure) cluster.await(cluster.send(cluster.node(4), past))).code())
+                .isEqualTo(ErrorCode.TOOOLD);
+    }
+
+    @Test
+    void collectingDeletedKeysSparesWhatIsWrittenToTheRightHalfOfASplit() {
+        List<String> keys = IntStream.range(100, 150).mapToObj(i -> "z" + i).toList();
+        for (String key : keys) {
+            cluster.put(key, "old");
+            cluster.ask(cluster.attempt(Step.delete(Key.of(key))));
+        }
+        // GC takes whole buckets of time, so the next write must open another.
+        cluster.run(Duration.ofMinutes(10).toMillis());
+        collectThrough(cluster.put("a", "left"));
+
+        cluster.change("", cluster.splitAt("m"));
+        long last = 0;
+        for (String key : keys) {
+            last = cluster.put(key, "new");
+            cluster.run(20);
+        }
+        awaitCollected(2L * keys.size());
+
+        assertThat(cluster.export(cluster.node(2), "m", last))
+                .extracting(Version::key)
+                .containsExactlyElementsOf(keys.stream().map(Key::of).toList());
+    }
+
+    private void collectThrough(long timestamp) {
+        founders().forEach(node -> node.store.raiseGcThreshold(timestamp));
+    }
+
+    private void awaitCollected(long versions) {
+        cluster.simulator.await(
+                "GC",
+                Duration.ofMinutes(5),
+                () -> founders().stream().allMatch(node -> node.store.collectedVersions() >= versions));
+    }
+
+    private List<TestNode> founders() {
+        return List.of(cluster.node(1), cluster.node(2), cluster.node(3));
+    }
+}
