@@ -39,10 +39,12 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
 
     private final long memoryBytes;
     private final FileChannel lock;
+    private final FileStore disk;
     private volatile @Nullable Store store;
 
-    private DataDirectory(Path root, long memoryBytes, FileChannel lock) {
+    private DataDirectory(Path root, long memoryBytes, FileChannel lock) throws IOException {
         this.root = root;
+        this.disk = Files.getFileStore(root);
         this.data = root.resolve("data");
         this.memoryBytes = memoryBytes;
         this.lock = lock;
@@ -104,7 +106,7 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
 
     @Override
     public DiskUse use() throws IOException {
-        FileStore disk = Files.getFileStore(root);
+
         return new DiskUse(disk.getTotalSpace(), disk.getUsableSpace());
     }
 

@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -74,7 +75,7 @@ final class Enrolment {
         identity = saved.identity();
         self = new Candidate(identity.token(), config.address(), config.zone());
         wasMemberBefore = saved.view() != null;
-        Stream<String> formerPeers = Stream.ofNullable(saved.view())
+        Stream<String> formerPeers = Optional.ofNullable(saved.view()).stream()
                 .flatMap(view -> view.members().stream())
                 .filter(member -> member.state().mayReturn())
                 .map(Member::address);

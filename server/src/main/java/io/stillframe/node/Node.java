@@ -228,6 +228,8 @@ public final class Node implements Self {
         }
         if (Damage.explains(cause)) {
             config.listener().onUnusableDisk(String.valueOf(cause.getMessage()));
+        } else if (cause instanceof StillframeException refusal) {
+            config.listener().onCannotRun(refusal.getMessage());
         } else {
             LOG.error("The node could not start", cause);
             config.listener().onCannotRun("the node could not start: " + Futures.messageOf(cause));

@@ -90,7 +90,7 @@ final class Tally {
         if (cools(source, targetLoad, load)) {
             return LOAD_PRIORITY + (double) (loads[source] - targetLoad) / moved;
         }
-        if (load > 0 && targetLoad + load > Math.max(loads[source], warmLoad)) {
+        if (load > 0 && targetLoad + load > Math.max((double) loads[source], warmLoad)) {
             return 0;
         }
         return surplus + moved * countMargin * (mustLeave ? 2 : -1);

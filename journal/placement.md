@@ -1,0 +1,65 @@
+# Placement
+
+## The problem
+
+Keep 100,000 ranges replicated, spread over zones and balanced by count and load, while each node shares ranges with
+only a few peers, at a cost to the metadata leader that does not grow with the number of ranges.
+
+## Copysets that are read off the directory
+
+Three designs were considered. Only the last was built.
+
+| Design | Why not, by reasoning |
+|---|---|
+| Move one replica at a time, with a penalty for each new peer | A cluster starts with everything on three nodes, which would use up their peers first and then block every move |
+| Windows on a hash ring for each zone | By rank, each join shifts the windows of all later nodes. By hash position, a node after a gap gets far more than its share |
+| **Sets in use, plus made-up ones** | |
+
+The voter sets that most ranges use are kept, at most six for a node. Nodes in fewer than three sets get more: if
+possible an existing set with one member swapped, so that a range gets there with one copy. Nothing is stored, so a new
+leader needs no hand-over. A repair keeps as many members as it can and adds the resulting set to the list, so the other
+ranges of that set follow.
+
+## Choosing a move
+
+Count and load are separate rules. A single weight of both would make a hot node shed cold ranges, which helps nothing.
+A move for load must leave the target cooler than the source was; a move for count must not make a node warm.
+
+The first score divided the gain by the number of replicas moved, to prefer cheap moves. That was a wrong guess: ranges
+left the three founders one replica at a time, and most were copied twice. Scoring by total gain fixed it. Figures are
+from `PlannerTest`'s model, in which moves take no time and all ranges start on three nodes.
+
+| Cluster | Copies, gain per replica | Copies, total gain | Replicas on a node, total gain | Most peers |
+|---|---|---|---|---|
+| 30 nodes, 3,000 ranges | 11,541 | 8,062 | | 7 |
+| 60 nodes, 14,000 ranges | 78,406 | 39,814 | 678 to 737 | 8 |
+| 999 nodes, 100,000 ranges | 735,857 | 299,064 | 297 to 313 | 8 |
+
+Growth costs more than it should. A 31st node caused 687 copies for a share of about 290, and growing from 3 to 40 nodes
+one at a time took 37,376 copies where about 22,000 would do.
+
+The leader looks at ranges with news first, and sweeps the rest at 10,000 a second. Weighing 100,000 settled ranges took
+2,419 ms with streams and boxed maps, a quarter of a core at that pace, and 357 ms with arrays and loops.
+
+## Splitting by load
+
+A key is proposed from one second's sample and must also divide the next second's, with a quarter on each side. One hot
+key fails the first test, and rising keys fail the second; those split only at their end, so that the busy part stays
+small enough to move. That doubles the number of busy ranges about every three seconds.
+
+In the simulator, a fresh 60-node cluster offered 20,000 random writes a second, with `range.max-load` at 200, had
+replicas on every node after 14 s and leases after 20 s. Until then its one client refused about two writes in five,
+because its connections were full. On nine real processes, loading 1,000,000 keys in order took 12 s and left 7 ranges,
+as rising keys must; split first to load in parallel.
+
+## On real processes
+
+Five nodes on one busy machine, with 1,250 nearly empty ranges: splitting at 1,250 keys took 3.3 s on three nodes, and
+draining about 750 replicas took 3 s. With nine nodes at 10,000 requests a second, a drain, a SIGTERM and a restart
+caused no error, and the slowest request took 79 ms.
+
+## What the simulator found
+
+- Two removals, each decided on a stale directory, left a range with two voters. The range's leader now checks the count.
+- A merge that moved both ranges to a fixed set of nodes fought the repair of a dead node for an hour. The right range now
+  follows the left one, and a move gives up after 10 s without a node that it needs.
