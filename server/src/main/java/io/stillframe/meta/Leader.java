@@ -66,8 +66,10 @@ final class Leader implements MetaLeader {
         if (!isLeading()) {
             return Futures.failed(ErrorCode.NOT_HERE, "this node no longer leads the metadata group");
         }
-        return handlers.answer(call)
-                .thenCompose(reply -> rows.settled().thenApply(_ -> reply))
+        // A refusal waits too: it may report a row, such as a job's failure, that the next leader would never see.
+        CompletableFuture<R> decided = handlers.answer(call);
+        return decided.handle((_, _) -> rows.settled())
+                .thenCompose(settled -> settled.thenCompose(_ -> decided))
                 .exceptionallyCompose(failure -> isLeading()
                         ? CompletableFuture.failedFuture(asRefusal(failure))
                         : Futures.failed(ErrorCode.NOT_HERE, "the metadata leader changed"));

@@ -212,7 +212,7 @@ final class Member implements RaftHost {
         ended[0] = true;
     }
 
-    private void install(Applied copy) {
+    void install(Applied copy) {
         if (copy.index() > applied.index()) {
             simulator.count("copies installed");
             simulator.log(() -> self() + " installs " + copy);

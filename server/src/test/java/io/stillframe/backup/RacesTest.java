@@ -1,0 +1,89 @@
+package io.stillframe.backup;
+
+import static io.stillframe.backup.TestCluster.key;
+import static io.stillframe.backup.api.JobCalls.NEWEST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.archive.MemoryDestination;
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Span;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Races that random simulation found, each set up on purpose, since a seed's story changes with the code. */
+class RacesTest extends ClusterFixture {
+    @Test
+    void aRestoreOutlivesAnOutageLongerThanTheRetention() {
+        cluster.load(10, 10);
+        JobInfo full = cluster.completed(cluster.startFull());
+        TestCluster target = anotherCluster("b", 3);
+        target.set("history.retention", "2s");
+        target.nodes.forEach(node -> node.hang("read"));
+
+        JobInfo restore = target.startRestore(NEWEST, "");
+        pass(5);
+        target.nodes.forEach(TestNode::release);
+
+        target.completed(restore);
+        assertThat(target.contents()).isEqualTo(cluster.acknowledged.contentsAt(full.asOf()));
+    }
+
+    @Test
+    void aBackupJustAfterARestoreWaitsForItsFenceToBeLifted() {
+        cluster.load(10, 10);
+        long restore = 1_000;
+        cluster.await(() -> cluster.client.send(new Request.Fence(restore, Span.ALL)));
+        long visibleAt = cluster.await(cluster.client::now);
+
+        JobInfo backup = cluster.startFull();
+        pass(2);
+        cluster.await(() -> cluster.client.send(new Request.Unfence(restore, Span.ALL, visibleAt)));
+
+        assertExact(cluster.completed(backup));
+    }
+
+    @Test
+    void aJobIsNotRefusedUntilItsFailureIsDurable() {
+        destination.beforeEachCall((_, _) -> {
+            cluster.nodes.forEach(node -> node.hang("wal-write"));
+            throw MemoryDestination.outage();
+        });
+        CompletableFuture<JobInfo> answer = cluster.client.call(
+                new JobCalls.CreateBackup(1, TestCluster.URI, null, false, NEWEST, false), Duration.ofMinutes(1));
+        pass(1);
+        assertThat(answer).isNotDone();
+
+        cluster.nodes.forEach(TestNode::release);
+        assertThatThrownBy(() -> cluster.await(() -> answer)).hasMessageContaining("the destination is unavailable");
+    }
+
+    @Test
+    void aMergeThatNeedsADeadNodeDoesNotHoldUpRepair() {
+        TestCluster four = anotherCluster("b", 4);
+        four.set("replication.dead-after", "5s");
+        four.set("placement.balance", "off");
+        Admin.RangeInfo right =
+                four.call(new Admin.SplitRanges(List.of(key(1)))).ranges().getFirst();
+        TestNode coordinator = four.coordinator();
+        TestNode victim = four.nodes.stream()
+                .filter(node -> node != coordinator
+                        && node.id() != right.leader()
+                        && right.replicas().contains(node.id()))
+                .findFirst()
+                .orElseThrow();
+
+        victim.cutPower();
+        pass(1);
+        four.client.call(new Admin.MergeRanges(key(1)), Duration.ofMinutes(10));
+        pass(30);
+
+        assertThat(four.call(new Admin.ListRanges()).ranges())
+                .allSatisfy(range -> assertThat(range.replicas()).hasSize(3).doesNotContain(victim.id()));
+    }
+}

@@ -1,0 +1,88 @@
+package io.stillframe.range.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Write;
+import io.stillframe.raft.Entry;
+import io.stillframe.sim.SimProcess;
+import io.stillframe.sim.Simulator;
+import io.stillframe.storage.MemoryDisk;
+import io.stillframe.storage.Store;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The journal is trimmed only after megabytes of receipts, which no simulated cluster writes. */
+class JournalTest {
+    private static final int RANGES = 20;
+    private static final int VALUE_BYTES = 15 << 10;
+
+    private final Simulator simulator = new Simulator(1);
+    private final SimProcess process = simulator.newMachine("node").start();
+    private final Store store =
+            new MemoryDisk().open(process, process.newLoop("timers"), process.newWorkers("writer", 1));
+    private long timestamp;
+
+    @Test
+    void everyRangeRecoversItsPositionAndReceiptsWhileTheJournalStaysSmall() {
+        RangeStore ranges = new RangeStore(store);
+        List<RangeState> states =
+                IntStream.range(0, RANGES).mapToObj(JournalTest::newRange).toList();
+        ranges.found(states);
+
+        for (int restart = 0; restart < 12; restart++) {
+            for (int i = 0; i < 400; i++) {
+                // Later ranges are ever more idle, so that their only changes lie in the oldest pages.
+                int range = simulator.random().nextInt(1 + simulator.random().nextInt(RANGES - restart));
+                ranges.apply(List.of(nextWrite(states.get(range))));
+            }
+            ranges = new RangeStore(store);
+            List<RangeState> recovered = ranges.recover().states();
+            assertThat(digests(recovered)).isEqualTo(digests(states));
+            states = recovered;
+        }
+        assertThat(journalBytes()).as("of 70 MiB written").isLessThan(14 << 20);
+    }
+
+    private static RangeState newRange(int number) {
+        Span span = Span.ofPrefix(Key.of(number + "/"));
+        return RangeState.founded(new RangeDescriptor(2 + number, 1, span, List.of(1), List.of(), false));
+    }
+
+    /** Its receipt holds the value that it replaces. */
+    private ApplyTask nextWrite(RangeState state) {
+        byte[] value = new byte[VALUE_BYTES];
+        simulator.random().nextBytes(value);
+        Step swap = new Step.Set(state.shape().span().start(), value, Step.When.ALWAYS, null, true);
+        timestamp++;
+        Request attempt = new Request.Attempt(
+                7,
+                timestamp,
+                Math.max(0, timestamp - 20),
+                1,
+                0,
+                new long[0],
+                new Write(List.of(), List.of(swap), false));
+        byte[] command = new Command.Client(attempt).encode();
+        return new ApplyTask(
+                state, List.of(new Entry(state.applied().index() + 1, 1, timestamp, Entry.Kind.DATA, command)), null);
+    }
+
+    private static List<Integer> digests(List<RangeState> states) {
+        return states.stream().map(state -> Arrays.hashCode(state.encode())).toList();
+    }
+
+    private long journalBytes() {
+        long[] bytes = {0};
+        try (Store.Snapshot snapshot = store.snapshot()) {
+            snapshot.forEachSystem(Span.ofPrefix(Key.of("journal/")), (_, page) -> bytes[0] += page.length);
+        }
+        return bytes[0];
+    }
+}
