@@ -36,7 +36,7 @@ public final class Admin {
     /**
      * The cluster's health. Figures are about a second old.
      *
-     * @param underReplicatedRanges ranges with fewer live voters than the replication setting asks for
+     * @param underReplicatedRanges ranges that can lose fewer nodes than the replication setting promises
      * @param unavailableRanges ranges without a live majority
      * @param warnings what an operator should look at, such as a missed backup
      */

@@ -78,7 +78,9 @@ final class NodeCommands {
         int unavailable = 0;
         for (RangeState state : directory.from(Key.EMPTY)) {
             int live = liveVoters(state);
-            underReplicated += live < factor ? 1 : 0;
+            // A dead voter that has a successor still raises the majority, until it is removed.
+            int spare = live - (state.voters().size() / 2 + 1);
+            underReplicated += live < factor || spare < factor / 2 ? 1 : 0;
             unavailable += 2 * live <= state.voters().size() ? 1 : 0;
         }
         return new Shortfall(underReplicated, unavailable);

@@ -85,7 +85,8 @@ final class RangeCommands {
     }
 
     CompletableFuture<Admin.RangeList> merge(Key boundary) {
-        return rangeAt(boundary)
+        return awaitLiveVotersLeftOf(boundary)
+                .thenCompose(_ -> rangeAt(boundary))
                 .thenCompose(right -> {
                     if (!right.span().start().equals(boundary)) {
                         // The call was sent again after a leader change, and had already had its effect.
@@ -96,6 +97,16 @@ final class RangeCommands {
                     return placer.command(right, new Move.MergeLeft((left == null ? right : left).voters()));
                 })
                 .thenApply(_ -> rangesOf(List.of(boundary)));
+    }
+
+    /** A merge takes both ranges from placement, so it must not begin while it needs placement to repair one. */
+    private CompletableFuture<Void> awaitLiveVotersLeftOf(Key boundary) {
+        BooleanSupplier allLive = () -> {
+            RangeState left = directory.endingAt(boundary);
+            return left == null || left.voters().stream().allMatch(members::isLive);
+        };
+        return await(
+                LOOKUP_TIMEOUT, allLive, "a merge needs every replica of the range before " + boundary + " to be up");
     }
 
     CompletableFuture<Admin.RangeList> moveLease(Key key, int node) {

@@ -74,14 +74,45 @@ class MembershipTest {
         TestCluster cluster = TestCluster.of(3);
         cluster.fill(5);
         cluster.set("replication.dead-after", "24h");
-        TestNode wiped = cluster.withId(3);
 
-        wiped.kill();
-        wiped.disk = new TestDisk();
-        wiped.start();
+        wipe(cluster.withId(3));
 
         cluster.awaitAllOn(1, 2, 4);
         assertThat(cluster.status().nodes()).extracting(NodeStatus::id).containsExactly(1, 2, 4);
+    }
+
+    @Test
+    void rangesCountAsUnderReplicatedUntilTheyCanLoseAnotherNode() {
+        TestCluster cluster = TestCluster.of(3);
+        cluster.fill(5);
+        wipe(cluster.withId(3));
+        cluster.awaitServing();
+
+        while (cluster.status().underReplicatedRanges() > 0) {
+            cluster.runFor(Duration.ofMillis(1));
+        }
+
+        assertThat(cluster.ranges())
+                .allSatisfy(range -> assertThat(range.replicas()).containsExactly(1, 2, 4));
+    }
+
+    @Test
+    void aMergeWaitsForARepairAndDoesNotStopIt() {
+        TestCluster cluster = TestCluster.of(3);
+        cluster.fill(2);
+        TestNode follower = cluster.withId(cluster.status().metaLeader() == 3 ? 2 : 3);
+
+        wipe(follower);
+        cluster.awaitServing();
+        cluster.call(new Admin.MergeRanges(Key.of("k001")));
+
+        assertThat(cluster.ranges()).hasSize(2);
+    }
+
+    private static void wipe(TestNode node) {
+        node.kill();
+        node.disk = new TestDisk();
+        node.start();
     }
 
     @Test
