@@ -37,6 +37,7 @@ import picocli.CommandLine.Parameters;
         name = "workload",
         description = "Generate payments-shaped traffic, and check every answer.",
         subcommands = {
+            WorkloadCommands.Split.class,
             WorkloadCommands.Load.class,
             WorkloadCommands.Run.class,
             WorkloadCommands.Merge.class,
@@ -75,6 +76,30 @@ final class WorkloadCommands extends Helpful {
             // Where the client would retry for a while, this explains at once why no node serves.
             cluster().call(new Admin.Describe());
             return NativeDriver.factory(Objects.requireNonNull(addresses));
+        }
+    }
+
+    @Command(name = "split", sortOptions = false, description = "Spread empty ranges over the nodes, before a load.")
+    static final class Split extends Driving {
+        private static final int RANGES_MAX = 200_000;
+
+        @Mixin
+        WorkloadOptions options;
+
+        @Option(names = "--ranges", required = true, paramLabel = "N", description = "How many equal ranges to make.")
+        int ranges;
+
+        record Result(int ranges) {}
+
+        @Override
+        void run() {
+            if (ranges < 1 || ranges > RANGES_MAX) {
+                throw badUsage("--ranges must be between 1 and " + RANGES_MAX + ".");
+            }
+            try (Workload workload = open(options)) {
+                cluster().call(new Admin.SpreadRanges(workload.splitKeys(Part.WHOLE, ranges)));
+                answer(new Result(ranges), () -> "Made " + Text.count(ranges) + " ranges.");
+            }
         }
     }
 

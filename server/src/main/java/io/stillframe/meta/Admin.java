@@ -92,6 +92,9 @@ public final class Admin {
     /** Makes each key start a range. Answers with those ranges. */
     public record SplitRanges(List<Key> keys) implements Call<RangeList> {}
 
+    /** Makes each key start a range, and spreads the ranges over the nodes. It is quick while they are empty. */
+    public record SpreadRanges(List<Key> keys) implements Call<Call.Ok> {}
+
     /** Removes the boundary at the key, moving replicas first if need be. Answers with the range that holds the key. */
     public record MergeRanges(Key key) implements Call<RangeList> {}
 

@@ -181,7 +181,7 @@ final class Leader implements MetaLeader {
 
     @Override
     public CompletableFuture<Void> splitAndScatter(List<Key> keys) {
-        return rangeCommands.splitAndScatter(keys);
+        return rangeCommands.splitAndScatter(keys, false);
     }
 
     @Override

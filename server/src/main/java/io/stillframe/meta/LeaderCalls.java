@@ -44,6 +44,7 @@ final class LeaderCalls {
         cluster.forwardToLeader(Admin.DrainNode.class, Role.ADMIN);
         cluster.forwardToLeader(Admin.RemoveNode.class, Role.ADMIN);
         cluster.forwardToLeader(Admin.SplitRanges.class, Role.ADMIN);
+        cluster.forwardToLeader(Admin.SpreadRanges.class, Role.ADMIN);
         cluster.forwardToLeader(Admin.MoveLease.class, Role.ADMIN);
         cluster.forwardToLeader(Admin.ListSettings.class, Role.ADMIN);
         cluster.forwardToLeader(Admin.SetSetting.class, Role.ADMIN);
@@ -81,6 +82,9 @@ final class LeaderCalls {
         });
         leader.handle(Admin.SetSetting.class, this::set);
         leader.handle(Admin.SplitRanges.class, call -> leader.rangeCommands.split(call.keys()));
+        leader.handle(
+                Admin.SpreadRanges.class,
+                call -> leader.rangeCommands.splitAndScatter(call.keys(), true).thenApply(_ -> new Call.Ok()));
         leader.handle(Admin.MergeRanges.class, call -> leader.rangeCommands.merge(call.key()));
         leader.handle(Admin.MoveLease.class, call -> leader.rangeCommands.moveLease(call.key(), call.to()));
     }

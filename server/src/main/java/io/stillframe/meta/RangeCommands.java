@@ -65,7 +65,7 @@ final class RangeCommands {
     }
 
     /** Spreads a few empty ranges first, since the many that split off them then need not move at all. */
-    CompletableFuture<Void> splitAndScatter(List<Key> keys) {
+    CompletableFuture<Void> splitAndScatter(List<Key> keys, boolean pinned) {
         List<Key> sorted = keys.stream()
                 .map(Key::group)
                 .filter(key -> !key.isEmpty())
@@ -81,7 +81,7 @@ final class RangeCommands {
         return operations
                 .splitAll(few, false)
                 .thenCompose(_ -> few.isEmpty() ? CompletableFuture.<Void>completedFuture(null) : awaitQuiet())
-                .thenCompose(_ -> operations.splitAll(sorted, false));
+                .thenCompose(_ -> operations.splitAll(sorted, pinned));
     }
 
     CompletableFuture<Admin.RangeList> merge(Key boundary) {
