@@ -8,6 +8,11 @@
   </parent>
   <artifactId>stillframe-cli</artifactId>
 
+  <properties>
+    <!-- A test class here runs a whole cluster, so one at a time for every eight cores. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.stillframe</groupId>

@@ -144,8 +144,7 @@ class CommandsTest {
         cli.json("backup", "verify", "damaged");
         Path data;
         try (Stream<Path> files = Files.walk(dir.resolve("damaged"))) {
-            data = files.filter(file -> Files.isRegularFile(file)
-                            && file.getFileName().toString().startsWith("data"))
+            data = files.filter(file -> file.toString().endsWith(".data"))
                     .findFirst()
                     .orElseThrow();
         }
