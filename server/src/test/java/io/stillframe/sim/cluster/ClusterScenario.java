@@ -46,10 +46,12 @@ public final class ClusterScenario {
                 .toList();
         Nemesis nemesis = new Nemesis(world, hosts, users);
         Reshaper reshaper = new Reshaper(world, terminal, nemesis);
+        Prober prober = new Prober(world, hosts);
         Operator operator = new Operator(world, terminal, nemesis);
         simulator.after(FAULTY_PERIOD.toNanos(), () -> {
             nemesis.heal();
             reshaper.stop();
+            prober.stop();
             users.forEach(User::stop);
             healed = true;
         });
@@ -67,7 +69,6 @@ public final class ClusterScenario {
         terminal.call(new Admin.Init());
         world.shape().settings().forEach((name, value) -> terminal.call(new Admin.SetSetting(name, value)));
         replicas.awaitAgreement();
-        replicas.watchVoters();
         simulator.log(() -> "FORMED");
     }
 

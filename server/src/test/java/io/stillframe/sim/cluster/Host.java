@@ -2,9 +2,8 @@ package io.stillframe.sim.cluster;
 
 import io.stillframe.node.Node;
 import io.stillframe.node.NodeConfig;
-import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Route;
 import io.stillframe.range.Ranges;
+import io.stillframe.runtime.Loop;
 import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
@@ -24,6 +23,7 @@ final class Host implements NodeConfig.Listener {
     private SimDisk disk;
     private SimProcess process;
     private Node node;
+    private Loop probeLoop;
     private boolean diskIsOld;
 
     Host(World world, String name) {
@@ -60,11 +60,14 @@ final class Host implements NodeConfig.Listener {
         }
     }
 
-    /** What the node's own replica, if it has one, says of a key's range. */
+    /** Null while the node is down or starting. */
     @Nullable
-    Route route(Key key) {
-        Ranges ranges = node.ranges();
-        return ranges == null ? null : ranges.route(key);
+    Ranges ranges() {
+        return process.isAlive() ? node.ranges() : null;
+    }
+
+    void onNetworkThread(Runnable task) {
+        probeLoop.execute(task);
     }
 
     /** Logs the node's own account of itself, once the simulation has run on a little. */
@@ -96,6 +99,7 @@ final class Host implements NodeConfig.Listener {
     private void start() {
         simulator.log(() -> machine + " starts");
         process = machine.start();
+        probeLoop = process.newLoop("network-1");
         process.whenEnded(this::onEnded);
         node = Node.start(new NodeConfig(
                 process, disk, address, address, world.shape().addresses(), "", _ -> world.destination(), this));

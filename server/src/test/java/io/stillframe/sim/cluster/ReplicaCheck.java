@@ -3,7 +3,6 @@ package io.stillframe.sim.cluster;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.Cursor;
@@ -19,8 +18,6 @@ import java.util.List;
 final class ReplicaCheck {
     private static final PageLimits PAGE = new PageLimits(1 << 20, 10_000);
     private static final int ATTEMPTS = 120;
-    private static final int VOTERS_MIN = 3;
-    private static final Duration WATCH_PERIOD = Duration.ofMillis(20);
 
     private final World world;
     private final Terminal terminal;
@@ -30,18 +27,6 @@ final class ReplicaCheck {
         this.world = world;
         this.terminal = terminal;
         this.hosts = hosts;
-    }
-
-    /** From now on, fails as soon as a move or a merge is seen to leave a range unable to survive a lost disk. */
-    void watchVoters() {
-        for (Host host : hosts) {
-            Route route =
-                    host.route(world.keys().randomBoundary(world.simulator().random()));
-            if (route != null && route.range().voters().size() < VOTERS_MIN) {
-                throw new AssertionError("A range has too few voters: " + route);
-            }
-        }
-        world.simulator().after(WATCH_PERIOD.toNanos(), this::watchVoters);
     }
 
     /** Replicas may still be moving, so only a fault that lasts counts. */

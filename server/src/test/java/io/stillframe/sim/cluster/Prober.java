@@ -1,0 +1,95 @@
+package io.stillframe.sim.cluster;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import io.stillframe.range.Ranges;
+import io.stillframe.sim.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Looks at nodes directly. Clients soon learn to avoid a node that is cut off or behind, so they seldom ask the very
+ * replica that could give a wrong answer.
+ */
+final class Prober {
+    private static final Duration PERIOD = Duration.ofMillis(20);
+    private static final int VOTERS_MIN = 3;
+
+    private final World world;
+    private final Simulator simulator;
+    private final List<Host> hosts;
+
+    /** Reads wake idle replicas, which could hide one that would never wake by itself. */
+    private final boolean reads;
+
+    private boolean stopped;
+
+    Prober(World world, List<Host> hosts) {
+        this.world = world;
+        this.hosts = hosts;
+        simulator = world.simulator();
+        reads = simulator.chance(0.5);
+        probe();
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    private void probe() {
+        if (stopped) {
+            return;
+        }
+        List<Span> leased = new ArrayList<>();
+        for (Host host : hosts) {
+            Ranges ranges = host.ranges();
+            if (ranges != null) {
+                requireSoleLeases(host, ranges, leased);
+                probeReplica(host, ranges, simulator.pick(world.keys().all));
+            }
+        }
+        simulator.after(PERIOD.toNanos(), this::probe);
+    }
+
+    private static void requireSoleLeases(Host host, Ranges ranges, List<Span> leased) {
+        for (Span span : ranges.leaseTime().spans()) {
+            if (leased.stream().anyMatch(span::overlaps)) {
+                throw new AssertionError(host.machine + " is not alone in holding a lease on " + span);
+            }
+            leased.add(span);
+        }
+    }
+
+    private void probeReplica(Host host, Ranges ranges, Key key) {
+        Route route = ranges.route(key);
+        if (route == null) {
+            return;
+        }
+        if (route.range().voters().size() < VOTERS_MIN) {
+            throw new AssertionError("A range has too few voters to survive a lost disk: " + route);
+        }
+        if (reads && simulator.chance(0.3)) {
+            host.onNetworkThread(() -> read(ranges, key));
+        }
+    }
+
+    private void read(Ranges ranges, Key key) {
+        long recent = Math.max(1, ranges.now() - simulator.between(Duration.ofNanos(1000), Duration.ofSeconds(2)));
+        long asOf = simulator.chance(0.5) ? Request.LATEST : recent;
+        Consumer<List<Version>> recorder = asOf == Request.LATEST
+                ? world.history().beginRead(List.of(key))
+                : versions -> world.history().readAsOf(asOf, versions);
+        ranges.serve(new Request.Get(List.of(key), asOf), response -> {
+            if (response instanceof Response.Values values) {
+                simulator.count("reads straight from a replica: answered");
+                recorder.accept(values.versions());
+            }
+        });
+    }
+}
