@@ -93,19 +93,6 @@
                   <outputDirectory>${project.build.directory}/dist/lib</outputDirectory>
                 </configuration>
               </execution>
-              <!-- Otherwise each node unpacks its own copy of RocksDB, and a killed one leaves it behind. -->
-              <execution>
-                <id>native</id>
-                <phase>package</phase>
-                <goals>
-                  <goal>unpack-dependencies</goal>
-                </goals>
-                <configuration>
-                  <includeArtifactIds>rocksdbjni</includeArtifactIds>
-                  <includes>librocksdbjni-linux64.so,librocksdbjni-linux-aarch64.so</includes>
-                  <outputDirectory>${project.build.directory}/dist/lib/native</outputDirectory>
-                </configuration>
-              </execution>
             </executions>
           </plugin>
         </plugins>

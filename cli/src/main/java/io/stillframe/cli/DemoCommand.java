@@ -52,10 +52,11 @@ final class DemoCommand extends Action {
     }
 
     /** The demo's own thread cleans up, since only it knows that no node is just being started. */
-    private static void interruptOnShutdown(CompletableFuture<Boolean> cleanedUp) {
+    private void interruptOnShutdown(CompletableFuture<Boolean> cleanedUp) {
         Thread demo = Thread.currentThread();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             if (!cleanedUp.isDone()) {
+                note("The demo was interrupted, and is cleaning up.");
                 demo.interrupt();
             }
             cleanedUp.join();

@@ -89,7 +89,7 @@ final class WorkloadCommands extends Helpful {
         @Option(names = "--ranges", required = true, paramLabel = "N", description = "How many equal ranges to make.")
         int ranges;
 
-        record Result(int ranges) {}
+        record SplitResult(int ranges) {}
 
         @Override
         void run() {
@@ -98,7 +98,7 @@ final class WorkloadCommands extends Helpful {
             }
             try (Workload workload = open(options)) {
                 cluster().call(new Admin.SpreadRanges(workload.splitKeys(Part.WHOLE, ranges)));
-                answer(new Result(ranges), () -> "Made " + Text.count(ranges) + " ranges.");
+                answer(new SplitResult(ranges), () -> "Made " + Text.count(ranges) + " ranges.");
             }
         }
     }
