@@ -12,7 +12,7 @@ final class Niceness {
     private static final Logger LOG = LoggerFactory.getLogger(Niceness.class);
 
     /** About a tenth of an ordinary thread's share: enough to make progress on a machine that is never idle. */
-    private static final int STEPS = Integer.getInteger("sf.nice", 10);
+    private static final int STEPS = 10;
 
     private Niceness() {}
 

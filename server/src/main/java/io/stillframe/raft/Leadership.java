@@ -21,7 +21,7 @@ public final class Leadership {
     private static final long HANDOVER_NANOS = Duration.ofMillis(500).toNanos();
 
     /** A leader that cannot hear its followers must go, or their promises would bind them to it for ever. */
-    private static final long NO_LEASE_NANOS = Duration.ofMillis(1000).toNanos();
+    private static final long NO_LEASE_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** A member within this many entries of the commit index counts as caught up. */
     private static final int CAUGHT_UP_ENTRIES = 5000;

@@ -48,7 +48,7 @@ final class Merges {
 
     void onThawed(Replica left, PeerMessage.Thawed thawed) {
         if (left.changer() != null && isAbout(left, thawed.rightId(), thawed.rightGeneration())) {
-            left.proposeChange(new Command.TakeRole(MergeRole.NONE));
+            left.proposeChange(new Command.TakeRole(new MergeRole.None()));
         }
     }
 
@@ -123,7 +123,7 @@ final class Merges {
                 return true;
             }
             if (!request.freeze()) {
-                right.proposeChange(new Command.TakeRole(MergeRole.NONE));
+                right.proposeChange(new Command.TakeRole(new MergeRole.None()));
             } else if (role instanceof MergeRole.Frozen frozen) {
                 return confirm(right, leadership, frozen);
             } else {

@@ -9,11 +9,17 @@ import java.util.List;
 
 /**
  * Does the work of all replicas in rounds. A round runs after whatever the loop had queued, so under load it gathers
- * many proposals into one frame for each peer and one log write, and when idle it adds no delay. One timer ticks the
- * replicas that are awake; an idle replica is in no list here.
+ * many proposals into one frame for each peer and one log write. One timer ticks the replicas that are awake; an idle
+ * replica is in no list here.
  */
 final class Scheduler {
     private static final Duration TICK = Duration.ofMillis(10);
+
+    /**
+     * Leaders send no more often than this. Each frame costs every replica a wake-up, an fsync and a reply, so pacing
+     * the source saves them all. Answers are never held back, and nor is a write that follows a quiet moment.
+     */
+    private static final long FLUSH_GAP_NANOS = Long.getLong("sf.gap", 500) * 1000;
 
     /** How long the log has been writing without finishing anything. */
     final Stopwatch syncing;
@@ -26,18 +32,19 @@ final class Scheduler {
     private List<Replica> toTick = new ArrayList<>();
     private List<Runnable> afterSync = new ArrayList<>();
     private Runnable eachRound = () -> {};
+    private long flushedNanos;
+    private boolean flushQueued;
     private boolean roundQueued;
     private boolean tickQueued;
     private int syncsInFlight;
     private boolean stopped;
-    private long lastRound;
-    private static final long GAP = Long.getLong("sf.gap", 0) * 1000;
 
     Scheduler(Loop loop, Wal wal, Outbox outbox) {
         this.loop = loop;
         this.wal = wal;
         this.outbox = outbox;
         this.syncing = new Stopwatch(loop);
+        this.flushedNanos = loop.nanoTime();
     }
 
     void onEachRound(Runnable task) {
@@ -56,7 +63,7 @@ final class Scheduler {
         if (!replica.flushQueued) {
             replica.flushQueued = true;
             toFlush.add(replica);
-            requestRound();
+            requestFlush();
         }
         keepTicking(replica);
     }
@@ -80,16 +87,28 @@ final class Scheduler {
     void requestRound() {
         if (!roundQueued) {
             roundQueued = true;
-            long wait = GAP - (loop.nanoTime() - lastRound);
-            if (wait > 0 && GAP > 0) loop.schedule(Duration.ofNanos(wait), this::runRound);
-            else loop.execute(this::runRound);
+            loop.execute(this::runRound);
         }
     }
 
-    private void runRound() {
+    private void requestFlush() {
+        if (flushQueued) {
+            return;
+        }
+        flushQueued = true;
+        long waitNanos = FLUSH_GAP_NANOS - (loop.nanoTime() - flushedNanos);
+        if (waitNanos > 0) {
+            loop.schedule(Duration.ofNanos(waitNanos), this::flushReplicas);
+        } else {
+            loop.execute(this::flushReplicas);
+        }
+    }
+
+    private void flushReplicas() {
         if (stopped) {
             return;
         }
+        int syncsWanted = afterSync.size();
         while (!toFlush.isEmpty()) {
             List<Replica> replicas = toFlush;
             toFlush = new ArrayList<>();
@@ -98,8 +117,18 @@ final class Scheduler {
                 replica.flush();
             }
         }
+        flushQueued = false;
+        // Only new entries ask for a sync. A flush that had none to send does not make the next one wait.
+        if (afterSync.size() > syncsWanted) {
+            flushedNanos = loop.nanoTime();
+        }
+    }
+
+    private void runRound() {
+        if (stopped) {
+            return;
+        }
         roundQueued = false;
-        lastRound = loop.nanoTime();
         outbox.flush();
         sync();
         eachRound.run();

@@ -21,7 +21,7 @@ public final class Liveness implements Promises {
     public static final Duration TICK = Duration.ofMillis(50);
 
     private static final long HEARTBEAT_NANOS = Duration.ofMillis(140).toNanos();
-    private static final long PROMISE_NANOS = Duration.ofMillis(1000).toNanos();
+    private static final long PROMISE_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** The holder counts a promise as this much shorter, which covers monotonic clocks whose rates differ by 5%. */
     private static final long MARGIN_NANOS = Duration.ofMillis(60).toNanos();

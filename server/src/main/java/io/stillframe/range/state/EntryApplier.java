@@ -180,7 +180,7 @@ final class EntryApplier {
         check(timestamp > right.shape.sealedAt(right.applied), "a merge is stamped above the freeze");
         long generation = Math.max(left.generation(), right.shape.generation());
         Span span = left.span().withEnd(right.shape.span().end());
-        state.shape = left.with(MergeRole.NONE)
+        state.shape = left.with(new MergeRole.None())
                 .with(left.fences().plus(right.shape.fences()))
                 .next(
                         left.id(),

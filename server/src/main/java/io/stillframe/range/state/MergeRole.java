@@ -8,8 +8,6 @@ import io.stillframe.protocol.ByteWriter;
  * it is either taken in or thawed. While it has a part, a range neither splits nor changes members.
  */
 public sealed interface MergeRole {
-    MergeRole NONE = new None();
-
     record None() implements MergeRole {}
 
     /** The left range, which wants the right one frozen or, once it has given up, thawed. */
@@ -20,7 +18,7 @@ public sealed interface MergeRole {
 
     static MergeRole read(ByteReader in) {
         return switch (in.readByte()) {
-            case 0 -> NONE;
+            case 0 -> new None();
             case 1 -> new Left(in.readVarint(), in.readVarint(), in.readBoolean());
             case 2 -> new Frozen(in.readVarint(), in.readVarint(), in.readVarint(), in.readLong());
             default -> throw ByteReader.malformed("unknown part in a merge");

@@ -10,7 +10,7 @@ import io.stillframe.raft.Membership;
 /** The part of a range's state that seldom changes. Each change makes a new object, so identity shows a change. */
 public record RangeShape(RangeDescriptor descriptor, MergeRole merge, Fences fences) {
     public static RangeShape of(RangeDescriptor descriptor) {
-        return new RangeShape(descriptor, MergeRole.NONE, Fences.NONE);
+        return new RangeShape(descriptor, new MergeRole.None(), Fences.NONE);
     }
 
     public long id() {

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +24,12 @@ final class Sessions {
             new Response.Failure(ErrorCode.OUT_OF_ORDER, "an earlier write to this key has not arrived");
 
     private static final class Session {
-        final TreeMap<Long, Receipt> receipts = new TreeMap<>();
+        final Receipts receipts = new Receipts();
         long settledBelow;
         long newestIssuedAt;
 
         boolean hasSettledOrApplied(long sequence) {
-            return sequence < settledBelow || receipts.containsKey(sequence);
+            return sequence < settledBelow || receipts.find(sequence) != null;
         }
     }
 
@@ -45,7 +44,7 @@ final class Sessions {
         }
         Session session = live(attempt.session(), timestamp);
         if (session != null && session.hasSettledOrApplied(attempt.sequence())) {
-            Receipt receipt = session.receipts.get(attempt.sequence());
+            Receipt receipt = session.receipts.find(attempt.sequence());
             return receipt == null ? EXPIRED : receipt.outcome();
         }
         for (long earlier : attempt.follows()) {
@@ -65,10 +64,8 @@ final class Sessions {
         }
         session.settledBelow = Math.max(session.settledBelow, receipt.settledBelow());
         session.newestIssuedAt = Math.max(session.newestIssuedAt, receipt.issuedAt());
-        session.receipts.put(receipt.sequence(), receipt);
-        while (!session.receipts.isEmpty() && session.receipts.firstKey() < session.settledBelow) {
-            session.receipts.pollFirstEntry();
-        }
+        session.receipts.add(receipt);
+        session.receipts.dropBelow(session.settledBelow);
     }
 
     void sweep(long timestamp) {
@@ -90,8 +87,11 @@ final class Sessions {
     /** Receipts from which {@link #add} rebuilds these sessions: each carries its whole session's bounds. */
     private List<Receipt> receipts() {
         List<Receipt> all = new ArrayList<>();
-        sessions.forEach((id, session) -> session.receipts.forEach((sequence, receipt) ->
-                all.add(new Receipt(id, sequence, session.settledBelow, session.newestIssuedAt, receipt.outcome()))));
+        sessions.forEach((id, session) -> {
+            for (Receipt kept : session.receipts.all()) {
+                all.add(new Receipt(id, kept.sequence(), session.settledBelow, session.newestIssuedAt, kept.outcome()));
+            }
+        });
         return all;
     }
 
