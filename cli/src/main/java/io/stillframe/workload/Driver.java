@@ -24,6 +24,11 @@ public interface Driver {
     /** An absent key gives a version that is not live. */
     CompletableFuture<Version> get(Key key);
 
+    /** Does what a client that had been running for a while would have done, before any timing starts. */
+    default CompletableFuture<Void> prepare() {
+        return CompletableFuture.allOf();
+    }
+
     /** Gives the write's timestamp. */
     CompletableFuture<Long> put(Key key, byte[] value);
 

@@ -27,6 +27,11 @@ public final class NativeDriver implements Driver {
     }
 
     @Override
+    public CompletableFuture<Void> prepare() {
+        return client.fetchAllRoutes();
+    }
+
+    @Override
     public CompletableFuture<Version> get(Key key) {
         return client.get(key);
     }

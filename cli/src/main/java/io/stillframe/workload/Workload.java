@@ -81,6 +81,7 @@ public final class Workload implements AutoCloseable {
             throws IOException, InterruptedException {
         traffic.check(options);
         requireReachable();
+        prepareDrivers();
         try (Run run = new Run(options, traffic)) {
             int inFlight = inFlightPerLane(traffic.rate == 0 ? CLOSED_LOOP_IN_FLIGHT : OPEN_LOOP_IN_FLIGHT);
             List<Generator> generators = lanes.stream()
@@ -125,6 +126,15 @@ public final class Workload implements AutoCloseable {
     /** A wrong address then gives one clear error, and not a run full of them. */
     private void requireReachable() {
         Futures.await(onFirstDriver(driver -> driver.get(keys.account(0))));
+    }
+
+    private void prepareDrivers() {
+        lanes.stream()
+                .flatMap(lane -> lane.drivers().stream()
+                        .map(driver -> CompletableFuture.completedFuture(driver)
+                                .thenComposeAsync(Driver::prepare, lane.loop())))
+                .toList()
+                .forEach(Futures::await);
     }
 
     private Loop.Timer followClock(Run run) {

@@ -62,6 +62,11 @@ public final class AsyncClient implements AutoCloseable {
         loop.execute(() -> dispatcher.locator.refresh(Key.EMPTY));
     }
 
+    /** Fetches all routes in key order. For a busy client of many ranges that is far cheaper than finding each in turn. */
+    public CompletableFuture<Void> fetchAllRoutes() {
+        return onLoop(() -> dispatcher.locator.fetchFrom(Key.EMPTY));
+    }
+
     /** See {@link StillframeClient#get}. */
     public CompletableFuture<Version> get(Key key) {
         return getAsOf(key, Request.LATEST);

@@ -31,6 +31,7 @@ final class Dispatcher {
     final Nodes nodes;
     final RouteCache routes = new RouteCache();
     final Locator locator;
+    final SearchPace searchPace;
     final Session session;
     final Duration timeout;
 
@@ -47,6 +48,7 @@ final class Dispatcher {
         this.loop = loop;
         nodes = new Nodes(loop, caller, options.addresses());
         locator = new Locator(loop, nodes, routes);
+        searchPace = new SearchPace(loop);
         session = new Session(sessionId);
         timeout = options.timeout();
         budget = new ByteBudget(options.outstandingBytesMax());

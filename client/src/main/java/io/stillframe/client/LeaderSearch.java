@@ -32,12 +32,15 @@ final class LeaderSearch {
     private final Key key;
     private final List<Operation<?>> waiting = new ArrayList<>();
     private final Set<Integer> unanswered = new HashSet<>();
+    private final int firstLeader;
     private int rounds;
+    private long askedNanos;
 
     private LeaderSearch(Dispatcher dispatcher, CachedRange range, Key key) {
         this.dispatcher = dispatcher;
         this.range = range;
         this.key = key;
+        firstLeader = range.leader;
     }
 
     /** Wakes the operation once the range's leader is known, or the range has a newer route. */
@@ -46,6 +49,7 @@ final class LeaderSearch {
         if (search == null) {
             search = new LeaderSearch(dispatcher, range, operation.key);
             range.search = search;
+            dispatcher.searchPace.onStarted();
             dispatcher.loop.execute(search::round);
         }
         if (operation.search != search) {
@@ -60,8 +64,11 @@ final class LeaderSearch {
             end();
             return;
         }
-        range.descriptor.members().forEach(this::probe);
-        if (++rounds % ROUNDS_PER_REFRESH == 0) {
+        if (rounds++ == 0 || dispatcher.searchPace.allows(askedNanos)) {
+            askedNanos = dispatcher.loop.nanoTime();
+            range.descriptor.members().forEach(this::probe);
+        }
+        if (rounds % ROUNDS_PER_REFRESH == 0) {
             dispatcher.locator.refresh(key);
         }
         Duration pause = rounds < FAILOVER_ROUNDS ? Operation.backoff(rounds, PAUSE_MILLIS_MAX) : OUTAGE_PAUSE;
@@ -89,6 +96,9 @@ final class LeaderSearch {
             end();
         } else if (provesLease(response)) {
             range.leader = node;
+            if (node != firstLeader) {
+                dispatcher.searchPace.onNews();
+            }
             end();
         }
     }
@@ -109,6 +119,7 @@ final class LeaderSearch {
     private void end() {
         if (range.search == this) {
             range.search = null;
+            dispatcher.searchPace.onEnded();
         }
         List<Operation<?>> woken = List.copyOf(waiting);
         waiting.clear();

@@ -8,11 +8,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches routes from the directory, one page at a time, for operations whose keys have none. */
 final class Locator {
     private static final int ROUTES_PER_CALL = 128;
+
+    /** Many clients refresh at once when a node fails, so each must cost the directory little. */
+    private static final int ROUTES_PER_REFRESH = 4;
+
     private static final Duration PAUSE = Duration.ofMillis(50);
 
     private final Loop loop;
@@ -37,11 +42,24 @@ final class Locator {
         if (!busy) {
             busy = true;
             boolean wasMissing = routes.find(key) == null;
-            nodes.ask(new Locate(key, ROUTES_PER_CALL)).whenComplete((reply, failure) -> {
-                take(reply, failure);
-                loop.schedule(wasMissing && routes.find(key) != null ? Duration.ZERO : PAUSE, this::wakeAll);
-            });
+            nodes.ask(new Locate(key, wasMissing ? ROUTES_PER_CALL : ROUTES_PER_REFRESH))
+                    .whenComplete((reply, failure) -> {
+                        take(reply, failure);
+                        loop.schedule(wasMissing && routes.find(key) != null ? Duration.ZERO : PAUSE, this::wakeAll);
+                    });
         }
+    }
+
+    /** Fetches every route from this key on. It stops at a failure, and leaves the rest to be found when needed. */
+    CompletableFuture<Void> fetchFrom(Key key) {
+        return nodes.ask(new Locate(key, ROUTES_PER_CALL))
+                .handle((reply, failure) -> {
+                    take(reply, failure);
+                    return failure != null || reply.routes().isEmpty()
+                            ? Key.EMPTY
+                            : reply.routes().getLast().range().span().end();
+                })
+                .thenCompose(next -> next.isEmpty() ? CompletableFuture.allOf() : fetchFrom(next));
     }
 
     private void take(Locate.Reply reply, @Nullable Throwable failure) {

@@ -52,6 +52,7 @@ final class Placer {
     private Key sweepAt = Key.EMPTY;
     private long lastRoundNanos;
     private long lastBusyNanos;
+    private int balanceHolds;
 
     private record Running(Move move, CompletableFuture<Void> done) {}
 
@@ -88,6 +89,12 @@ final class Placer {
         return running.isEmpty() && quietNanos > 2 * IDLE_PAUSE.toNanos();
     }
 
+    /** Makes no move for balance until the work ends, as the counts are misleading while it is half done. */
+    CompletableFuture<Void> holdBalanceDuring(CompletableFuture<Void> work) {
+        balanceHolds++;
+        return work.whenComplete((_, _) -> balanceHolds--);
+    }
+
     /** Runs an operator's move in place of any other, and keeps balancing from undoing it for a while. */
     CompletableFuture<Void> command(RangeState state, Move move) {
         involved(state, move).forEach(this::standAside);
@@ -111,7 +118,7 @@ final class Placer {
                 now.get(Setting.REPLICATION_FACTOR),
                 now.get(Setting.RANGE_MAX_SIZE),
                 now.get(Setting.RANGE_MERGE_AFTER),
-                now.get(Setting.BALANCE));
+                now.get(Setting.BALANCE) && balanceHolds == 0);
         Round round = planner.round(members.topology(now.get(Setting.DEAD_AFTER)), policy, loop.nanoTime());
         running.forEach((id, move) -> {
             RangeState state = directory.get(id);

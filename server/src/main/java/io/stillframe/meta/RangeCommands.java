@@ -27,6 +27,8 @@ final class RangeCommands {
     private static final int LIST_BYTES_MAX = 4 << 20;
     private static final int LIST_BYTES_PER_RANGE = 160;
     private static final int SCATTERED_PER_NODE = 4;
+    private static final int SCATTERED_AT_ONCE_MAX = 128;
+    private static final int SCATTER_GROWTH = 8;
     private static final Duration SCATTER_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration PAUSE = Duration.ofMillis(50);
@@ -72,16 +74,25 @@ final class RangeCommands {
                 .distinct()
                 .sorted()
                 .toList();
-        int step = Math.ceilDiv(
-                sorted.size() + 1, SCATTERED_PER_NODE * members.all().size());
-        List<Key> few = IntStream.range(0, sorted.size())
+        return scatter(sorted, SCATTERED_PER_NODE * members.all().size())
+                .thenCompose(_ -> placer.holdBalanceDuring(operations.splitAll(sorted, pinned)));
+    }
+
+    /** In a large cluster this goes in stages, or all the copies would have to come from the first range's nodes. */
+    private CompletableFuture<Void> scatter(List<Key> keys, int ranges) {
+        int step = Math.ceilDiv(keys.size() + 1, ranges);
+        List<Key> few = IntStream.range(0, keys.size())
                 .filter(i -> (i + 1) % step == 0)
-                .mapToObj(sorted::get)
+                .mapToObj(keys::get)
                 .toList();
-        return operations
-                .splitAll(few, false)
-                .thenCompose(_ -> few.isEmpty() ? CompletableFuture.<Void>completedFuture(null) : awaitQuiet())
-                .thenCompose(_ -> operations.splitAll(sorted, pinned));
+        if (few.isEmpty()) {
+            return CompletableFuture.allOf();
+        }
+        CompletableFuture<Void> fewer = few.size() > SCATTERED_AT_ONCE_MAX
+                ? scatter(few, few.size() / SCATTER_GROWTH)
+                : CompletableFuture.allOf();
+        return fewer.thenCompose(_ -> placer.holdBalanceDuring(operations.splitAll(few, false)))
+                .thenCompose(_ -> awaitQuiet());
     }
 
     CompletableFuture<Admin.RangeList> merge(Key boundary) {
@@ -147,7 +158,8 @@ final class RangeCommands {
 
     private CompletableFuture<Void> awaitQuiet() {
         long sinceNanos = loop.nanoTime();
-        return await(SCATTER_TIMEOUT, () -> placer.isQuietSince(sinceNanos), "ranges are still moving")
+        Duration timeout = SCATTER_TIMEOUT.plusMillis(40L * members.all().size());
+        return await(timeout, () -> placer.isQuietSince(sinceNanos), "ranges are still moving")
                 .exceptionally(_ -> null);
     }
 

@@ -24,6 +24,9 @@ final class Reporter {
     /** Listing the replicas takes the range loop's time, so a node with many of them hurries less. */
     private static final long REST_NANOS_PER_REPLICA = 40_000;
 
+    /** However many nodes have news, the leader then gets about 2,000 reports a second at most. */
+    private static final long REST_NANOS_PER_NODE = 500_000;
+
     private final AgentConfig config;
     private final LeaderLink link;
     private final RangeGauges gauges;
@@ -92,7 +95,11 @@ final class Reporter {
     }
 
     private CompletableFuture<Void> report(List<ReplicaStatus> replicas) {
-        restNanos = Math.min(PERIOD_NANOS, replicas.size() * REST_NANOS_PER_REPLICA);
+        restNanos = Math.min(
+                PERIOD_NANOS,
+                Math.max(
+                        replicas.size() * REST_NANOS_PER_REPLICA,
+                        config.roster().size() * REST_NANOS_PER_NODE));
         gauges.update(replicas, config.roster().settings());
         List<Internal.RangeReport> changed = gauges.news(RANGES_PER_REPORT);
         Internal.Report report = new Internal.Report(

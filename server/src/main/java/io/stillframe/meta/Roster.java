@@ -56,6 +56,10 @@ public final class Roster {
                 .toList();
     }
 
+    int size() {
+        return members.size();
+    }
+
     List<Member> metaVoters() {
         return metaVoters.stream()
                 .flatMap(id -> Stream.ofNullable(members.get(id)))

@@ -1,0 +1,43 @@
+package io.stillframe.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Key;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ManyRangesTest {
+    private static final int RANGES = 1200;
+
+    private final List<Key> keys = IntStream.range(1, RANGES)
+            .mapToObj(i -> Key.of("k%04d".formatted(i)))
+            .toList();
+
+    @Test
+    void spreadingLeavesEveryNodeWithAboutItsShare() {
+        TestCluster cluster = TestCluster.of(40);
+        cluster.call(new Admin.SpreadRanges(keys));
+
+        assertThat(cluster.status().ranges()).isEqualTo(RANGES);
+        assertThat(cluster.status().nodes())
+                .allSatisfy(node -> assertThat(node.replicas()).isBetween(60, 120));
+    }
+
+    @Test
+    void searchesThatTakeTurnsStillFindEveryNewLeaderWithinTwoSeconds() {
+        TestCluster cluster = TestCluster.of(3);
+        cluster.call(new Admin.SpreadRanges(keys));
+        cluster.runFor(Duration.ofSeconds(15));
+        cluster.result(cluster.client().fetchAllRoutes());
+
+        cluster.withId(2).kill();
+        CompletableFuture<?>[] reads = keys.stream().map(cluster.client()::get).toArray(CompletableFuture[]::new);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(CompletableFuture.allOf(reads)).isCompleted();
+    }
+}
