@@ -6,7 +6,7 @@ import java.util.List;
 
 /** The last entries of one range's log, kept until they are applied and sent, or memory runs short. */
 final class RecentEntries {
-    private static final int OBJECT_OVERHEAD_BYTES = 72;
+    private static final long OBJECT_OVERHEAD_BYTES = 72;
     private static final int IDLE_SLOTS_MAX = 64;
 
     private final Usage usage;

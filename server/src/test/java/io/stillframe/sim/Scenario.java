@@ -4,28 +4,25 @@ import io.stillframe.sim.cluster.ClusterScenario;
 import io.stillframe.sim.log.LogScenario;
 import io.stillframe.sim.raft.RaftScenario;
 import java.util.Locale;
-import java.util.function.Consumer;
 
 /** The simulations that a seed can be run against. */
 public enum Scenario {
     /** One write-ahead log, against a model. */
-    LOG(simulator -> new LogScenario(simulator).run()),
+    LOG,
     /** One Raft group on the real log, over a network that loses, repeats and reorders messages. */
-    RAFT(simulator -> new RaftScenario(simulator).run()),
+    RAFT,
     /** Whole nodes and clients, with backups and restores. */
-    CLUSTER(simulator -> new ClusterScenario(simulator).run());
-
-    private final Consumer<Simulator> story;
-
-    Scenario(Consumer<Simulator> story) {
-        this.story = story;
-    }
+    CLUSTER;
 
     /** Returns the finished run, or throws an error that says how to replay it. */
     public Simulator run(long seed) {
         Simulator simulator = new Simulator(seed);
         try {
-            story.accept(simulator);
+            switch (this) {
+                case LOG -> new LogScenario(simulator).run();
+                case RAFT -> new RaftScenario(simulator).run();
+                case CLUSTER -> new ClusterScenario(simulator).run();
+            }
             return simulator;
         } catch (AssertionError | RuntimeException e) {
             String replay =

@@ -15,7 +15,7 @@ import java.util.function.Function;
 /** The operator's way into the cluster. Its blocking calls run the simulation until they are answered. */
 final class Terminal {
     /** Longer than the faults last, so running out of it means that the healed cluster is stuck. */
-    static final Duration PATIENCE = Duration.ofSeconds(120);
+    static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);

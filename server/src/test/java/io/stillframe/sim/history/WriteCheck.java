@@ -33,9 +33,9 @@ final class WriteCheck {
             }
         }
         // Only deletes can be mistaken for one another. A choosier one is tried first, since it fits fewer versions.
-        unsettled.sort(Comparator.comparing((WriteCall call) ->
+        unsettled.sort(Comparator.comparingInt((WriteCall call) ->
                         -call.write.conditions().size() - call.write.steps().size())
-                .thenComparing(call -> -call.floor));
+                .thenComparingLong(call -> -call.floor));
         for (Version version :
                 clientKeys.stream().flatMap(span -> ledger.all(span).stream()).toList()) {
             if (!authors.containsKey(version)) {

@@ -76,7 +76,7 @@ public final class LogScenario {
         simulator.runFor(Duration.ofSeconds(5));
         wal.sync(() -> {});
         simulator.runFor(Duration.ofSeconds(5));
-        acknowledged = history.size() - 1;
+        acknowledged = history.size() - 1L;
         crash(true);
         damageAndRecover();
     }

@@ -1,0 +1,69 @@
+# Bugs found by simulation
+
+A seed tells its story only on the commit that it ran on, and the scenarios grew as they ran. So each bug has a test
+that sets it up on purpose, and the seeds below are only a record. The four tests in `RacesTest` were seen to fail with
+their fixes undone.
+
+| Bug | How it showed | Cause and fix | Test |
+|---|---|---|---|
+| A leader crashed on its own log | 3 of 5,000 Raft seeds (879) | It had been deposed without knowing, and a copy reset its log. The range layer resigns first, but the core did not demand that. It now resigns itself | `DeposedLeaderTest` |
+| A healthy range fell to two voters, and one lost disk then ended it | Cluster seed 144 never healed | Removals were decided on a directory that lagged, and a move could take its target from a range that was short of voters. We saw the result, and inferred these two routes from the code. The range's leader now checks the fewest voters to leave | `range.MembershipTest`, and `Prober` in every seed |
+| Ranges stayed short of replicas | With the bug above, 14 of the first 200 cluster seeds (14, 90) | A merge moved both ranges to the nodes that it saw at its start. It added a dead node as a learner, repair removed it, and so on, some 4,000 times in a minute. It also kept the range from repair for up to an hour. A merge now follows the left range, and gives up if a node is down | `RacesTest` |
+| A restore failed with "older than the retained history" | 4 of 5,000 (2385) | Its emptiness check reads at a timestamp that nothing protects, and an outage outlasted the retention. It now checks again | `RacesTest` |
+| A backup just after a restore failed with `RESTORING` | 1 in several thousand (14582) | Its timestamp was after the restore, but the replica had not yet applied the lifting of the fence. The export now tries again | `RacesTest` |
+| A backup that was refused ran to completion | 2 in several thousand (20326) | The metadata leader waited for its rows to be durable before a success, but not before a refusal. The next leader never saw the failure. Refusals now wait too | `RacesTest` |
+
+No seed found a lost or repeated write, a stale read, or an inexact backup or restore.
+
+Three kinds of failure were the checker's own: twice it read a job's timestamp before the job had chosen one, and it
+did not know all the good reasons for a refusal.
+
+## How the checker works, and why
+
+A general linearizability checker searches over orders, and unanswered writes make that expensive. We did not try one.
+Timestamps already order each key's versions, so the simulator records every version that any replica applies, and
+requires each to be the effect of exactly one write. Answers are judged at the end of the run, so a write that later
+lands beneath a scan or a backup is caught too.
+
+## Is it sharp enough?
+
+Finding no safety bug could mean a blunt test. So bugs were planted, one at a time.
+
+| Planted in the Raft core | Seeds that failed, of 2,000 |
+|---|---|
+| Acknowledging entries before they are durable | 300 |
+| A lease that ignores epochs | 207 |
+| Overlapping membership changes | 128 |
+| Two votes in a term | 9 |
+| Answering a vote before it is durable | 6 |
+| Committing an earlier term's entry by counting copies | 0, then 79 |
+| Voting just after a restart | 0, then 22 |
+
+The last two need a fault at one exact moment. The second figure is after adding faults aimed at a leader's election and
+first commit, and at the one follower that a lease rests on. (The first bug in the table above was then still present,
+and accounts for about two of those failures.)
+
+| Planted in the range layer | Seeds that failed, of 400 |
+|---|---|
+| Reading before an entry of the leader's own term is applied | 91 |
+| Reading without a valid lease | 0, then 83 |
+| Ignoring the order of pipelined writes | 42 |
+| A split that forgets receipts | 25 |
+| No check for an old disk | 10 |
+| A merge that forgets receipts | 2 |
+| Serving the right half while a split is on its way | 2 |
+| Not checking ownership again after a read | 0, then 1 |
+| Merging before every replica knows of the freeze | **0** |
+| Counting a frozen range's later entries as a seal | **0** |
+
+We had guessed that clients would find a stale lease by themselves. They do not: they soon avoid a node that is cut off.
+`Prober` now asks replicas directly, which gave the second figures. The last two rows are real gaps at this number of seeds: passing seeds say little
+about those rules.
+
+Line coverage showed another gap: with so little data, no copy ever had a second part. The simulated store now ends
+pages early. Trimming the range journal needs megabytes, so it has a test of its own.
+
+## Cost
+
+After warm-up, on a busy shared machine, a cluster seed took 0.22 to 0.33 CPU-seconds for about 25 simulated seconds. A
+Raft seed took 0.017, and a log seed 0.008.
