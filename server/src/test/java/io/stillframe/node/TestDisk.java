@@ -19,6 +19,7 @@ final class TestDisk implements NodeDisk {
     static final DiskUse FULL = new DiskUse(1L << 40, 1L << 20);
 
     DiskUse use = ROOMY;
+    Store store;
     private final Map<Item, byte[]> items = new EnumMap<>(Item.class);
     private SimFolder log = new SimFolder();
     private MemoryDisk data = new MemoryDisk();
@@ -61,7 +62,8 @@ final class TestDisk implements NodeDisk {
 
     @Override
     public Store openStore(Environment environment, Loop timers, Executor writer) {
-        return data.open(environment, timers, writer);
+        store = data.open(environment, timers, writer);
+        return store;
     }
 
     @Override
