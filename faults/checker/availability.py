@@ -26,6 +26,16 @@ def check(operations, faults, findings):
     return [_impact("no fault", 0, [item for item in operations if item not in disturbed]), *impacts]
 
 
+def check_failures(failures, faults, findings):
+    """A job must fail, saying so, if it holds history on a disk that is nearly full. Nothing else may fail."""
+    def is_due(failure):
+        return "was nearly full" in failure["detail"] and any(
+            fault["kind"] == "full-disk" and fault["start"] <= failure["time"] <= fault["end"] for fault in faults)
+
+    wrong = [f"{failure['what']}: {failure['detail']}" for failure in failures if not is_due(failure)]
+    findings.expect(Promise.RECOVERY, not wrong, lambda: "\n    ".join(wrong))
+
+
 def _impact(kind, start, operations):
     stall_seconds = max((item.end - item.start for item in operations if item.changes), default=0)
     return Impact(kind, start, stall_seconds, sum(map(_is_error, operations)))

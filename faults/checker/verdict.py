@@ -28,9 +28,7 @@ class Verdict:
         for restore in by_type["restore"]:
             backups.check_restore(restore, ledger, findings)
         self.impacts = availability.check(self._requests, by_type["fault"], findings)
-        failures = by_type["failure"]
-        findings.expect(Promise.RECOVERY, not failures,
-                        lambda: "\n    ".join(f"{failure['what']}: {failure['detail']}" for failure in failures))
+        availability.check_failures(by_type["failure"], by_type["fault"], findings)
 
     def passed(self):
         """A promise that the record never put to the test is not shown to hold."""

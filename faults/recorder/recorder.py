@@ -3,6 +3,7 @@
 import collections
 import random
 import threading
+import time
 import traceback
 
 from faults.command_line import Failed, persist, redis_address
@@ -129,4 +130,4 @@ class Recorder:
         except Exception as failure:
             detail = str(failure) if isinstance(failure, Failed) else traceback.format_exc()
             print(f"{task.__qualname__} failed: {detail}", flush=True)
-            self._record.add("failure", what=task.__qualname__, detail=detail)
+            self._record.add("failure", time=time.monotonic(), what=task.__qualname__, detail=detail)

@@ -26,8 +26,14 @@ class AvailabilityTest(HistoryTest):
         self.assertEqual(Verdict(self.events).impacts[-1].stall_seconds, 3)
 
     def test_a_job_that_failed(self):
-        self.events.append({"type": "failure", "what": "backup", "detail": "stuck"})
+        self.events.append({"type": "failure", "time": 10, "what": "backup", "detail": "stuck"})
         self.assert_breaks(Promise.RECOVERY)
+
+    def test_a_job_may_blame_a_full_disk_only_while_there_is_one(self):
+        self.events.append({"type": "failure", "time": 10, "what": "backup", "detail": "the disk was nearly full"})
+        self.assert_breaks(Promise.RECOVERY)
+        self.events[0]["kind"] = "full-disk"
+        self.assert_allowed()
 
     def test_a_record_that_tests_nothing_does_not_pass(self):
         self.assertFalse(Verdict(self.events).passed())

@@ -67,7 +67,7 @@ final class Nodes {
     <R> CompletableFuture<R> ask(Call<R> call) {
         int asked = preferred;
         Duration timeout = CALL_TIMEOUT_STEP.multipliedBy(Math.min(failuresInARow + 1, CALL_TIMEOUT_STEPS_MAX));
-        return caller.callAny(candidates(), call, timeout).whenComplete((_, failure) -> {
+        return caller.askAny(candidates(), call, timeout).whenComplete((_, failure) -> {
             failuresInARow = failure == null ? 0 : failuresInARow + 1;
             if (failure != null && preferred == asked) {
                 preferred = (preferred + 1) % (seeds.size() + ids.size());

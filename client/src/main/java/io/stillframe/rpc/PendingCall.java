@@ -51,6 +51,16 @@ final class PendingCall<R> {
         dialNext();
     }
 
+    void endOnSilence() {
+        Loop.Timer timer = loop.repeat(Silence.TICK, () -> {
+            if (sentOn != null && sentOn.state() == RpcConnection.State.SILENT) {
+                sentOn.forget(id);
+                fail(ErrorCode.UNKNOWN, sentOn.problem());
+            }
+        });
+        result.whenComplete((_, _) -> timer.cancel());
+    }
+
     private boolean isLooking() {
         return sentOn == null && !result.isDone();
     }

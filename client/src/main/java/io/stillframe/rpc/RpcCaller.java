@@ -43,6 +43,16 @@ public final class RpcCaller implements AutoCloseable {
         return pending.result;
     }
 
+    /** Like {@link #callAny}, for a call that another node can answer as well: it ends once its node falls silent. */
+    public <R> CompletableFuture<R> askAny(List<String> addresses, Call<R> call, Duration timeout) {
+        PendingCall<R> pending = new PendingCall<>(this, loop, List.copyOf(addresses), call);
+        loop.execute(() -> {
+            pending.start(timeout);
+            pending.endOnSilence();
+        });
+        return pending.result;
+    }
+
     /** The connection to an address, in whatever state. Only for use on the loop. */
     public RpcConnection connection(String address) {
         RpcConnection connection = connections.get(address);

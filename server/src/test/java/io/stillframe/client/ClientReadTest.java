@@ -41,6 +41,20 @@ class ClientReadTest extends ModelTestBase {
     }
 
     @Test
+    void aQuestionForAnyNodeLeavesEachFrozenOneInAboutHalfASecond() {
+        IntStream.range(10, 40).forEach(i -> cluster.split("k" + i, 2));
+        await(client.get(Key.of("k20")));
+        await(client.now());
+        cluster.node(1).pause(Duration.ofMinutes(1).toNanos());
+        cluster.node(2).pause(Duration.ofMinutes(1).toNanos());
+        long startNanos = simulator.nowNanos();
+
+        await(client.now());
+
+        assertThat(since(startNanos)).isLessThan(Duration.ofMillis(1600));
+    }
+
+    @Test
     void aMultiGetOfUnchangedKeysSealsNothing() {
         cluster.split("m", 2);
         await(client.multiGet(keys("a", "z")));
