@@ -107,7 +107,7 @@ final class LocalCluster implements AutoCloseable {
                 running.forEach(ProcessHandle::destroyForcibly);
             }
             polling.pause();
-            running = processes(nodes);
+            running.removeIf(Processes::hasEnded);
         }
         return count;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stillframe.cli.Launcher.Outcome;
+import io.stillframe.net.Addresses;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -56,6 +57,19 @@ class LocalClusterTest {
             assertThat(cli.json("node", "list").get("nodes")).hasSize(3);
             assertThat(cli.run("get", "key").out()).isEqualTo("value\n");
         }
+    }
+
+    @Test
+    void stopReturnsOnlyOnceTheProcessAndItsPortsAreGone() throws IOException {
+        int base;
+        ProcessHandle node;
+        try (ProcessCluster cluster = ProcessCluster.start(dir, 1)) {
+            base = Addresses.parse(cluster.address(0)).getPort();
+            node = ProcessHandle.of(cluster.pid(0)).orElseThrow();
+        }
+
+        assertThat(Processes.hasEnded(node)).isTrue();
+        assertThat(LocalPorts.isFree(base)).isTrue();
     }
 
     @Test

@@ -88,9 +88,7 @@ public final class ProcessCluster implements AutoCloseable {
         for (int node : nodes) {
             ProcessHandle process = ProcessHandle.of(pid(node)).orElseThrow();
             process.destroyForcibly();
-            // Where nothing reaps orphans, a dead process stays as a zombie, which has no command.
-            Launcher.eventually(
-                    "the node is dead", () -> process.info().command().isEmpty());
+            Launcher.eventually("the node is dead", () -> Processes.hasEnded(process));
         }
     }
 

@@ -41,6 +41,7 @@ final class Enrolment {
     private static final Duration POLL_PAUSE = Duration.ofMillis(200);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration INIT_PATIENCE = Duration.ofSeconds(5);
     private static final int CONTACTS_PER_POLL = 5;
     private static final int ASKERS_REMEMBERED = 64;
 
@@ -105,7 +106,12 @@ final class Enrolment {
         return new Standing(self, identity.founding());
     }
 
+    /** Tries for a moment, since a node that has just begun to listen may still be remembered as unreachable. */
     CompletableFuture<Admin.Formed> init() {
+        return Futures.retry(loop, INIT_PATIENCE, POLL_PAUSE, Futures::isTransient, this::initOnce);
+    }
+
+    private CompletableFuture<Admin.Formed> initOnce() {
         if (decided || config.join().isEmpty()) {
             return form();
         }

@@ -40,6 +40,17 @@ class FormationTest {
     }
 
     @Test
+    void initWorksTheMomentThatTheNodesListen() {
+        TestCluster cluster = waiting(0);
+        cluster.nodes.getFirst().start();
+        cluster.runFor(Duration.ofMillis(30)); // It has just been refused by the other two.
+        cluster.nodes.subList(1, 3).forEach(TestNode::start);
+
+        assertThat(cluster.call(new Admin.Init()).alreadyFormed()).isFalse();
+        cluster.awaitAllOn(1, 2, 3);
+    }
+
+    @Test
     void anInterruptedInitIsFinishedByARestart() {
         TestCluster cluster = waiting(3);
         TestNode first = cluster.nodes.getFirst();

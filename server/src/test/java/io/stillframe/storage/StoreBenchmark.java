@@ -210,7 +210,7 @@ public final class StoreBenchmark {
 
     /** Zipfian with exponent 1, with the popular keys scattered. */
     private long skewed() {
-        return (long) Math.pow(keys, random.nextDouble()) * 1_000_003 % keys;
+        return ((long) Math.pow(keys, random.nextDouble())) * 1_000_003 % keys;
     }
 
     private static Key key(long number) {
