@@ -32,6 +32,7 @@ final class Placer {
     private static final Logger LOG = LoggerFactory.getLogger(Placer.class);
 
     private static final int SWEPT_PER_SECOND = 10_000;
+    private static final int SWEPT_PER_SECOND_MIN = 1_000;
     private static final int NEWS_PER_ROUND = 1_000;
     private static final int RUNNING_MAX = 512;
     private static final Duration REST_AFTER_MOVE = Duration.ofSeconds(10);
@@ -79,8 +80,13 @@ final class Placer {
                 : Math.min(IDLE_PAUSE.toNanos(), members.all().size() * 250_000L);
         if (elapsedNanos >= pauseNanos) {
             lastRoundNanos = loop.nanoTime();
-            planRound((int) (Math.min(elapsedNanos, IDLE_PAUSE.toNanos()) * SWEPT_PER_SECOND / 1_000_000_000));
+            planRound((int) (Math.min(elapsedNanos, IDLE_PAUSE.toNanos()) * sweptPerSecond() / 1_000_000_000));
         }
+    }
+
+    private int sweptPerSecond() {
+        boolean atRest = running.isEmpty() && loop.nanoTime() - lastBusyNanos > REST_AFTER_MOVE.toNanos();
+        return atRest ? Math.clamp(directory.size() / 8, SWEPT_PER_SECOND_MIN, SWEPT_PER_SECOND) : SWEPT_PER_SECOND;
     }
 
     /** Whether nothing has moved for long enough that every range with news has been looked at. */

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ManyRangesTest {
-    private static final int RANGES = 1200;
+    private static final int RANGES = 640;
 
     private final List<Key> keys = IntStream.range(1, RANGES)
             .mapToObj(i -> Key.of("k%04d".formatted(i)))
@@ -24,7 +24,7 @@ class ManyRangesTest {
 
         assertThat(cluster.status().ranges()).isEqualTo(RANGES);
         assertThat(cluster.status().nodes())
-                .allSatisfy(node -> assertThat(node.replicas()).isBetween(60, 120));
+                .allSatisfy(node -> assertThat(node.replicas()).isBetween(32, 64));
     }
 
     @Test

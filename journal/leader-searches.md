@@ -1,0 +1,26 @@
+# Pacing the clients' searches for leaders
+
+**Problem.** The first rehearsal of Larkspur ran 12 nodes on 2-core virtual machines, with 2,800 ranges and 168
+clients that offered 230,000 operations a second. The machines could not hold that, which was no surprise. The surprise
+was that about 15,000 a second got through, while the same clients got all of 40,000 through when they offered only
+that. Overload had turned into collapse.
+
+**Cause.** This comes from reading the client, and was not profiled. An answer that is 400 ms late starts a search for
+its range's leader. A search asks every member, and asks again at least every 50 ms. The slow leader has one probe
+outstanding, but its two followers answer at once and are asked again: 40 probes a second for each late range in each
+client. With thousands of ranges nearly every late operation has a search of its own. Each search also fetched 128
+routes from the directory now and then. A dead node sets off the same thing on the few nodes that share its ranges.
+
+| Option | Verdict |
+|---|---|
+| Back off further in each search | Adds that pause to every failover. Reasoned only |
+| Do not search while the node answers pings | A node that is cut off from its peers but not from the client would hold requests until their timeout. Reasoned only |
+| Take turns | Chosen |
+
+The ranges of one node get new leaders together or not at all. So with more than four searches, each asks again only
+after 25 ms times their number, and at most a second. Since they are staggered, one of them is always asking. When one
+finds a new leader, all ask at their next round. A refresh now fetches 4 routes. In the simulator, a client finds the new
+leaders of all of a dead node's ranges within 2 s (`ManyRangesTest`).
+
+**Cold clients.** A client finds missing routes one call at a time, in the order of its requests, so its pages overlap.
+`AsyncClient.fetchAllRoutes` reads the directory once in key order, and the load generator calls it before it starts.
