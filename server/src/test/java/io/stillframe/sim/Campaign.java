@@ -3,7 +3,9 @@ package io.stillframe.sim;
 import java.lang.management.ManagementFactory;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -11,11 +13,13 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Runs many seeds on several threads, for {@code bench/simulate}. */
 public final class Campaign {
     private static final long PROGRESS_SEEDS = 10_000;
+    private static final int FAILURES_LISTED_MAX = 20;
 
     private final Scenario scenario;
     private final long first;
     private final long count;
     private final Map<String, Long> counts = new ConcurrentSkipListMap<>();
+    private final Set<Long> failed = new ConcurrentSkipListSet<>();
     private final AtomicLong started = new AtomicLong();
     private final AtomicLong passed = new AtomicLong();
     private final AtomicLong simulatedNanos = new AtomicLong();
@@ -42,6 +46,10 @@ public final class Campaign {
             }
         }
         counts.forEach((event, times) -> System.out.printf("%,14d  %s%n", times, event));
+        if (!failed.isEmpty()) {
+            System.out.println("The first seeds that failed: "
+                    + failed.stream().limit(FAILURES_LISTED_MAX).toList());
+        }
         System.out.printf(
                 "%d of %d seeds passed: %.1f simulated hours, %.3f CPU-seconds a seed, trace %016x%n",
                 passed.get(), count, simulatedNanos.get() / 3600e9, cpuNanos.get() / 1e9 / count, traceHash.get());
@@ -66,6 +74,7 @@ public final class Campaign {
             traceHash.addAndGet(run.traceHash());
             passed.incrementAndGet();
         } catch (AssertionError e) {
+            failed.add(seed);
             System.out.println(e.getMessage());
             if (count == 1) {
                 e.printStackTrace(System.out);
