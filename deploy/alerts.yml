@@ -35,6 +35,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $value }} ranges have no live majority"
+      - alert: StillframeReplicasDiffer
+        expr: max by (job) (stillframe_cluster_replica_mismatches) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} replicas differed from their peers"
+          description: "'stillframe status' names the node. It may have given wrong answers, and made wrong backups."
       - alert: StillframeMetadataDown
         expr: max by (job) (stillframe_metadata_up) == 0
         for: 1m

@@ -7,7 +7,6 @@ import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.export.Exporter;
-import io.stillframe.backup.export.ReplicaAudit;
 import io.stillframe.backup.jobs.Coordinator;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.restore.Loader;
@@ -45,7 +44,6 @@ public final class BackupService implements AutoCloseable {
     private final Exporter exporter;
     private final Loader loader;
     private final WorkHost work;
-    private final ReplicaAudit audit;
 
     private BackupService(
             Environment environment,
@@ -67,7 +65,6 @@ public final class BackupService implements AutoCloseable {
         exporter = new Exporter(ranges.sealedData(), admission, transfers, environment.newRandom());
         loader = new Loader(transfers, sender);
         work = new WorkHost(cluster, this::newWorker);
-        audit = new ReplicaAudit(cluster, ranges, admission);
         DestinationCheck.serve(cluster, transfers);
         cluster.whenLeading(leader -> {
             Term term = new Term(cluster, leader, coordinating, sender, ranges::now, environment.newRandom());
@@ -107,7 +104,6 @@ public final class BackupService implements AutoCloseable {
     @Override
     public void close() {
         work.close();
-        audit.close();
         admission.close();
     }
 

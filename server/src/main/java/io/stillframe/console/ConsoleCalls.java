@@ -55,6 +55,7 @@ final class ConsoleCalls {
             int ranges,
             int underReplicatedRanges,
             int unavailableRanges,
+            int replicaMismatches,
             double historyHeldSeconds,
             List<JobCount> jobs,
             List<ScheduleFigures> schedules) {}

@@ -85,6 +85,8 @@ final class Metrics {
                 .set(figures.underReplicatedRanges());
         gauge(registry, "cluster_unavailable_ranges", "Ranges without a live majority")
                 .set(figures.unavailableRanges());
+        gauge(registry, "cluster_replica_mismatches", "Replicas found to differ in the last day")
+                .set(figures.replicaMismatches());
     }
 
     private static void addBackups(PrometheusRegistry registry, Figures figures) {

@@ -1,5 +1,6 @@
 package io.stillframe.console;
 
+import io.stillframe.audit.Mismatches;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobKind;
@@ -59,7 +60,7 @@ final class Observer {
                 new Recent<>(cluster.loop(), () -> observer.state.get().thenCompose(observer::overview));
         leader.repeat(SAMPLE_PERIOD, observer::sampleLatency);
         leader.handle(GetOverview.class, _ -> overview.get());
-        leader.handle(GetFigures.class, call -> observer.state.get().thenApply(s -> observer.figures(s, call.node())));
+        leader.handle(GetFigures.class, call -> observer.readFigures(call.node()));
     }
 
     private void sampleLatency() {
@@ -117,7 +118,14 @@ final class Observer {
         });
     }
 
-    private Figures figures(State now, int node) {
+    private CompletableFuture<Figures> readFigures(int node) {
+        return state.get()
+                .thenCombine(
+                        cluster.callLeader(new Mismatches.ListMismatches()),
+                        (now, found) -> figures(now, node, found.mismatches().size()));
+    }
+
+    private Figures figures(State now, int node, int mismatches) {
         Admin.Status status = now.status();
         long nowNanos = wallNanos.getAsLong();
         long oldestHeld =
@@ -130,6 +138,7 @@ final class Observer {
                 status.ranges(),
                 status.underReplicatedRanges(),
                 status.unavailableRanges(),
+                mismatches,
                 (nowNanos - oldestHeld) / 1e9,
                 Stream.of(JobState.values()).map(s -> count(now.jobs(), s)).toList(),
                 now.schedules().stream()

@@ -57,11 +57,11 @@ public final class Setting<T> {
             "2m",
             duration("5s"),
             "How long a node is silent before its replicas are rebuilt");
-    public static final Setting<Duration> CHECK_EVERY = define(
-            "replication.check-every",
-            "10s",
-            duration("1s"),
-            "The pause between the pages of its ranges that a node compares with the other replicas");
+    public static final Setting<Long> CHECK_RATE = define(
+            "replication.check-rate",
+            "256KiB",
+            size("16KiB", "256MiB"),
+            "Bytes a second of the ranges that it leads that a node compares with the other replicas");
     public static final Setting<Boolean> BALANCE = define(
             "placement.balance",
             "on",

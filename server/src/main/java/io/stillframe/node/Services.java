@@ -1,5 +1,6 @@
 package io.stillframe.node;
 
+import io.stillframe.audit.ReplicaAudit;
 import io.stillframe.backup.BackupService;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
@@ -30,6 +31,7 @@ final class Services implements AgentConfig.Host {
     private final Agent agent;
     private final AsyncClient client;
     private final BackupService backups;
+    private final ReplicaAudit audit;
     private final FrontDoor frontDoor;
     private boolean checkingDisk;
 
@@ -69,6 +71,7 @@ final class Services implements AgentConfig.Host {
                 this));
         client = new AsyncClient(environment, loop, ClientOptions.of(config.address()), self);
         backups = BackupService.start(environment, agent, ranges, client::send, config.destinations());
+        audit = new ReplicaAudit(environment, agent, ranges);
         frontDoor = new FrontDoor(
                 identity.nodeId(), ranges, loop, backups.writeLatencyNanos().andThen(onWriteNanos));
         server.onPeerFrame(ranges::receive).onRequest(frontDoor::serve);
@@ -88,6 +91,7 @@ final class Services implements AgentConfig.Host {
     void close() {
         agent.close();
         backups.close();
+        audit.close();
         client.close();
     }
 

@@ -3,6 +3,7 @@ package io.stillframe.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.Store;
@@ -15,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaAuditTest {
-    private static final String VALUE = "v".repeat(300);
+    private static final String VALUE = "v".repeat(100_000);
     private static final String KEY = "k001/17";
 
     private final TestCluster cluster = TestCluster.of(3);
@@ -25,8 +26,6 @@ class ReplicaAuditTest {
         cluster.fill(3);
         IntStream.range(0, 20).forEach(i -> cluster.put("k001/%02d".formatted(i), VALUE));
         cluster.eventually("every replica to apply", () -> values().equals(List.of(VALUE, VALUE, VALUE)));
-        cluster.set("export.page-size", "1KiB");
-        cluster.set("replication.check-every", "1s");
     }
 
     @ParameterizedTest
@@ -38,6 +37,28 @@ class ReplicaAuditTest {
 
         assertThat(values()).containsOnly(VALUE);
         assertThat(cluster.get(KEY)).isEqualTo(VALUE);
+        assertThat(cluster.status().warnings()).singleElement().asString().contains("node " + victim + "'s replica");
+    }
+
+    @Test
+    void theComparisonDoesNotWaitForExports() {
+        cluster.set("export.rate", "1KiB");
+        corrupt(2, "wrong");
+
+        cluster.eventually("the repair", () -> valueOn(2).equals(VALUE));
+    }
+
+    @Test
+    void equalReplicasGiveNoWarningWhileTheyAreWrittenSplitAndCollected() {
+        cluster.set("history.retention", "2s");
+        cluster.set("replication.check-rate", "16MiB");
+        for (int i = 0; i < 20; i++) {
+            cluster.put(KEY, "version " + i);
+            cluster.call(new Admin.SplitRanges(List.of(Key.of("k001/%02d".formatted(i)))));
+            cluster.runFor(Duration.ofMillis(300));
+        }
+
+        assertThat(cluster.status().warnings()).isEmpty();
     }
 
     @Test
@@ -48,6 +69,7 @@ class ReplicaAuditTest {
         cluster.runFor(Duration.ofMinutes(2));
 
         assertThat(values()).containsExactly("wrong", "also wrong", VALUE);
+        assertThat(cluster.status().warnings()).singleElement().asString().contains("no majority");
     }
 
     /** Changes one node's store behind its log's back, with good checksums, as bad memory or a bug would. */

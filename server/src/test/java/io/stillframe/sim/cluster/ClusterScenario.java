@@ -62,6 +62,7 @@ public final class ClusterScenario {
                 "every request to end", Terminal.PATIENCE, () -> users.stream().allMatch(User::isIdle));
         requireService();
         operator.finish();
+        replicas.requireNoMismatchFound();
         world.history().check(Keyspace.CLIENT_SPANS);
     }
 

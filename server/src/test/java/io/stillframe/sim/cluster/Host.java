@@ -2,6 +2,7 @@ package io.stillframe.sim.cluster;
 
 import io.stillframe.node.Node;
 import io.stillframe.node.NodeConfig;
+import io.stillframe.protocol.Route;
 import io.stillframe.range.Ranges;
 import io.stillframe.runtime.Loop;
 import io.stillframe.sim.SimMachine;
@@ -52,6 +53,15 @@ final class Host implements NodeConfig.Listener {
     void stopGracefully() {
         SimProcess stopping = process;
         node.handOver().whenComplete((_, _) -> simulator.after(0, stopping::kill));
+    }
+
+    /** Does what the comparison of replicas does to one that differs. */
+    void discardSomeReplica() {
+        Ranges ranges = ranges();
+        Route route = ranges == null ? null : ranges.route(simulator.pick(world.keys().all));
+        if (route != null) {
+            ranges.discardData(route.range().id());
+        }
     }
 
     void startIfDown() {

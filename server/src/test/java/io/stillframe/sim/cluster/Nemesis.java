@@ -26,7 +26,8 @@ final class Nemesis {
         SLOW_NETWORK,
         CLOCK_JUMP,
         DESTINATION_ERRORS,
-        LOST_DISK
+        LOST_DISK,
+        DISCARDED_REPLICA
     }
 
     private static final long USUAL_DELAY_NANOS = 1_000_000;
@@ -38,6 +39,10 @@ final class Nemesis {
     private final List<SimMachine> machines;
     private final List<Fault> faults;
     private final double ambushRate;
+
+    /** The only host that loses data, since two could be a majority. */
+    private final Host unsound;
+
     private double destinationErrorRate;
     private boolean diskLost;
     private boolean stopped;
@@ -52,6 +57,7 @@ final class Nemesis {
                 .toList();
         faults =
                 Arrays.stream(Fault.values()).filter(_ -> simulator.chance(0.5)).toList();
+        unsound = simulator.pick(hosts);
         ambushRate = simulator.pick(List.of(0.0, 0.1, 0.4));
         MemoryDestination.Fault outage = (_, _) -> {
             if (simulator.chance(destinationErrorRate)) {
@@ -94,7 +100,9 @@ final class Nemesis {
 
     private void strike() {
         if (!stopped && !faults.isEmpty()) {
-            inject(simulator.pick(faults), simulator.pick(hosts));
+            Fault fault = simulator.pick(faults);
+            boolean losesData = fault == Fault.LOST_DISK || fault == Fault.DISCARDED_REPLICA;
+            inject(fault, losesData ? unsound : simulator.pick(hosts));
         }
     }
 
@@ -129,6 +137,7 @@ final class Nemesis {
                 simulator.after(lengthNanos, () -> destinationErrorRate = 0);
             }
             case LOST_DISK -> loseDisk(host, lengthNanos);
+            case DISCARDED_REPLICA -> host.discardSomeReplica();
         }
     }
 

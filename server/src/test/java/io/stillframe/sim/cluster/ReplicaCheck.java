@@ -1,5 +1,6 @@
 package io.stillframe.sim.cluster;
 
+import io.stillframe.audit.Mismatches;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.protocol.Key;
@@ -44,6 +45,15 @@ final class ReplicaCheck {
                 }
                 world.simulator().runFor(Duration.ofMillis(500));
             }
+        }
+    }
+
+    /** No replica is corrupted here, so whatever the nodes' own comparison found and repaired was a bug or a false alarm. */
+    void requireNoMismatchFound() {
+        List<Mismatches.Mismatch> found =
+                terminal.call(new Mismatches.ListMismatches()).mismatches();
+        if (!found.isEmpty()) {
+            throw new AssertionError("The nodes found replicas that differ: " + found);
         }
     }
 

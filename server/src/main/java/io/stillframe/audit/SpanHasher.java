@@ -1,0 +1,102 @@
+package io.stillframe.audit;
+
+import io.stillframe.archive.Fingerprint;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
+import io.stillframe.range.SealedData;
+import io.stillframe.runtime.Environment;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import io.stillframe.storage.Cursor;
+import io.stillframe.storage.Page;
+import io.stillframe.storage.PageLimits;
+import io.stillframe.storage.Selection;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** Hashes what this node's replica of a span held at a timestamp, on a thread of its own. */
+public final class SpanHasher {
+    /** While the disk is slow, those who ask give up and ask again, and their pages must not pile up. */
+    private static final int WAITING_MAX = 16;
+
+    private static final int PAGE_VERSIONS_MAX = 16_384;
+
+    /** The same on all replicas that hold the same keys, values and timestamps. */
+    record Hash(Fingerprint contents, long timestampSum) {}
+
+    record Hashed(Span span, Hash hash, long scannedBytes) {}
+
+    private final Loop loop;
+    private final Executor worker;
+    private final SealedData data;
+    private int waiting;
+
+    SpanHasher(Environment environment, Loop loop, SealedData data) {
+        this.loop = loop;
+        this.worker = environment.newBackgroundWorkers("audit", 1);
+        this.data = data;
+    }
+
+    /** Hashes the start of the span: about as much as one page holds, and at least one key. */
+    CompletableFuture<Hashed> firstPart(Span span, long asOf, int pageBytes) {
+        return onceSealed(span, asOf, () -> read(span, asOf, pageBytes, true));
+    }
+
+    CompletableFuture<Hash> whole(Span span, long asOf, int pageBytes) {
+        return onceSealed(span, asOf, () -> read(span, asOf, pageBytes, false)).thenApply(Hashed::hash);
+    }
+
+    private CompletableFuture<Hashed> onceSealed(Span span, long asOf, Supplier<Hashed> reading) {
+        if (waiting >= WAITING_MAX) {
+            return Futures.failed(ErrorCode.OVERLOADED, "too many pages wait to be compared");
+        }
+        waiting++;
+        CompletableFuture<Hashed> hashed = data.awaitSealed(span.start(), asOf).thenCompose(_ -> onWorker(reading));
+        return Futures.on(loop, hashed).whenComplete((_, _) -> waiting--);
+    }
+
+    /** Only refusals are caught. Damage must stop the node, as it would under a client's read, or it is never repaired. */
+    private CompletableFuture<Hashed> onWorker(Supplier<Hashed> reading) {
+        CompletableFuture<Hashed> result = new CompletableFuture<>();
+        worker.execute(() -> {
+            try {
+                result.complete(reading.get());
+            } catch (StillframeException refusal) {
+                result.completeExceptionally(refusal);
+            }
+        });
+        return result;
+    }
+
+    private Hashed read(Span span, long asOf, int pageBytes, boolean firstPartOnly) {
+        PageLimits limits = new PageLimits(pageBytes, PAGE_VERSIONS_MAX);
+        Fingerprint.Builder contents = new Fingerprint.Builder();
+        long timestampSum = 0;
+        long scannedBytes = 0;
+        Span part = span;
+        for (Cursor cursor = Cursor.at(span.start()); cursor != null && part.contains(cursor.key()); ) {
+            Page page = data.read(cursor, part.end(), Selection.stateAt(asOf), limits);
+            cursor = page.resume();
+            if (firstPartOnly && cursor != null && isAfterStart(cursor.key(), span)) {
+                part = span.withEnd(cursor.key());
+            }
+            for (Version version : page.versions()) {
+                if (part.contains(version.key())) {
+                    contents.add(version);
+                    timestampSum += version.timestamp();
+                }
+            }
+            scannedBytes += page.scannedBytes();
+        }
+        return new Hashed(part, new Hash(contents.build(), timestampSum), scannedBytes);
+    }
+
+    /** A page can end among the versions of its first key. */
+    private static boolean isAfterStart(Key key, Span span) {
+        return span.contains(key) && !key.equals(span.start());
+    }
+}
