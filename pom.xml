@@ -113,9 +113,19 @@
   </build>
 
   <profiles>
+    <!-- The other stores' clients, for bench/compare. They are no part of the product. -->
+    <profile>
+      <id>peers</id>
+      <modules>
+        <module>bench/peers</module>
+      </modules>
+    </profile>
     <!-- Error Prone on all code, NullAway on the source. Warnings fail the build. -->
     <profile>
       <id>lint</id>
+      <modules>
+        <module>bench/peers</module>
+      </modules>
       <build>
         <plugins>
           <plugin>

@@ -1,0 +1,71 @@
+"""The frame of a benchmark script: its options, its scratch directory, and how it fails."""
+
+import argparse
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+MB = 1e6
+
+
+class Failed(Exception):
+    pass
+
+
+class Options(argparse.ArgumentParser):
+    def __init__(self, description):
+        super().__init__(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
+        self.option("--dir", None, "where to make the scratch directory (default: the system's temporary one)")
+        self.add_argument("--json", action="store_true", help="print the summary as one line of JSON")
+
+    def option(self, name, default, meaning, **more):
+        shown = "" if default is None else " (default: %(default)s)"
+        self.add_argument(name, default=default, help=meaning + shown, **more)
+
+    def selection(self, name, choices):
+        """An option that picks some of the choices, which stay in their own order."""
+
+        def parse(text):
+            if unknown := set(text.split(",")) - set(choices):
+                raise argparse.ArgumentTypeError(f"{', '.join(unknown)} is not among {', '.join(choices)}")
+            return [choice for choice in choices if choice in text.split(",")]
+
+        self.option(name, ",".join(choices), "which to measure", type=parse)
+
+
+def note(message):
+    print(message, file=sys.stderr, flush=True)
+
+
+def pinned(cores, *command):
+    return [*(["taskset", "-c", cores] if cores else []), *map(str, command)]
+
+
+def seconds_of(action, *arguments):
+    start = time.monotonic()
+    action(*arguments)
+    return time.monotonic() - start
+
+
+def wait_until(holds, what, timeout_seconds=180):
+    deadline = time.monotonic() + timeout_seconds
+    while not holds():
+        if time.monotonic() > deadline:
+            raise Failed(f"waited {timeout_seconds} s for {what}")
+        time.sleep(0.05)
+
+
+def main(run, options):
+    """Calls run(options, scratch directory)."""
+    name = Path(sys.argv[0]).name
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # So that the servers are stopped on the way out.
+    try:
+        with tempfile.TemporaryDirectory(prefix="stillframe-bench-", dir=options.dir) as scratch:
+            run(options, Path(scratch).resolve())
+    except Failed as failure:
+        sys.exit(f"{name}: {failure}")
+    except KeyboardInterrupt:
+        sys.exit(f"{name}: interrupted")

@@ -1,0 +1,260 @@
+"""The stores that bench/compare measures. Each is three processes on loopback, and fsyncs before it acknowledges."""
+
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+from .command import ROOT, Failed, note, pinned, seconds_of, wait_until
+from .generator import Program
+from .product import cluster, stillframe
+
+TOOLS = ROOT / ".tools"
+MEMBERS = range(3)
+
+
+def run(*command, cwd=None):
+    try:
+        done = subprocess.run([*map(str, command)], cwd=cwd, capture_output=True, text=True)
+    except FileNotFoundError:
+        raise Failed(f"this needs {command[0]}. Install it, or leave out the store with --systems") from None
+    if done.returncode != 0:
+        raise Failed(f"{' '.join(done.args)} failed: {done.stderr.strip()}")
+    return done.stdout
+
+
+class Store:
+    """A subclass has install(), start(), back_up(), delete_backup(), and restore(), which gives the seconds it took."""
+
+    # The generator's settings with which the store is fastest.
+    client = {}
+    in_flight = 0
+
+    def __init__(self, options, directory):
+        self.options, self.directory = options, directory
+        self.cores = options.cores.split("/")
+        self.running = contextlib.ExitStack()
+        self.backup = directory / "backup"
+
+    def port(self, member, offset=0):
+        return self.options.base_port + 10 * member + offset
+
+    def addresses(self, offset=0):
+        return [f"127.0.0.1:{self.port(member, offset)}" for member in MEMBERS]
+
+    def data(self, member):
+        return self.directory / f"data{member}"
+
+    def target(self):
+        return {"store": type(self).__name__.lower(), "addr": ",".join(self.addresses()), **self.client}
+
+    def after_loading(self):
+        """For what a store needs before it is at its best."""
+
+    def throttle_backups(self, rate):
+        """For a store that can."""
+
+    def launch(self, member, *command, **environment):
+        with open(self.directory / f"log{member}", "a") as log:
+            process = subprocess.Popen(
+                pinned(self.cores[member], *command), stdout=log, stderr=log, env=os.environ | environment
+            )
+        self.running.enter_context(process)
+        self.running.callback(process.kill)
+
+    def wipe(self):
+        self.close()
+        for member in MEMBERS:
+            shutil.rmtree(self.data(member))
+
+    def close(self):
+        self.running.close()
+
+
+class Stillframe(Store):
+    in_flight = 4096
+
+    @staticmethod
+    def install():
+        run(ROOT / "bin/stillframe", "--version")
+
+    def start(self):
+        self.start_empty()
+        self.command("workload", "split", "--keys", self.options.keys, "--ranges", self.options.ranges)
+
+    def start_empty(self):
+        self.address = self.running.enter_context(cluster(self.options, self.directory / "cluster"))
+
+    def command(self, *arguments):
+        return stillframe(*arguments, *self.address)
+
+    def redis_target(self):
+        return {"store": "stillframe_redis", "addr": ",".join(self.addresses(1)), "connections": 192}
+
+    def throttle_backups(self, rate):
+        self.command("config", "set", "export.rate", rate)
+
+    def back_up(self):
+        self.command("backup", "create", self.backup)
+
+    def delete_backup(self):
+        shutil.rmtree(self.backup, ignore_errors=True)
+
+    def restore(self):
+        self.close()
+        self.start_empty()
+        return seconds_of(self.command, "restore", self.backup)
+
+
+class Etcd(Store):
+    client = {"connections": 6, "threads": 3}
+    in_flight = 2048
+    BIN = TOOLS / "etcd/usr/bin"
+
+    @classmethod
+    def install(cls):
+        """Unpacks the packages, since installing them would start a server."""
+        if not (cls.BIN / "etcd").exists():
+            note("Fetching etcd from Debian")
+            folder = TOOLS / "etcd"
+            folder.mkdir(parents=True, exist_ok=True)
+            if os.geteuid() == 0:
+                run("apt-get", "update", "-qq")
+            run("apt-get", "download", "etcd-client", "etcd-server", cwd=folder)
+            for package in sorted(folder.glob("*.deb")):
+                run("dpkg-deb", "--extract", package, folder)
+
+    def identity(self, member):
+        peers = ["http://" + address for address in self.addresses(1)]
+        return [
+            f"--name=m{member}",
+            f"--data-dir={self.data(member)}",
+            f"--initial-advertise-peer-urls={peers[member]}",
+            "--initial-cluster=" + ",".join(f"m{each}={peers[each]}" for each in MEMBERS),
+        ]
+
+    def start(self):
+        for member in MEMBERS:
+            flags = [
+                *self.identity(member),
+                f"--listen-peer-urls=http://{self.addresses(1)[member]}",
+                f"--listen-client-urls=http://{self.addresses()[member]}",
+                f"--advertise-client-urls=http://{self.addresses()[member]}",
+                f"--quota-backend-bytes={8 << 30}",
+                *"--experimental-backend-bbolt-freelist-type=map --logger=zap --log-level=error".split(),
+            ]
+            self.launch(member, self.BIN / "etcd", *flags, GOGC="300")
+        wait_until(self.is_healthy, "etcd to serve")
+        status = json.loads(run(*self.control(*self.addresses()), "endpoint", "status", "--write-out=json"))
+        self.follower = next(
+            each["Endpoint"] for each in status if each["Status"]["leader"] != each["Status"]["header"]["member_id"]
+        )
+
+    def control(self, *addresses):
+        return pinned(self.options.client_cores, self.BIN / "etcdctl", "--endpoints=" + ",".join(addresses))
+
+    def is_healthy(self):
+        check = [*self.control(*self.addresses()), "--command-timeout=300ms", "endpoint", "health"]
+        return subprocess.run(check, capture_output=True).returncode == 0
+
+    def after_loading(self):
+        """A freshly loaded etcd is several times slower than one that has restarted."""
+        self.close()
+        self.start()
+
+    def back_up(self):
+        run(*self.control(self.follower), "snapshot", "save", self.backup)
+
+    def delete_backup(self):
+        self.backup.unlink(missing_ok=True)
+
+    def restore(self):
+        def unpack(member):
+            command = pinned(self.cores[member], self.BIN / "etcdctl", "snapshot", "restore", self.backup)
+            run(*command, *self.identity(member))
+
+        self.wipe()
+        with ThreadPoolExecutor() as threads:
+            return seconds_of(lambda: list(threads.map(unpack, MEMBERS))) + seconds_of(self.start)
+
+
+class Ignite(Store):
+    in_flight = 1024
+
+    @staticmethod
+    def install():
+        """It is a dependency of the load generator."""
+
+    def start(self):
+        flags = ["-XX:+UseG1GC", "-XX:+AlwaysPreTouch", f"-Xms{self.options.heap}", f"-Xmx{self.options.heap}"]
+        servers = []
+        for member in MEMBERS:
+            arguments = [",".join(self.addresses()), member, self.data(member)]
+            servers.append(Program("IgniteServer", arguments, flags, self.cores[member], self.directory))
+            self.running.callback(servers[-1].close)
+        for server in servers:
+            server.answer()
+        self.first = servers[0]
+        self.first.ask("activate")
+
+    def back_up(self):
+        self.first.ask("snapshot")
+
+    def delete_backup(self):
+        for member in MEMBERS:
+            shutil.rmtree(self.data(member) / "snapshots/backup", ignore_errors=True)
+
+    def restore(self):
+        self.first.ask("destroy")
+        return seconds_of(self.first.ask, "restore")
+
+
+class Valkey(Store):
+    """A primary and two replicas."""
+
+    client = {"connections": 16}
+    in_flight = 4096
+    PREFIX = TOOLS / "valkey-server"
+
+    @classmethod
+    def install(cls):
+        if not (cls.PREFIX / "bin/valkey-server").exists():
+            note("Fetching Valkey from conda-forge")
+            run(*"micromamba create --yes --channel conda-forge valkey-server=9.1 --prefix".split(), cls.PREFIX)
+
+    def start(self):
+        for member in MEMBERS:
+            self.data(member).mkdir(exist_ok=True)
+            flags = ["--bind", "127.0.0.1", "--port", self.port(member), "--dir", self.data(member), "--save", ""]
+            flags += "--appendonly yes --appendfsync always --auto-aof-rewrite-percentage 0".split()
+            flags += ["--repl-diskless-sync-max-replicas", 2, "--client-output-buffer-limit", "replica 0 0 0"]
+            flags += ["--replicaof", "127.0.0.1", self.port(0)] if member > 0 else []
+            self.launch(member, self.PREFIX / "bin/valkey-server", *flags)
+        ready = ("master_link_status:up", "aof_enabled:1", "aof_rewrite_in_progress:0", "aof_rewrite_scheduled:0")
+        wait_until(lambda: self.shows(1, *ready) and self.shows(2, *ready), "Valkey's replicas")
+
+    def command(self, member, *words):
+        client = pinned(self.options.client_cores, self.PREFIX / "bin/valkey-cli", "-h", "127.0.0.1")
+        return subprocess.run([*client, "-p", str(self.port(member)), *words], capture_output=True, text=True).stdout
+
+    def shows(self, member, *facts):
+        return set(facts) <= set(self.command(member, "INFO").split())
+
+    def back_up(self):
+        self.command(2, "BGSAVE")
+        wait_until(lambda: self.shows(2, "rdb_bgsave_in_progress:0"), "Valkey's backup")
+        (self.data(2) / "dump.rdb").rename(self.backup)
+
+    def delete_backup(self):
+        self.backup.unlink(missing_ok=True)
+
+    def restore(self):
+        """With its log on, Valkey ignores dump.rdb, but takes the same bytes as the start of a log."""
+        self.wipe()
+        self.data(0).mkdir()
+        return seconds_of(shutil.copy, self.backup, self.data(0) / "appendonly.aof") + seconds_of(self.start)
+
+
+STORES = {"stillframe": Stillframe, "etcd": Etcd, "ignite": Ignite, "valkey": Valkey}
