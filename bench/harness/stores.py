@@ -208,6 +208,7 @@ class Ignite(Store):
 
     def restore(self):
         self.first.ask("destroy")
+        wait_until(lambda: not any(self.directory.glob("data*/db/member*/cache-accounts/*")), "Ignite to be empty")
         return seconds_of(self.first.ask, "restore")
 
 
