@@ -23,7 +23,6 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -93,8 +92,8 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
     }
 
     @Override
-    public Store openStore(Environment environment, Loop timers, Executor writer) {
-        Store opened = Stores.open(data.resolve("store"), memoryBytes, environment, timers, writer);
+    public Store openStore(Environment environment, Loop timers) {
+        Store opened = Stores.open(data.resolve("store"), memoryBytes, environment, timers);
         store = opened;
         return opened;
     }

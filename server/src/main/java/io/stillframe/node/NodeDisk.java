@@ -6,7 +6,6 @@ import io.stillframe.runtime.Loop;
 import io.stillframe.storage.Store;
 import io.stillframe.wal.Wal;
 import java.io.IOException;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** All that a node keeps. Every method may block. */
@@ -32,7 +31,7 @@ public interface NodeDisk {
     void claim() throws IOException;
 
     /** The disk's owner closes the store, once the environment's threads have ended. */
-    Store openStore(Environment environment, Loop timers, Executor writer);
+    Store openStore(Environment environment, Loop timers);
 
     Wal openLog(Environment environment, Loop rangeLoop) throws IOException;
 

@@ -32,7 +32,7 @@ record Replicas(
         Environment environment = config.environment();
         Loop rangeLoop = environment.newLoop("ranges");
         Executor writer = environment.newWorkers("writer", 1);
-        Store store = config.disk().openStore(environment, rangeLoop, writer);
+        Store store = config.disk().openStore(environment, rangeLoop);
         if (identity.replicasToCreate()) {
             RangeHost.found(store, Objects.requireNonNull(identity.founding()).firstRanges());
             files.write(identity.withReplicasCreated());

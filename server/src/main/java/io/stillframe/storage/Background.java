@@ -9,38 +9,45 @@ import java.util.concurrent.Executor;
 final class Background {
     private final Environment environment;
     private final Loop timers;
-    private final Executor writer;
+    private final Executor maintainer;
 
-    /** One thread reads for the fold, while the other may be in a long compaction. */
-    private final Executor workers;
+    /** Separate, because it may be in a long compaction. */
+    private final Executor housekeeper;
 
     private volatile boolean stopped;
 
-    Background(Environment environment, Loop timers, Executor writer) {
+    Background(Environment environment, Loop timers) {
         this.environment = environment;
         this.timers = timers;
-        this.writer = writer;
-        this.workers = environment.newWorkers("store-gc", 2);
+        this.maintainer = environment.newWorkers("store-upkeep", 1);
+        this.housekeeper = environment.newWorkers("store-tidy", 1);
     }
 
     long nanoTime() {
         return timers.nanoTime();
     }
 
-    void onWriter(Runnable task) {
-        writer.execute(guarded(task));
+    void maintain(Runnable task) {
+        maintainer.execute(guarded(task));
     }
 
-    void onWriterAfter(Duration delay, Runnable task) {
-        timers.schedule(delay, guarded(() -> onWriter(task)));
+    void maintainAfter(Duration delay, Runnable task) {
+        if (delay.isZero()) {
+            maintain(task);
+        } else {
+            timers.schedule(delay, guarded(() -> maintain(task)));
+        }
     }
 
-    void onWorker(Runnable task) {
-        workers.execute(guarded(task));
+    void tidyAfter(Duration delay, Runnable task) {
+        timers.schedule(delay, guarded(() -> housekeeper.execute(guarded(task))));
     }
 
-    void stop() {
+    /** Returns whether it had been running. */
+    synchronized boolean stop() {
+        boolean running = !stopped;
         stopped = true;
+        return running;
     }
 
     private Runnable guarded(Runnable task) {

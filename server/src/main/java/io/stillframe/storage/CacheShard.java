@@ -1,9 +1,11 @@
 package io.stillframe.storage;
 
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
@@ -99,15 +101,17 @@ final class CacheShard {
         }
     }
 
-    /** Notes a committed version. Only a key that is already here is stored, so a follower copies nothing. */
-    void update(Version version, long hash) {
+    /** Notes a newer {@link Row}. Only a key that is already here is stored, so a follower copies nothing. */
+    void update(byte[] data, int at, long hash) {
         long stamp = lock.writeLock();
         try {
             index[set(hash)]++;
-            int slot = find(version.key(), hash);
+            Key key = Row.key(data, at);
+            int slot = find(key, hash);
             if (slot == NOT_FOUND) {
                 return;
             }
+            Version version = Row.version(data, at, key);
             int offset = offset(position(slot));
             if (fields.getInt(offset + VALUE_LENGTH_OFFSET) == valueLength(version)) {
                 copyIn(offset, version);
@@ -119,11 +123,26 @@ final class CacheShard {
         }
     }
 
-    void clear() {
+    /** Visits every entry, since they have no order to find the spans by. */
+    void forget(List<Span> spans) {
         long stamp = lock.writeLock();
-        oldest = tail;
-        clears++;
-        lock.unlockWrite(stamp);
+        try {
+            clears++;
+            for (int slot = 0; slot < index.length; slot++) {
+                if (slot % SET_LONGS != 0 && position(slot) >= oldest && isWithinAny(slot, spans)) {
+                    index[slot] = 0;
+                }
+            }
+        } finally {
+            lock.unlockWrite(stamp);
+        }
+    }
+
+    private boolean isWithinAny(int slot, List<Span> spans) {
+        int offset = offset(position(slot));
+        int keyStart = offset + HEADER_BYTES;
+        Key key = Key.of(Arrays.copyOfRange(ring, keyStart, keyStart + fields.getInt(offset)));
+        return spans.stream().anyMatch(span -> span.contains(key));
     }
 
     private void renew(int slot, Version version, long hash, long readStamp) {

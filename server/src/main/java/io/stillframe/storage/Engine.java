@@ -1,23 +1,20 @@
 package io.stillframe.storage;
 
 import java.nio.ByteBuffer;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorted tables of bytes with atomic writes and snapshots. It knows nothing of versions. One thread writes. A crash
+ * Sorted tables of bytes with atomic writes and snapshots. It knows nothing of versions. One thread at a time writes. A crash
  * loses some newest whole writes, but none made before a flush began.
  */
 interface Engine extends AutoCloseable {
     /** Starts the next atomic write, abandoning any that was not committed. */
     Writes writes();
 
-    /** A number that changes at the instant when a write becomes visible. Never waits. */
-    long sequence();
-
     /** Reads whatever is newest at each call. Any thread may use it, and nobody closes it. */
     View live();
 
+    /** Any threads may share it. */
     View snapshot();
 
     void flush();
@@ -25,8 +22,8 @@ interface Engine extends AutoCloseable {
     /** Gives back the space of rows deleted within the bounds. It may take long. */
     void compact(Table table, Bounds bounds);
 
-    /** About how many bytes the rows within all these bounds take before compression. Deleted ones may count. */
-    long estimateBytes(Table table, List<Bounds> bounds);
+    /** About how many bytes the rows within the bounds take before compression. Deleted ones may count. */
+    long estimateBytes(Table table, Bounds bounds);
 
     @Override
     void close();
@@ -69,8 +66,6 @@ interface Engine extends AutoCloseable {
     /** A position among rows. Each move returns the row that it lands on, or null if none is left within bounds. */
     interface Scanner extends AutoCloseable {
         byte @Nullable [] seekAtOrAfter(byte[] row);
-
-        byte @Nullable [] seekAtOrBefore(byte[] row);
 
         byte @Nullable [] next();
 

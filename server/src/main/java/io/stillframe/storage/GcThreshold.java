@@ -4,7 +4,7 @@ import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The timestamp below which history may be gone. Anyone reads or raises it; the writer saves it. */
+/** The timestamp below which history may be gone. Anyone reads or raises it; the {@link Catalog} saves it. */
 final class GcThreshold {
     private static final byte[] ROW = Rows.bookkeeping("threshold");
 

@@ -2,66 +2,57 @@ package io.stillframe.storage;
 
 import io.stillframe.protocol.Span;
 import java.time.Duration;
-import java.util.List;
 
-/**
- * Now and then, gives the space of what was deleted back to the file system, and measures the store. An engine that
- * takes no writes would otherwise keep its deletions in memory, and the deleted rows on disk, for ever.
- */
+/** Now and then, gives the space of what was merged, folded or cleared back to the file system, even when idle. */
 final class Housekeeper {
-    private static final Duration PERIOD = Duration.ofSeconds(5);
+    private static final Duration PERIOD = Duration.ofSeconds(3);
 
     /** A compaction rewrites whole files, which is not worth it to free less than this. */
     private static final long RECLAIMED_BYTES_MIN = 1 << 20;
 
     private final Engine engine;
-    private final StoreWriter writer;
-    private final Buckets buckets;
-    private final BucketPolicy policy;
+    private final Segments segments;
+    private final Front front;
+    private final Maintenance maintenance;
+    private final FreezePolicy policy;
     private final Background background;
 
-    /** Starts out of date, in case the store last stopped between a deletion and its compaction. */
-    private long deletionsReclaimed = -1;
-
-    Housekeeper(Engine engine, StoreWriter writer, Buckets buckets, BucketPolicy policy, Background background) {
+    Housekeeper(
+            Engine engine,
+            Segments segments,
+            Front front,
+            Maintenance maintenance,
+            FreezePolicy policy,
+            Background background) {
         this.engine = engine;
-        this.writer = writer;
-        this.buckets = buckets;
+        this.segments = segments;
+        this.front = front;
+        this.maintenance = maintenance;
         this.policy = policy;
         this.background = background;
     }
 
     void start() {
-        background.onWriterAfter(PERIOD, this::tidy);
+        background.tidyAfter(PERIOD, this::tidy);
     }
 
     private void tidy() {
-        boolean reclaim = writer.deletions() != deletionsReclaimed;
-        deletionsReclaimed = writer.deletions();
-        Engine.Bounds dropped = buckets.droppedRows();
-        List<Span> cleared = writer.takeClearedSpans();
-        background.onWorker(() -> {
-            if (reclaim) {
-                engine.flush();
-                engine.compact(Table.LOG, dropped);
-                cleared.forEach(this::reclaim);
-            }
-            policy.setStoreBytes(new SpanSizes(engine, buckets.list()).estimateBytes(Span.ALL));
-            start();
-        });
+        front.freezeIf(open -> !open.clears().isEmpty());
+        Maintenance.Garbage garbage = maintenance.takeGarbage();
+        if (!garbage.segments().isEmpty() || !garbage.clearedSpans().isEmpty()) {
+            engine.flush();
+            garbage.segments().forEach(segments::delete);
+            garbage.clearedSpans().forEach(this::reclaim);
+        }
+        try (Layers layers = front.pin()) {
+            policy.setStoreBytes(new SpanSizes(engine, layers).estimateBytes(Span.ALL));
+        }
+        start();
     }
 
     private void reclaim(Span span) {
-        reclaim(Table.BASE, Rows.bounds(Rows.MAIN_SECTION, span));
-        reclaim(Table.HEAD, Rows.bounds(Rows.MAIN_SECTION, span));
-        for (Bucket bucket : buckets.list()) {
-            reclaim(Table.LOG, Rows.bounds(bucket.id(), span));
-        }
-    }
-
-    private void reclaim(Table table, Engine.Bounds bounds) {
-        if (engine.estimateBytes(table, List.of(bounds)) >= RECLAIMED_BYTES_MIN) {
-            engine.compact(table, bounds);
+        if (engine.estimateBytes(Table.BASE, Rows.bounds(span)) >= RECLAIMED_BYTES_MIN) {
+            engine.compact(Table.BASE, Rows.bounds(span));
         }
     }
 }

@@ -64,11 +64,6 @@ final class RocksEngine implements Engine {
     }
 
     @Override
-    public long sequence() {
-        return handle.call(RocksDB::getLatestSequenceNumber);
-    }
-
-    @Override
     public View live() {
         return live;
     }
@@ -94,7 +89,7 @@ final class RocksEngine implements Engine {
     }
 
     @Override
-    public long estimateBytes(Table table, List<Bounds> bounds) {
+    public long estimateBytes(Table table, Bounds bounds) {
         return sizes.estimateBytes(table, bounds);
     }
 

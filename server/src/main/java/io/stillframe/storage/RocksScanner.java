@@ -36,12 +36,6 @@ final class RocksScanner implements Engine.Scanner {
     }
 
     @Override
-    public byte @Nullable [] seekAtOrBefore(byte[] row) {
-        iterator.seekForPrev(row);
-        return row();
-    }
-
-    @Override
     public byte @Nullable [] next() {
         iterator.next();
         return row();

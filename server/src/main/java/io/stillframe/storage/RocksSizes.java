@@ -1,6 +1,5 @@
 package io.stillframe.storage;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -24,18 +23,10 @@ final class RocksSizes {
         this.handle = handle;
     }
 
-    long estimateBytes(Table table, List<Engine.Bounds> bounds) {
-        List<Slice> slices = new ArrayList<>();
-        List<Range> ranges = new ArrayList<>();
-        for (Engine.Bounds each : bounds) {
-            slices.add(new Slice(each.start()));
-            slices.add(new Slice(each.end()));
-            ranges.add(new Range(slices.get(slices.size() - 2), slices.getLast()));
-        }
-        try {
-            return ranges.isEmpty() ? 0 : handle.call(database -> estimateBytes(database, table, ranges));
-        } finally {
-            slices.forEach(Slice::close);
+    long estimateBytes(Table table, Engine.Bounds bounds) {
+        try (Slice start = new Slice(bounds.start());
+                Slice end = new Slice(bounds.end())) {
+            return handle.call(database -> estimateBytes(database, table, List.of(new Range(start, end))));
         }
     }
 

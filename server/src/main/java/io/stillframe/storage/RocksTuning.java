@@ -30,10 +30,8 @@ final class RocksTuning implements AutoCloseable {
     private static final long RATE_REFILL_MICROS = 10_000;
     private static final long BYTES_PER_SYNC = MIB;
 
-    /** Larger blocks make exports cheaper. Heads are small and only looked up, so theirs stay small. */
+    /** Larger blocks make exports cheaper. */
     private static final long BLOCK_BYTES = 8 << 10;
-
-    private static final long HEAD_BLOCK_BYTES = 4 << 10;
 
     /** A file is compacted once any window of this many rows, or the file as a whole, is half deletions. */
     private static final long DELETION_WINDOW_ROWS = 16_384;
@@ -53,7 +51,7 @@ final class RocksTuning implements AutoCloseable {
 
     RocksTuning(long memoryBytes) {
         // The tables flush together, and usually one set of buffers fills while another is written out.
-        writeBufferBytes = Math.clamp(memoryBytes / 8, MIB, 128 * MIB);
+        writeBufferBytes = Math.clamp(memoryBytes / 8, MIB, 64 * MIB);
         blockCache = own(new LRUCache(Math.max(memoryBytes - 3 * writeBufferBytes, MIB), -1, false, 0.5));
     }
 
@@ -86,7 +84,7 @@ final class RocksTuning implements AutoCloseable {
                 List.of(own(TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
                         DELETION_WINDOW_ROWS, DELETION_WINDOW_ROWS / 2, 0.5))));
         return own(new ColumnFamilyOptions(withCollector))
-                .setTableFormatConfig(format(table))
+                .setTableFormatConfig(format())
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setWriteBufferSize(writeBufferBytes)
                 .setMaxWriteBufferNumber(6)
@@ -104,10 +102,10 @@ final class RocksTuning implements AutoCloseable {
     }
 
     /** Indexes and filters are partitioned and live in the cache, so memory does not grow with the data. */
-    private BlockBasedTableConfig format(Table table) {
+    private BlockBasedTableConfig format() {
         return new BlockBasedTableConfig()
                 .setBlockCache(blockCache)
-                .setBlockSize(table == Table.HEAD ? HEAD_BLOCK_BYTES : BLOCK_BYTES)
+                .setBlockSize(BLOCK_BYTES)
                 .setFilterPolicy(own(new BloomFilter(10)))
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)

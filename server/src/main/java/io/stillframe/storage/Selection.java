@@ -5,6 +5,8 @@ package io.stillframe.storage;
  * at or before {@code from} unless that is a delete. It needs a GC threshold at or below {@code from}.
  */
 public record Selection(long from, long to, boolean withBase) {
+    static final Selection EVERYTHING = history(0, Long.MAX_VALUE);
+
     public static Selection stateAt(long timestamp) {
         return new Selection(timestamp, timestamp, true);
     }
@@ -15,5 +17,10 @@ public record Selection(long from, long to, boolean withBase) {
 
     public static Selection history(long from, long to) {
         return new Selection(from, to, true);
+    }
+
+    /** Whether any version stamped from {@code oldest} to {@code newest}, both inclusive, could be returned. */
+    boolean mayUse(long oldest, long newest) {
+        return oldest <= to && (withBase || newest > from);
     }
 }

@@ -1,96 +1,108 @@
 package io.stillframe.storage;
 
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Span;
 import java.math.BigInteger;
 import java.util.Arrays;
-import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Sizes of spans from the engine's indexes, without reading the data. */
+/** Sizes of spans from indexes and samples, without reading the data. */
 final class SpanSizes {
-    private static final int BISECTIONS_MAX = 64;
+    private static final int PROBES_MAX = 256;
 
     /** The search for the middle stops once it is within this share of the span's bytes. */
     private static final double TOLERANCE = 0.02;
 
     private final Engine engine;
-    private final List<Bucket> buckets;
+    private final Layers layers;
 
-    SpanSizes(Engine engine, List<Bucket> buckets) {
+    SpanSizes(Engine engine, Layers layers) {
         this.engine = engine;
-        this.buckets = buckets;
+        this.layers = layers;
     }
 
     long estimateBytes(Span span) {
         if (!span.endsAfter(span.start())) {
             return 0;
         }
-        List<Engine.Bounds> inLog =
-                buckets.stream().map(bucket -> Rows.bounds(bucket.id(), span)).toList();
-        return engine.estimateBytes(Table.BASE, List.of(Rows.bounds(Rows.MAIN_SECTION, span)))
-                + engine.estimateBytes(Table.LOG, inLog);
+        long recent = layers.recent().stream()
+                .mapToLong(table -> table.estimateBytes(span))
+                .sum();
+        boolean cleared = layers.recent().stream()
+                .flatMap(table -> table.clearedSpans().stream())
+                .anyMatch(gone -> gone.contains(span));
+        return cleared ? recent : recent + storedBytes(span);
     }
 
-    /** Bisects the space of keys, moving both ends to keys that exist. The answer is one, and not the span's first. */
+    /**
+     * Bisects the space of keys. Keys may share a long prefix, so while the upper part turns out to be empty, the probe
+     * moves towards the lower end in ever larger jumps. The answer is a key that exists, and not the span's first.
+     */
     @Nullable
     Key middleKey(Span span) {
-        try (Engine.View view = engine.snapshot()) {
-            NavigableSet<Key> ends = outermostKeys(view, span);
-            if (ends.size() < 2) {
-                return null;
-            }
-            long total = estimateBytes(span);
-            Key low = ends.first();
-            Key high = ends.last();
-            Key best = high;
-            long bestError = Long.MAX_VALUE;
-            for (int i = 0; i < BISECTIONS_MAX && low.isBefore(high) && bestError > total * TOLERANCE; i++) {
-                Key between = between(low, high);
-                Key candidate =
-                        outermostKeys(view, new Span(between, high.next())).first();
-                long excess = (estimateBytes(span.withEnd(candidate)) - estimateBytes(span.withStart(candidate))) / 2;
-                if (Math.abs(excess) < bestError) {
-                    best = candidate;
-                    bestError = Math.abs(excess);
+        Key low = firstKey(span);
+        Key best = low == null ? null : firstKey(span.withStart(low.next()));
+        if (low == null || best == null) {
+            return null;
+        }
+        long total = estimateBytes(span);
+        long bestError = Math.abs(excess(span, best));
+        Key high = span.end();
+        for (int probes = 0, shift = 1; probes < PROBES_MAX && bestError > total * TOLERANCE; probes++) {
+            Key probe = between(low, high, shift);
+            Key candidate = firstKey(new Span(probe, high));
+            if (candidate == null) {
+                if (probe.equals(low.next())) {
+                    break;
                 }
-                if (excess < 0) {
-                    low = candidate;
-                } else {
-                    high = outermostKeys(view, new Span(low, between)).last();
-                }
+                high = probe;
+                shift = Math.min(2 * shift, Byte.SIZE * low.length());
+                continue;
             }
-            return best;
+            long excess = excess(span, candidate);
+            if (Math.abs(excess) < bestError) {
+                best = candidate;
+                bestError = Math.abs(excess);
+            }
+            low = excess < 0 ? candidate : low;
+            high = excess < 0 ? high : probe;
+            shift = 1;
+        }
+        return best;
+    }
+
+    private long storedBytes(Span span) {
+        return engine.estimateBytes(Table.BASE, Rows.bounds(span))
+                + layers.stored().runs().stream()
+                        .mapToLong(run -> run.estimateBytes(Stretch.of(span)))
+                        .sum();
+    }
+
+    /** How many bytes the key lies beyond the span's middle. */
+    private long excess(Span span, Key key) {
+        return (estimateBytes(span.withEnd(key)) - estimateBytes(span.withStart(key))) / 2;
+    }
+
+    private @Nullable Key firstKey(Span span) {
+        if (!span.endsAfter(span.start())) {
+            return null;
+        }
+        try (RowSource rows =
+                layers.rows(Cursor.at(span.start()), span.end(), Selection.EVERYTHING, Engine.Caching.BYPASS)) {
+            return rows.hasRow() ? rows.key() : null;
         }
     }
 
-    /** A few of the span's keys, among them its first and last. */
-    private static NavigableSet<Key> outermostKeys(Engine.View view, Span span) {
-        NavigableSet<Key> keys = new TreeSet<>();
-        Engine.Bounds bounds = Rows.bounds(Rows.MAIN_SECTION, span);
-        for (Table table : List.of(Table.BASE, Table.HEAD)) {
-            try (Engine.Scanner scanner = view.scan(table, bounds, Engine.Caching.BYPASS)) {
-                byte[] first = scanner.seekAtOrAfter(bounds.start());
-                byte[] last = first == null ? null : scanner.seekAtOrBefore(bounds.end());
-                if (first != null && last != null) {
-                    keys.add(Rows.key(first));
-                    keys.add(Rows.key(last));
-                }
-            }
-        }
-        return keys;
-    }
-
-    /** A key after {@code low} and no later than {@code high}, halfway if they are read as fractions. */
-    private static Key between(Key low, Key high) {
-        int length = Math.max(low.length(), high.length()) + 1;
-        BigInteger sum = new BigInteger(1, Arrays.copyOf(low.bytes(), length))
-                .add(new BigInteger(1, Arrays.copyOf(high.bytes(), length)));
+    /** A key after {@code low}, by the distance to {@code high} halved this often, if both are read as fractions. */
+    private static Key between(Key low, Key high, int shift) {
+        int length = Math.min(Math.max(low.length(), high.length()) + 1, Limits.KEY_BYTES_MAX);
+        BigInteger top = BigInteger.ONE.shiftLeft(length * Byte.SIZE);
+        BigInteger from = new BigInteger(1, Arrays.copyOf(low.bytes(), length));
+        BigInteger to = high.isEmpty() ? top : new BigInteger(1, Arrays.copyOf(high.bytes(), length));
+        BigInteger distance = to.subtract(from).shiftRight(shift);
         // The extra top bit keeps the leading zero bytes.
-        byte[] digits = sum.shiftRight(1).setBit(length * Byte.SIZE).toByteArray();
-        Key middle = Key.of(Arrays.copyOfRange(digits, 1, digits.length));
-        return middle.isBefore(high) ? middle : high;
+        byte[] digits = top.add(from).add(distance).toByteArray();
+        return distance.signum() == 0 ? low.next() : Key.of(Arrays.copyOfRange(digits, 1, digits.length));
     }
 }

@@ -35,11 +35,11 @@ public interface Store extends AutoCloseable {
     /** Lets history below the threshold be collected, in the background. A lower value is ignored. Never waits. */
     void raiseGcThreshold(long threshold);
 
-    /** Says how long history is kept, which sets the width of new time buckets. Never waits. */
+    /** Says how long history is kept, which sets how much time a run of history may span. Never waits. */
     void setRetentionNanos(long retentionNanos);
 
     /**
-     * Says that a backup's timestamp is about to be chosen, at or above every version here. The open time bucket ends,
+     * Says that a backup's timestamp is about to be chosen, at or above every version here. The open run of history ends,
      * so that the incremental which follows scans nothing older. Only a hint. Never waits.
      */
     void expectBackup();

@@ -4,34 +4,41 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Invariants;
-import io.stillframe.storage.StoreWriter.Change;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Only remembers its changes. Buckets are chosen at the commit, so GC may run while a batch is open. */
+/** Only remembers its changes, until the commit. */
 final class StoreBatch implements Store.Batch {
-    private final Store store;
-    private final StoreWriter writer;
+    private final MvccStore store;
     private final List<Change> changes = new ArrayList<>();
-    private final Map<Key, Version> newest = new LinkedHashMap<>();
-    private final List<Span> cleared = new ArrayList<>();
+    private long newestTimestamp;
     private boolean committed;
 
-    StoreBatch(Store store, StoreWriter writer) {
+    /** The effect of the first changes. It catches up only when it is asked, so blind writes never pay for it. */
+    private final Map<Key, Version> newest = new HashMap<>();
+
+    private final List<Span> cleared = new ArrayList<>();
+    private int changesIndexed;
+
+    StoreBatch(MvccStore store) {
         this.store = store;
-        this.writer = writer;
     }
 
     @Override
     public void put(Version version) {
+        Invariants.check(version.timestamp() > 0, "a version has a timestamp");
+        Invariants.check(version.key().length() <= Character.MAX_VALUE, "a key's length fits in a row");
         add(new Change.Put(version));
-        newest.put(version.key(), version);
+        newestTimestamp = Math.max(newestTimestamp, version.timestamp());
     }
 
     @Override
     public Version latest(Key key) {
+        while (changesIndexed < changes.size()) {
+            index(changes.get(changesIndexed++));
+        }
         Version own = newest.get(key);
         if (own != null) {
             return own;
@@ -41,26 +48,25 @@ final class StoreBatch implements Store.Batch {
                 return Version.absent(key);
             }
         }
-        return store.latest(key);
+        Version cached = store.cachedLatest(key);
+        return cached != null ? cached : store.latest(key);
     }
 
     @Override
     public void clear(Span span) {
         if (span.endsAfter(span.start())) {
             add(new Change.Clear(span));
-            cleared.add(span);
-            newest.keySet().removeIf(span::contains);
         }
     }
 
     @Override
     public void putSystem(Key key, byte[] value) {
-        add(new Change.PutSystem(key, value));
+        add(new Change.SetSystem(key, value));
     }
 
     @Override
     public void deleteSystem(Key key) {
-        add(new Change.DeleteSystem(key));
+        add(new Change.SetSystem(key, null));
     }
 
     @Override
@@ -80,7 +86,16 @@ final class StoreBatch implements Store.Batch {
         checkOpen();
         committed = true;
         if (!changes.isEmpty()) {
-            writer.commit(changes, newest);
+            store.commit(changes, newestTimestamp);
+        }
+    }
+
+    private void index(Change change) {
+        if (change instanceof Change.Put(Version version)) {
+            newest.put(version.key(), version);
+        } else if (change instanceof Change.Clear(Span span)) {
+            cleared.add(span);
+            newest.keySet().removeIf(span::contains);
         }
     }
 

@@ -6,33 +6,21 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** A pinned state of the engine, with the buckets that it may hold and the threshold that it satisfies. */
+/** Pinned layers, and the threshold that they satisfy. */
 final class StoreSnapshot implements Store.Snapshot {
-    /** Opening a bucket for a merge costs about as much as looking up this many keys. */
-    private static final int LOOKUPS_PER_BUCKET = 4;
-
-    private final Engine.View view;
-    private final List<Bucket> buckets;
+    private final Layers layers;
     private final long gcThreshold;
-
-    private StoreSnapshot(Engine.View view, List<Bucket> buckets, long gcThreshold) {
-        this.view = view;
-        this.buckets = buckets;
-        this.gcThreshold = gcThreshold;
-    }
+    private boolean closed;
 
     /** Pins first and reads the threshold afterwards. The other way round, GC could run in between. */
-    static StoreSnapshot pin(Engine engine, Buckets buckets, GcThreshold threshold) {
-        while (true) {
-            List<Bucket> listed = buckets.list();
-            Engine.View view = engine.snapshot();
-            if (buckets.list() == listed) {
-                return new StoreSnapshot(view, listed, threshold.get());
-            }
-            view.close();
-        }
+    StoreSnapshot(Front front, GcThreshold threshold) {
+        this.layers = front.pin();
+        this.gcThreshold = threshold.get();
     }
 
     @Override
@@ -43,34 +31,53 @@ final class StoreSnapshot implements Store.Snapshot {
     @Override
     public Version get(Key key, long asOf) {
         checkRetained(asOf);
-        return PointReads.asOf(view, buckets, key, asOf);
+        return layers().find(key, asOf);
     }
 
     @Override
     public Page read(Cursor cursor, Key end, Selection selection, PageLimits limits) {
         checkRetained(selection.from());
-        PageRequest request = new PageRequest(cursor, end, selection, limits);
-        if (!request.span().endsAfter(cursor.key())) {
+        if (!new Span(cursor.key(), end).endsAfter(cursor.key())) {
             return new Page(List.of(), null, 0);
         }
-        return request.isForeground() && limits.versions() <= buckets.size() * LOOKUPS_PER_BUCKET
-                ? HeadScan.read(view, buckets, request)
-                : MergeScan.read(view, buckets, request);
+        return PageScan.read(layers(), cursor, end, selection, limits);
     }
 
     @Override
     public void forEachSystem(Span span, BiConsumer<Key, byte[]> action) {
-        Engine.Bounds bounds = Rows.bounds(Rows.MAIN_SECTION, span);
-        try (Engine.Scanner rows = view.scan(Table.SYSTEM, bounds, Engine.Caching.BYPASS)) {
+        if (!span.endsAfter(span.start())) {
+            return;
+        }
+        NavigableMap<Key, byte @Nullable []> found = new TreeMap<>();
+        Engine.Bounds bounds = Rows.bounds(span);
+        try (Engine.Scanner rows = layers().stored().engine().scan(Table.SYSTEM, bounds, Engine.Caching.BYPASS)) {
             for (byte[] row = rows.seekAtOrAfter(bounds.start()); row != null; row = rows.next()) {
-                action.accept(Rows.key(row), Rows.rest(rows.value()));
+                found.put(Rows.key(row), Rows.rest(rows.value()));
             }
         }
+        layers.recent()
+                .reversed()
+                .forEach(table -> SystemChange.effectOf(table.system()).applyTo(found));
+        SystemChange.within(found, span).forEach((key, value) -> {
+            if (value != null) {
+                action.accept(key, value);
+            }
+        });
     }
 
     @Override
     public void close() {
-        view.close();
+        if (!closed) {
+            closed = true;
+            layers.close();
+        }
+    }
+
+    private Layers layers() {
+        if (closed) {
+            throw new IllegalStateException("The snapshot is closed.");
+        }
+        return layers;
     }
 
     private void checkRetained(long timestamp) {

@@ -3,7 +3,6 @@ package io.stillframe.storage;
 import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Loop;
 import java.nio.file.Path;
-import java.util.concurrent.Executor;
 
 /** Opens stores on disk. */
 public final class Stores {
@@ -12,15 +11,15 @@ public final class Stores {
     /**
      * Opens the store in the directory, creating it if there is none.
      *
-     * @param memoryBytes about how much to use for caches and write buffers; up to a quarter of it is on the heap
+     * @param memoryBytes about how much to use for caches and write buffers; up to half of it is on the heap
      * @param timers any loop, on which the store only schedules
-     * @param writer the thread that commits batches, on which GC also applies its steps
      */
-    public static Store open(Path directory, long memoryBytes, Environment environment, Loop timers, Executor writer) {
-        long cacheBytes = Math.min(memoryBytes, Runtime.getRuntime().maxMemory()) / 4;
-        Engine engine = RocksEngine.open(directory, memoryBytes - cacheBytes);
+    public static Store open(Path directory, long memoryBytes, Environment environment, Loop timers) {
+        long heapBytes = Math.min(memoryBytes, Runtime.getRuntime().maxMemory());
+        Engine engine = RocksEngine.open(directory, memoryBytes - heapBytes / 2);
         try {
-            return new MvccStore(engine, cacheBytes, new Background(environment, timers, writer));
+            SegmentFolder folder = new DiskFolder(directory.resolve("history"));
+            return new MvccStore(engine, folder, StoreSizes.within(heapBytes), new Background(environment, timers));
         } catch (RuntimeException e) {
             engine.close();
             throw e;

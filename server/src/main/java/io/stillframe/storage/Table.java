@@ -4,10 +4,7 @@ package io.stillframe.storage;
 enum Table {
     /** The callers' system rows, and the store's own bookkeeping. */
     SYSTEM,
+
     /** Each key's newest folded version, unless that is a delete. */
-    BASE,
-    /** Every version not yet folded, by time bucket and then by key. */
-    LOG,
-    /** For each key with a version not yet folded, where its newest one is. */
-    HEAD
+    BASE
 }

@@ -142,8 +142,8 @@ final class TestNode implements NodeDisk, NodeConfig.Listener, Environment {
     public void claim() {}
 
     @Override
-    public Store openStore(Environment environment, Loop timers, Executor writer) {
-        return data.open(environment, timers, writer);
+    public Store openStore(Environment environment, Loop timers) {
+        return data.open(environment, timers);
     }
 
     @Override

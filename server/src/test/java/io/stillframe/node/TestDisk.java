@@ -11,7 +11,6 @@ import io.stillframe.wal.WalOptions;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.concurrent.Executor;
 
 /** A node's disk in the simulator. */
 final class TestDisk implements NodeDisk {
@@ -61,8 +60,8 @@ final class TestDisk implements NodeDisk {
     }
 
     @Override
-    public Store openStore(Environment environment, Loop timers, Executor writer) {
-        store = data.open(environment, timers, writer);
+    public Store openStore(Environment environment, Loop timers) {
+        store = data.open(environment, timers);
         return store;
     }
 

@@ -43,7 +43,7 @@ final class TestNode implements RangeHostConfig.Listener {
         process = machine.start();
         Loop loop = process.newLoop("range");
         writer = process.newWorkers("writer", 1);
-        store = storeDisk.open(process, loop, writer);
+        store = storeDisk.open(process, loop);
         if (!founding.isEmpty()) {
             RangeHost.found(store, founding);
         }

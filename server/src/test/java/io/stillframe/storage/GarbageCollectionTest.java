@@ -164,7 +164,7 @@ class GarbageCollectionTest {
     }
 
     @Test
-    void bucketsStayFewWhileABackupHoldsDaysOfHistoryUnderAShortRetention() {
+    void runsStayFewWhileABackupHoldsDaysOfHistoryUnderAShortRetention() {
         try (TestStore subject = new TestStore(Kind.MEMORY)) {
             subject.store.setRetentionNanos(2 * SECOND);
             byte[] value = new byte[1000];
@@ -172,7 +172,7 @@ class GarbageCollectionTest {
                 subject.store.expectBackup();
                 subject.put(new Version(key(0), second * SECOND, value));
             }
-            assertThat(subject.buckets()).isLessThan(200);
+            assertThat(subject.runs()).isLessThan(200);
         }
     }
 

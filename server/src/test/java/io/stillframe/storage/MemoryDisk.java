@@ -3,32 +3,36 @@ package io.stillframe.storage;
 import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Loop;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
 /** Stands in for a store's directory. Its stores run the real logic, deterministically and without threads. */
 public final class MemoryDisk {
-    /** Small, so that entries are evicted in short tests too. */
-    private static final int CACHE_BYTES = 16 << 10;
+    /** Small, so that short tests too evict from the caches, fill tables and merge runs. */
+    private static final StoreSizes SIZES = new StoreSizes(16 << 10, 16 << 10, 32 << 10, 16 << 10, 256, 3);
+
+    private MemoryFolder folder = new MemoryFolder();
 
     private MemoryEngine engine = new MemoryEngine(MemoryEngine.State.EMPTY);
 
-    /** Opens a store on all that the last one committed. That one can no longer change the disk. */
-    public Store open(Environment environment, Loop timers, Executor writer) {
+    /** Opens a store on all that the last one stored. That one can no longer change the disk. */
+    public Store open(Environment environment, Loop timers) {
         engine = new MemoryEngine(engine.survivableStates().getLast());
-        return new MvccStore(engine, CACHE_BYTES, new Background(environment, timers, writer));
+        folder = folder.copy();
+        return new MvccStore(engine, folder, SIZES, new Background(environment, timers));
     }
 
     /** Loses a random number of the newest batches that were not flushed, and cuts the open store off. */
     public void crash(RandomGenerator random) {
         List<MemoryEngine.State> states = engine.survivableStates();
         engine = new MemoryEngine(states.get(random.nextInt(states.size())));
+        folder = folder.copy();
     }
 
     /** Another disk that holds what is durable on this one. */
     public MemoryDisk copy() {
         MemoryDisk copy = new MemoryDisk();
         copy.engine = new MemoryEngine(engine.survivableStates().getFirst());
+        copy.folder = folder.copy();
         return copy;
     }
 }

@@ -65,11 +65,6 @@ final class MemoryEngine implements Engine {
     }
 
     @Override
-    public long sequence() {
-        return current.sequence();
-    }
-
-    @Override
     public View live() {
         return new MemoryView(null);
     }
@@ -88,11 +83,8 @@ final class MemoryEngine implements Engine {
     public void compact(Table table, Bounds bounds) {}
 
     @Override
-    public long estimateBytes(Table table, List<Bounds> bounds) {
-        Treap root = current.roots()[table.ordinal()];
-        return bounds.stream()
-                .mapToLong(each -> Treap.bytesBetween(root, each.start(), each.end()))
-                .sum();
+    public long estimateBytes(Table table, Bounds bounds) {
+        return Treap.bytesBetween(current.roots()[table.ordinal()], bounds.start(), bounds.end());
     }
 
     @Override
@@ -147,12 +139,6 @@ final class MemoryEngine implements Engine {
         @Override
         public byte[] seekAtOrAfter(byte[] row) {
             return land(Treap.atOrAfter(root, Arrays.compareUnsigned(row, bounds.start()) < 0 ? bounds.start() : row));
-        }
-
-        @Override
-        public byte[] seekAtOrBefore(byte[] row) {
-            return land(Treap.lastBefore(
-                    root, Arrays.compareUnsigned(row, bounds.end()) < 0 ? Treap.successor(row) : bounds.end()));
         }
 
         @Override

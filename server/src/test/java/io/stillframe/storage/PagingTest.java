@@ -33,7 +33,7 @@ class PagingTest {
                     .mapToObj(number -> new Version(key(number), 2, null))
                     .toList());
 
-            for (PageLimits limits : List.of(new PageLimits(500, 10_000), new PageLimits(1 << 20, 1))) {
+            for (PageLimits limits : List.of(new PageLimits(500, 10_000), new PageLimits(32 << 10, 1))) {
                 List<Page> pages = subject.pages(Selection.stateAt(2), limits);
 
                 assertThat(pages).hasSizeGreaterThan(10).allMatch(page -> page.scannedBytes() > 0);

@@ -8,12 +8,14 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.TestStore.Kind;
 import java.io.BufferedReader;
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -88,7 +90,7 @@ class RocksFailureTest {
             long flushed = writeUntilKilled(directory, temporary);
 
             ManualRuntime runtime = new ManualRuntime();
-            try (Store store = Stores.open(directory, 8 << 20, runtime, runtime, runtime);
+            try (Store store = Stores.open(directory, 8 << 20, runtime, runtime);
                     Store.Snapshot snapshot = store.snapshot()) {
                 List<Long> applied = new ArrayList<>();
                 snapshot.forEachSystem(
@@ -104,7 +106,8 @@ class RocksFailureTest {
             }
         }
         try (Stream<Path> files = Files.walk(temporary)) {
-            assertThat(files.filter(Files::isRegularFile)).hasSize(1);
+            assertThat(files.filter(file -> file.getFileName().toString().startsWith("librocksdb")))
+                    .hasSize(1);
         }
     }
 
@@ -138,11 +141,9 @@ class RocksFailureTest {
         return subject;
     }
 
-    private static Path largestFile(Path directory) throws IOException {
-        try (Stream<Path> files = Files.list(directory)) {
-            return files.max(Comparator.comparingLong(file -> file.toFile().length()))
-                    .orElseThrow();
-        }
+    private static Path largestFile(Path directory) {
+        return Collections.max(TestStore.files(directory), Comparator.comparingLong(File::length))
+                .toPath();
     }
 
     /** Rewrites every key in each batch, with GC at work and write buffers so small that they flush by themselves. */
@@ -151,7 +152,7 @@ class RocksFailureTest {
 
         public static void main(String[] args) {
             ManualRuntime runtime = new ManualRuntime();
-            Store store = Stores.open(Path.of(args[0]), 8 << 20, runtime, runtime, runtime);
+            Store store = Stores.open(Path.of(args[0]), 8 << 20, runtime, runtime);
             long flushed = 0;
             // Printing fails once the test is gone.
             for (long timestamp = store.latest(key(0)).timestamp() + 1; !System.out.checkError(); timestamp++) {

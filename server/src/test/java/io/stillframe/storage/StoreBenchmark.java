@@ -38,8 +38,7 @@ public final class StoreBenchmark {
     private StoreBenchmark(Path directory, int keys, long memoryBytes) {
         this.directory = directory;
         this.keys = keys;
-        this.store =
-                Stores.open(directory, memoryBytes, runtime, runtime, task -> runtime.execute(() -> onWriter(task)));
+        this.store = Stores.open(directory, memoryBytes, runtime, runtime);
     }
 
     public static void main(String[] args) throws IOException, InterruptedException {
@@ -110,7 +109,7 @@ public final class StoreBenchmark {
     }
 
     private void evictFromPageCache() throws IOException, InterruptedException {
-        for (File file : directory.toFile().listFiles()) {
+        for (File file : TestStore.files(directory)) {
             new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0")
                     .start()
                     .waitFor();
@@ -172,7 +171,7 @@ public final class StoreBenchmark {
         awaitCompactions();
         double cpuSeconds = (system.getProcessCpuTime() - cpu) / 1e9;
         System.out.printf(
-                "%-28s %7.1f k/cpu-s %7.1f k/s %4.0f MB/s | read %6.1f wrote %5.0f disk %5d MB | %3d buckets | writer p50 %d p99 %d max %d us%n",
+                "%-28s %7.1f k/cpu-s %7.1f k/s %4.0f MB/s | read %6.1f wrote %5.0f disk %5d MB | %3d runs | writer p50 %d p99 %d max %d us%n",
                 name,
                 rows / cpuSeconds / 1e3,
                 rows / seconds / 1e3,
@@ -180,7 +179,7 @@ public final class StoreBenchmark {
                 (io("rchar") - read) / 1e6,
                 (io("wchar") - written) / 1e6,
                 TestStore.bytesOnDisk(directory) / 1_000_000,
-                ((MvccStore) store).bucketCount(),
+                ((MvccStore) store).runCount(),
                 writerMicros.getValueAtPercentile(50),
                 writerMicros.getValueAtPercentile(99),
                 writerMicros.getMaxValue());

@@ -67,7 +67,7 @@ class StoreModelTest {
                 }
             }
             subject.collectThrough(now);
-            assertThat(subject.buckets()).isZero();
+            assertThat(subject.runs()).isZero();
             checkPresent();
         }
 

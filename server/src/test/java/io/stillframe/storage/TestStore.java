@@ -58,7 +58,13 @@ final class TestStore implements AutoCloseable {
     }
 
     static long bytesOnDisk(Path directory) {
-        return Stream.of(directory.toFile().listFiles()).mapToLong(File::length).sum();
+        return files(directory).stream().mapToLong(File::length).sum();
+    }
+
+    static List<File> files(Path directory) {
+        return Stream.of(directory.toFile().listFiles())
+                .flatMap(file -> file.isDirectory() ? files(file.toPath()).stream() : Stream.of(file))
+                .toList();
     }
 
     static byte[] noise(RandomGenerator random, int length) {
@@ -68,9 +74,7 @@ final class TestStore implements AutoCloseable {
     }
 
     void open() {
-        store = directory == null
-                ? disk.open(runtime, runtime, runtime)
-                : Stores.open(directory, 32 << 20, runtime, runtime, runtime);
+        store = directory == null ? disk.open(runtime, runtime) : Stores.open(directory, 32 << 20, runtime, runtime);
     }
 
     /** Only the engine in memory can lose writes here. {@link RocksFailureTest} kills the other's process. */
@@ -105,8 +109,8 @@ final class TestStore implements AutoCloseable {
         return versions(pages(selection, EXPORT_PAGE));
     }
 
-    int buckets() {
-        return ((MvccStore) store).bucketCount();
+    int runs() {
+        return ((MvccStore) store).runCount();
     }
 
     @Override

@@ -27,16 +27,6 @@ record Treap(byte[] row, byte[] value, long priority, Treap left, Treap right, l
         return best;
     }
 
-    static Treap lastBefore(Treap root, byte[] row) {
-        Treap best = null;
-        for (Treap node = root; node != null; ) {
-            boolean qualifies = node.isBefore(row);
-            best = qualifies ? node : best;
-            node = qualifies ? node.right : node.left;
-        }
-        return best;
-    }
-
     static long bytesBetween(Treap root, byte[] start, byte[] end) {
         return bytesOf(before(from(root, start), end));
     }

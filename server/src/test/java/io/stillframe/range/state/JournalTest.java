@@ -25,8 +25,7 @@ class JournalTest {
 
     private final Simulator simulator = new Simulator(1);
     private final SimProcess process = simulator.newMachine("node").start();
-    private final Store store =
-            new MemoryDisk().open(process, process.newLoop("timers"), process.newWorkers("writer", 1));
+    private final Store store = new MemoryDisk().open(process, process.newLoop("timers"));
     private long timestamp;
 
     @Test

@@ -11,7 +11,6 @@ import io.stillframe.wal.Wal;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** All that one node keeps. */
@@ -86,8 +85,8 @@ final class SimDisk implements NodeDisk {
     }
 
     @Override
-    public Store openStore(Environment environment, Loop timers, Executor writer) {
-        store = data.open(environment, timers, writer);
+    public Store openStore(Environment environment, Loop timers) {
+        store = data.open(environment, timers);
         return WatchedStore.wrap(store, world);
     }
 

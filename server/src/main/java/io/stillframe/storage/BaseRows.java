@@ -1,0 +1,56 @@
+package io.stillframe.storage;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import org.jspecify.annotations.Nullable;
+
+/** The base's versions as a source. */
+final class BaseRows extends RowSource {
+    private final Engine.Scanner scanner;
+    private final Bytes row = new Bytes();
+
+    BaseRows(Engine.View view, Cursor start, Key end, Engine.Caching caching) {
+        Engine.Bounds bounds = Rows.bounds(new Span(start.key(), end));
+        scanner = view.scan(Table.BASE, bounds, caching);
+        try {
+            load(scanner.seekAtOrAfter(bounds.start()));
+            skipTo(start);
+        } catch (RuntimeException e) {
+            scanner.close();
+            throw e;
+        }
+    }
+
+    @Override
+    void next() {
+        load(scanner.next());
+    }
+
+    @Override
+    void skipTo(Cursor position) {
+        if (hasRow() && Row.compareKey(data(), at(), position.key()) < 0) {
+            load(scanner.seekAtOrAfter(Rows.of(position.key())));
+        }
+        if (isBehind(position)) {
+            next();
+        }
+    }
+
+    @Override
+    public void close() {
+        scanner.close();
+    }
+
+    private void load(byte @Nullable [] found) {
+        if (found == null) {
+            exhaust();
+            return;
+        }
+        Version version = Rows.fromBase(Rows.key(found), scanner.value());
+        row.truncate(0);
+        row.extend(Row.bytesOf(version));
+        Row.write(row.array(), 0, version);
+        land(row.array(), 0);
+    }
+}

@@ -1,0 +1,139 @@
+package io.stillframe.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The list of runs, and every change to what is stored. A change goes to the engine in one write, with the system rows
+ * and base rows that belong with it, after its segments are durable. So whichever write a crash goes back to, the store
+ * is whole, and a file that it does not list is garbage. Whoever holds the lock of {@link Maintenance} owns this.
+ */
+final class Catalog {
+    private final Engine engine;
+    private final Segments segments;
+    private final StoreSizes sizes;
+    private final GcThreshold threshold;
+    private final SegmentUse use = new SegmentUse();
+    private final Bytes fileBuffer = new Bytes();
+    private Stored stored;
+    private long nextRunId;
+    private long nextSegmentId;
+
+    Catalog(Engine engine, Segments segments, StoreSizes sizes, GcThreshold threshold) {
+        this.engine = engine;
+        this.segments = segments;
+        this.sizes = sizes;
+        this.threshold = threshold;
+        List<Run> runs = CatalogRows.read(engine.live(), segments);
+        Map<Long, Long> files = segments.folder().list();
+        runs.forEach(run -> run.slices().forEach(use::add));
+        nextRunId = runs.stream().mapToLong(Run::id).max().orElse(0) + 1;
+        nextSegmentId = files.keySet().stream().mapToLong(id -> id).max().orElse(0) + 1;
+        use.segments().forEach(segment -> checkLength(segment, files.remove(segment.id())));
+        files.keySet().forEach(segments.folder()::delete);
+        stored = new Stored(runs, engine.snapshot());
+    }
+
+    Stored stored() {
+        return stored;
+    }
+
+    SegmentUse use() {
+        return use;
+    }
+
+    long newRunId() {
+        return nextRunId++;
+    }
+
+    /** Only one is in use at a time. */
+    SegmentWriter newSegment() {
+        return new SegmentWriter(sizes, fileBuffer);
+    }
+
+    Slice finish(SegmentWriter writer) {
+        return writer.finish(nextSegmentId++, segments);
+    }
+
+    /** Only one is open at a time. */
+    Edit edit() {
+        return new Edit();
+    }
+
+    private static void checkLength(Segment segment, @Nullable Long length) {
+        if (length == null || length != segment.summary().fileBytes()) {
+            throw new DamagedStoreException("history segment " + segment.id() + " is missing or cut short", null);
+        }
+    }
+
+    /** Changes that are stored together. A run that is left without slices disappears. */
+    final class Edit {
+        private final Engine.Writes writes = engine.writes();
+        private final List<Run> runs = new ArrayList<>(stored.runs());
+        private final List<Slice> added = new ArrayList<>();
+        private final List<Slice> removed = new ArrayList<>();
+
+        Engine.Writes writes() {
+            return writes;
+        }
+
+        /** Makes an empty run at this place in the list, unless the run exists. */
+        void ensureRun(long id, Run.Origin origin, int index) {
+            if (runs.stream().noneMatch(run -> run.id() == id)) {
+                runs.add(index, Run.of(id, origin, List.of()));
+            }
+        }
+
+        void remove(long runId, Stretch stretch) {
+            replace(runId, stretch, List.of());
+        }
+
+        /** Takes the stretch out of the run, and puts the slices, which lie within it, in its place. */
+        void replace(long runId, Stretch stretch, List<Slice> slices) {
+            int index = IntStream.range(0, runs.size())
+                    .filter(i -> runs.get(i).id() == runId)
+                    .findFirst()
+                    .orElseThrow();
+            Run run = runs.get(index);
+            List<Slice> old = run.overlapping(stretch);
+            if (old.isEmpty() && slices.isEmpty()) {
+                return;
+            }
+            List<Slice> fresh = new ArrayList<>(slices);
+            if (!old.isEmpty() && Stretch.isBefore(old.getFirst().stretch().start(), stretch.start())) {
+                fresh.addFirst(old.getFirst().part(Stretch.ALL.upTo(stretch.start())));
+            }
+            if (!old.isEmpty()
+                    && Stretch.isBefore(stretch.end(), old.getLast().stretch().end())) {
+                fresh.addLast(old.getLast().part(Stretch.ALL.after(stretch.end())));
+            }
+            old.forEach(slice -> CatalogRows.deleteSlice(writes, slice));
+            fresh.forEach(slice -> CatalogRows.putSlice(writes, runId, slice));
+            removed.addAll(old);
+            added.addAll(fresh);
+            List<Slice> all = new ArrayList<>(run.slices());
+            int first = run.firstEndingAfter(stretch.start());
+            all.subList(first, first + old.size()).clear();
+            all.addAll(first, fresh);
+            runs.set(index, Run.of(runId, run.origin(), all));
+        }
+
+        /** Commits, and hands the new state to whoever shows it to readers, before the old one is let go. */
+        void commit(Consumer<Stored> publish) {
+            runs.removeIf(run -> run.slices().isEmpty());
+            CatalogRows.putRuns(writes, runs);
+            threshold.save(writes);
+            writes.commit();
+            Stored old = stored;
+            stored = new Stored(List.copyOf(runs), engine.snapshot());
+            publish.accept(stored);
+            old.unpin();
+            added.forEach(use::add);
+            use.remove(removed, old);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.stillframe.storage;
+
+import io.stillframe.protocol.Span;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns a frozen memory table into a run, and applies the clears and system rows that came with it. */
+final class Drain {
+    private final Catalog catalog;
+    private final LatestCache cache;
+
+    Drain(Catalog catalog, LatestCache cache) {
+        this.catalog = catalog;
+        this.cache = cache;
+    }
+
+    /** Also brings the cache up to date, which is safe while the table still stands in front of it. */
+    Catalog.Edit prepare(Recent table) {
+        cache.forget(table.clearedSpans());
+        List<Slice> slices = write(table.allRows());
+        Catalog.Edit edit = catalog.edit();
+        List<Run> older = catalog.stored().runs();
+        for (Span span : table.clearedSpans()) {
+            edit.writes().deleteRange(Table.BASE, Rows.bounds(span));
+            older.forEach(run -> edit.remove(run.id(), Stretch.of(span)));
+        }
+        long id = catalog.newRunId();
+        edit.ensureRun(id, table.origin(), older.size());
+        edit.replace(id, Stretch.ALL, slices);
+        writeSystem(SystemChange.effectOf(table.system()), edit.writes());
+        return edit;
+    }
+
+    private List<Slice> write(RowSource rows) {
+        List<Slice> slices = new ArrayList<>();
+        while (rows.hasRow()) {
+            SegmentWriter writer = catalog.newSegment();
+            while (rows.hasRow() && !writer.isFull()) {
+                take(rows, writer);
+            }
+            slices.add(catalog.finish(writer));
+        }
+        return slices;
+    }
+
+    private void take(RowSource rows, SegmentWriter writer) {
+        byte[] data = rows.data();
+        int at = rows.at();
+        writer.add(rows);
+        rows.next();
+        if (!rows.hasRow() || Row.compareKeys(data, at, rows.data(), rows.at()) != 0) {
+            cache.update(data, at);
+        }
+    }
+
+    private static void writeSystem(SystemChange.Effect effect, Engine.Writes writes) {
+        effect.cleared().forEach(span -> writes.deleteRange(Table.SYSTEM, Rows.bounds(span)));
+        effect.rows().forEach((key, value) -> {
+            if (value == null) {
+                writes.delete(Table.SYSTEM, Rows.of(key));
+            } else {
+                writes.put(Table.SYSTEM, Rows.of(key), value);
+            }
+        });
+    }
+}

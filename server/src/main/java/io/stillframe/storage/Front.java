@@ -1,0 +1,97 @@
+package io.stillframe.storage;
+
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Publishes the store's {@link Layers}. The writer adds batches at their new end, and {@link Maintenance} replaces
+ * their old end. Nothing that holds this lock waits for the disk, and readers never take it.
+ */
+final class Front {
+    private final long tableBytes;
+    private final FreezePolicy policy;
+    private final GcThreshold threshold;
+    private OpenTable open = new OpenTable(0);
+
+    /** The highest timestamp written since the store was opened. */
+    private long now;
+
+    private volatile Layers layers;
+
+    Front(Stored stored, long tableBytes, FreezePolicy policy, GcThreshold threshold) {
+        this.tableBytes = tableBytes;
+        this.policy = policy;
+        this.threshold = threshold;
+        this.layers = new Layers(open.present(), List.of(), stored);
+    }
+
+    /** Only the memory tables of these may be read. */
+    Layers layers() {
+        return layers;
+    }
+
+    /** The caller closes them. */
+    Layers pin() {
+        while (true) {
+            Layers present = layers;
+            if (present.stored().tryPin()) {
+                return present;
+            }
+            if (layers == present) {
+                throw new IllegalStateException("The store is closed.");
+            }
+        }
+    }
+
+    /** Returns whether it froze a table to make way for the batch. */
+    synchronized boolean commit(List<Change> changes, long newestTimestamp) {
+        boolean froze = makeWay(Math.max(now, newestTimestamp));
+        for (Change change : changes) {
+            switch (change) {
+                case Change.Put(Version version) -> open.put(version);
+                case Change.Clear(Span span) -> open.clear(span);
+                case Change.ToSystem toSystem -> open.change(toSystem);
+                case Change.RaiseThreshold(long raised) -> threshold.raise(raised);
+            }
+        }
+        layers = new Layers(open.present(), layers.frozen(), layers.stored());
+        return froze;
+    }
+
+    /** Ends the open table, if it holds anything and meets the condition. */
+    synchronized void freezeIf(Predicate<Recent> condition) {
+        if (!layers.open().isEmpty() && condition.test(layers.open())) {
+            freeze();
+        }
+    }
+
+    /** Replaces what is stored, which now includes this many of the oldest frozen tables. */
+    synchronized void install(Stored stored, int tablesDrained) {
+        List<Recent> frozen = layers.frozen();
+        layers = new Layers(layers.open(), List.copyOf(frozen.subList(0, frozen.size() - tablesDrained)), stored);
+    }
+
+    private boolean makeWay(long batchTime) {
+        boolean backup = policy.takeBackupHint();
+        boolean ends = open.isFull(tableBytes) || (open.hasRows() && policy.shouldFreeze(open, now, batchTime, backup));
+        if (ends) {
+            freeze();
+        }
+        if (backup || !open.hasRows()) {
+            long openedAt = open.hasRows() ? open.origin().openedAt() : batchTime;
+            open.setOrigin(new Run.Origin(openedAt, backup || open.origin().followsBackup()));
+        }
+        now = batchTime;
+        return ends;
+    }
+
+    private void freeze() {
+        List<Recent> frozen = Stream.concat(Stream.of(layers.open()), layers.frozen().stream())
+                .toList();
+        open = open.successor();
+        layers = new Layers(open.present(), frozen, layers.stored());
+    }
+}

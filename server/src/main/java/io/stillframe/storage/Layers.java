@@ -1,0 +1,63 @@
+package io.stillframe.storage;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One unchanging state of the store. From newest to oldest, it is the open memory table, the frozen ones, the runs and
+ * the base. Invariant: a key's later version is never in an older layer, so the first layer that has one answers.
+ *
+ * @param frozen newest first
+ */
+record Layers(Recent open, List<Recent> frozen, Stored stored) implements AutoCloseable {
+    /** Null if the memory tables do not decide it. */
+    @Nullable
+    Version findRecent(Key key, long hash, long asOf) {
+        Version version = open.find(key, hash, asOf);
+        for (int i = 0; version == null && i < frozen.size(); i++) {
+            version = frozen.get(i).find(key, hash, asOf);
+        }
+        return version;
+    }
+
+    Version find(Key key, long asOf) {
+        long hash = Row.hash(key);
+        Version recent = findRecent(key, hash, asOf);
+        return recent != null ? recent : stored.find(key, hash, asOf);
+    }
+
+    /** Every row that the selection needs, and perhaps others, from the cursor to {@code end}, which may be empty. */
+    RowSource rows(Cursor start, Key end, Selection selection, Engine.Caching caching) {
+        Stretch stretch = Stretch.of(new Span(start.key(), end)).after(start);
+        List<RowSource> sources = new ArrayList<>();
+        List<Span> cleared = new ArrayList<>();
+        for (Recent recent : recent()) {
+            recent.sources(stretch, selection).forEach(source -> sources.add(UnclearedRows.of(source, cleared)));
+            cleared.addAll(recent.clearedSpans());
+        }
+        for (Run run : stored.runs()) {
+            sources.add(UnclearedRows.of(new RunRows(run, stretch, selection), cleared));
+        }
+        if (selection.withBase()) {
+            // Last, because it alone must be closed if a later one fails to open.
+            sources.add(UnclearedRows.of(new BaseRows(stored.engine(), start, end, caching), cleared));
+        }
+        return new MergedRows(sources);
+    }
+
+    /** Newest first. */
+    List<Recent> recent() {
+        List<Recent> all = new ArrayList<>(frozen);
+        all.addFirst(open);
+        return all;
+    }
+
+    @Override
+    public void close() {
+        stored.unpin();
+    }
+}

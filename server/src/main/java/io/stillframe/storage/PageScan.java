@@ -1,0 +1,105 @@
+package io.stillframe.storage;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one page from the merged rows of all layers. Whether a version has been folded makes no difference: it is at or
+ * below the selection's start, where only a key's newest version counts.
+ */
+final class PageScan {
+    /** After this many unwanted versions of one key, it is cheaper to jump over the rest. */
+    private static final int STEPS_BEFORE_JUMP = 32;
+
+    /** A page that may hold more versions than this is bulk work, and must not evict what the foreground uses. */
+    private static final int FOREGROUND_VERSIONS_MAX = 1024;
+
+    private final Layers layers;
+    private final RowSource rows;
+    private final Selection selection;
+    private final PageLimits limits;
+    private final List<Version> versions = new ArrayList<>();
+    private long scannedBytes;
+
+    private PageScan(Layers layers, RowSource rows, Selection selection, PageLimits limits) {
+        this.layers = layers;
+        this.rows = rows;
+        this.selection = selection;
+        this.limits = limits;
+    }
+
+    static Page read(Layers layers, Cursor cursor, Key end, Selection selection, PageLimits limits) {
+        boolean foreground = selection.from() == selection.to() && limits.versions() <= FOREGROUND_VERSIONS_MAX;
+        Engine.Caching caching = foreground ? Engine.Caching.FILL : Engine.Caching.BYPASS;
+        try (RowSource rows = layers.rows(cursor, end, selection, caching)) {
+            PageScan scan = new PageScan(layers, rows, selection, limits);
+            Cursor resume = scan.readKeys();
+            return new Page(scan.versions, resume, scan.scannedBytes);
+        }
+    }
+
+    /** Returns where the next page starts. */
+    private @Nullable Cursor readKeys() {
+        while (rows.hasRow()) {
+            Key key = rows.key();
+            if (isFull()) {
+                return Cursor.at(key);
+            }
+            Cursor resume = readKey(key);
+            if (resume != null) {
+                return resume;
+            }
+        }
+        return null;
+    }
+
+    /** Returns a cursor if the page fills before the key's end. */
+    private @Nullable Cursor readKey(Key key) {
+        int countBefore = versions.size();
+        Version base = passThrough(key, selection.from(), selection.withBase());
+        if (base != null && base.isLive()) {
+            versions.add(base);
+        }
+        while (isAt(key, selection.to())) {
+            if (versions.size() > countBefore && isFull()) {
+                return new Cursor(key, versions.getLast().timestamp());
+            }
+            versions.add(rows.version(key));
+            step();
+        }
+        passThrough(key, Long.MAX_VALUE, false);
+        return null;
+    }
+
+    /** Moves past the key's versions at or before the bound, and returns the newest of them if that is wanted. */
+    private @Nullable Version passThrough(Key key, long bound, boolean wanted) {
+        Version newest = null;
+        for (int steps = 0; isAt(key, bound); steps++) {
+            if (steps == STEPS_BEFORE_JUMP || (steps > 1 && scannedBytes >= limits.scannedBytes())) {
+                rows.skipTo(new Cursor(key, bound));
+                return wanted ? layers.find(key, bound) : null;
+            }
+            newest = wanted ? rows.version(key) : null;
+            step();
+        }
+        return newest;
+    }
+
+    private boolean isAt(Key key, long bound) {
+        return rows.hasRow() && rows.timestamp() <= bound && Row.hasKey(rows.data(), rows.at(), key);
+    }
+
+    /** Each row is charged for its key, value and timestamp, whether or not it is returned. */
+    private void step() {
+        scannedBytes += rows.rowBytes() - Row.HEADER_BYTES + Long.BYTES;
+        rows.next();
+    }
+
+    /** Never true before something was read, so that every page advances. */
+    private boolean isFull() {
+        return scannedBytes > 0 && (scannedBytes >= limits.scannedBytes() || versions.size() >= limits.versions());
+    }
+}

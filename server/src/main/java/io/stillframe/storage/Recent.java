@@ -1,0 +1,94 @@
+package io.stillframe.storage;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a memory table held at the end of one batch, with the other changes that arrived beside its rows.
+ *
+ * @param oldest the lowest timestamp of any row
+ * @param newest the highest
+ */
+record Recent(
+        MemoryTable table,
+        int rows,
+        int lastAddress,
+        long oldest,
+        long newest,
+        List<Clear> clears,
+        @Nullable SystemChange system,
+        Run.Origin origin) {
+    private static final int SAMPLES_MAX = 1024;
+
+    /** Hides the span in all older layers, and in this table's rows up to the address. */
+    record Clear(Span span, int throughAddress) {}
+
+    boolean isEmpty() {
+        return rows == 0 && clears.isEmpty() && system == null;
+    }
+
+    /** The key's newest version at or before the timestamp, or null if only older layers can tell. */
+    @Nullable
+    Version find(Key key, long hash, long asOf) {
+        int address = asOf < oldest ? MemoryTable.NONE : table.find(key, hash, lastAddress, asOf);
+        for (int i = 0; i < clears.size(); i++) {
+            if (address <= clears.get(i).throughAddress()
+                    && clears.get(i).span().contains(key)) {
+                return Version.absent(key);
+            }
+        }
+        return address == MemoryTable.NONE
+                ? null
+                : Row.version(table.arena().data(address), Arena.offset(address), key);
+    }
+
+    boolean isCleared(int address) {
+        for (int i = 0; i < clears.size(); i++) {
+            if (address <= clears.get(i).throughAddress()
+                    && Row.isWithin(
+                            table.arena().data(address),
+                            Arena.offset(address),
+                            clears.get(i).span())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    List<Span> clearedSpans() {
+        return clears.stream().map(Clear::span).toList();
+    }
+
+    List<RowSource> sources(Stretch stretch, Selection selection) {
+        List<RowSource> sources = new ArrayList<>();
+        if (rows > 0 && selection.mayUse(oldest, newest)) {
+            for (int[] piece : table.sortedPieces(rows)) {
+                sources.add(new TableRows(this, piece, stretch, selection));
+            }
+        }
+        return sources;
+    }
+
+    /** One sorted source, which is faster to read to its end than the pieces. */
+    RowSource allRows() {
+        return new TableRows(this, table.sorted(rows), Stretch.ALL, Selection.EVERYTHING);
+    }
+
+    long estimateBytes(Span span) {
+        // An odd stride does not fall into step with writers that take turns.
+        int stride = (rows / SAMPLES_MAX) | 1;
+        long bytes = 0;
+        for (int row = 0; row < rows; row += stride) {
+            int address = table.address(row);
+            byte[] data = table.arena().data(address);
+            if (Row.isWithin(data, Arena.offset(address), span) && !isCleared(address)) {
+                bytes += Row.bytes(data, Arena.offset(address));
+            }
+        }
+        return bytes * stride;
+    }
+}

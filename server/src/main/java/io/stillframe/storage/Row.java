@@ -1,0 +1,100 @@
+package io.stillframe.storage;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import java.util.Arrays;
+
+/**
+ * One version as bytes, the same in memory tables and in segments, so that it moves between them without decoding: the
+ * key's length, the value's length or -1 for a delete, the timestamp, the key and the value.
+ */
+final class Row {
+    static final int HEADER_BYTES = 14;
+
+    private static final int VALUE_LENGTH_OFFSET = 2;
+    private static final int TIMESTAMP_OFFSET = 6;
+    private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+
+    private Row() {}
+
+    static int bytesOf(Version version) {
+        return HEADER_BYTES + version.logicalBytes();
+    }
+
+    static void write(byte[] data, int at, Version version) {
+        byte[] key = version.key().bytes();
+        byte[] value = version.value();
+        Fields.putChar(data, at, (char) key.length);
+        Fields.putInt(data, at + VALUE_LENGTH_OFFSET, value == null ? -1 : value.length);
+        Fields.putLong(data, at + TIMESTAMP_OFFSET, version.timestamp());
+        System.arraycopy(key, 0, data, at + HEADER_BYTES, key.length);
+        if (value != null) {
+            System.arraycopy(value, 0, data, at + HEADER_BYTES + key.length, value.length);
+        }
+    }
+
+    static int keyLength(byte[] data, int at) {
+        return Fields.getChar(data, at);
+    }
+
+    static long timestamp(byte[] data, int at) {
+        return Fields.getLong(data, at + TIMESTAMP_OFFSET);
+    }
+
+    static int bytes(byte[] data, int at) {
+        return HEADER_BYTES + keyLength(data, at) + Math.max(0, Fields.getInt(data, at + VALUE_LENGTH_OFFSET));
+    }
+
+    static Key key(byte[] data, int at) {
+        return Key.of(Arrays.copyOfRange(data, at + HEADER_BYTES, keyEnd(data, at)));
+    }
+
+    /** The row as a version, given its key. */
+    static Version version(byte[] data, int at, Key key) {
+        int length = Fields.getInt(data, at + VALUE_LENGTH_OFFSET);
+        int start = keyEnd(data, at);
+        return new Version(
+                key, timestamp(data, at), length < 0 ? null : Arrays.copyOfRange(data, start, start + length));
+    }
+
+    static boolean hasKey(byte[] data, int at, Key key) {
+        return Arrays.equals(data, at + HEADER_BYTES, keyEnd(data, at), key.bytes(), 0, key.length());
+    }
+
+    static int compareKey(byte[] data, int at, Key key) {
+        return Arrays.compareUnsigned(data, at + HEADER_BYTES, keyEnd(data, at), key.bytes(), 0, key.length());
+    }
+
+    static int compareKeys(byte[] data, int at, byte[] other, int otherAt) {
+        return Arrays.compareUnsigned(
+                data, at + HEADER_BYTES, keyEnd(data, at), other, otherAt + HEADER_BYTES, keyEnd(other, otherAt));
+    }
+
+    static boolean isAfter(byte[] data, int at, Cursor position) {
+        int byKey = compareKey(data, at, position.key());
+        return byKey != 0 ? byKey > 0 : timestamp(data, at) > position.afterTimestamp();
+    }
+
+    static boolean isWithin(byte[] data, int at, Span span) {
+        return compareKey(data, at, span.start()) >= 0
+                && (span.end().isEmpty() || compareKey(data, at, span.end()) < 0);
+    }
+
+    /** Segments' filters store this hash. {@link Key#hashCode} collides too often on binary keys. */
+    static long hash(Key key) {
+        return hash(key.bytes(), 0, key.length());
+    }
+
+    static long hashOfKey(byte[] data, int at) {
+        return hash(data, at + HEADER_BYTES, keyLength(data, at));
+    }
+
+    private static long hash(byte[] bytes, int start, int length) {
+        return Integer.toUnsignedLong(Fields.checksum(bytes, start, length)) * GOLDEN_RATIO;
+    }
+
+    private static int keyEnd(byte[] data, int at) {
+        return at + HEADER_BYTES + keyLength(data, at);
+    }
+}

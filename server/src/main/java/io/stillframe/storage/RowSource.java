@@ -1,0 +1,84 @@
+package io.stillframe.storage;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
+
+/** Rows in the order of key and then timestamp. A source starts at its first row, and only moves forwards. */
+abstract class RowSource implements AutoCloseable {
+    private static final int EXHAUSTED = -1;
+
+    private byte[] data = Rows.NOTHING;
+    private int at = EXHAUSTED;
+
+    abstract void next();
+
+    /** Moves to the first row after the position, unless it is beyond that already. */
+    abstract void skipTo(Cursor position);
+
+    /** A source whose present row is this one's, with its value. Until this is called, the value may not have been read. */
+    RowSource whole() {
+        return this;
+    }
+
+    @Override
+    public void close() {}
+
+    /** The present row as a version, given its key. */
+    final Version version(Key key) {
+        RowSource row = whole();
+        return Row.version(row.data, row.at, key);
+    }
+
+    final boolean hasRow() {
+        return at != EXHAUSTED;
+    }
+
+    /** The array that holds the present {@link Row} as far as its key, until the source moves. */
+    final byte[] data() {
+        return data;
+    }
+
+    final int at() {
+        return at;
+    }
+
+    final Key key() {
+        return Row.key(data, at);
+    }
+
+    final long timestamp() {
+        return Row.timestamp(data, at);
+    }
+
+    final int rowBytes() {
+        return Row.bytes(data, at);
+    }
+
+    /** The position just before the present row, or the very end if there is none. */
+    final Cursor position() {
+        return hasRow() ? new Cursor(key(), timestamp() - 1) : Stretch.END;
+    }
+
+    /** Whether a skip to the position would move this source. */
+    final boolean isBehind(Cursor position) {
+        return hasRow() && !Row.isAfter(data, at, position);
+    }
+
+    final boolean precedes(RowSource other) {
+        int byKey = Row.compareKeys(data, at, other.data, other.at);
+        return byKey != 0 ? byKey < 0 : timestamp() < other.timestamp();
+    }
+
+    final void land(byte[] rowData, int rowAt) {
+        data = rowData;
+        at = rowAt;
+    }
+
+    final void landOn(RowSource other) {
+        land(other.data, other.at);
+    }
+
+    final void exhaust() {
+        at = EXHAUSTED;
+    }
+}

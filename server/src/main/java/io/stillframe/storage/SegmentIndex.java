@@ -1,0 +1,172 @@
+package io.stillframe.storage;
+
+import io.stillframe.runtime.Invariants;
+
+/**
+ * Says which of a segment's blocks to read, if any. It is used just as it is stored:
+ *
+ * <pre>
+ * header   format, the number of blocks, the number of words in the filter
+ * filter   a Bloom filter of the keys, in which all of a key's bits share one word
+ * entries  one for each block, and one more for the end
+ * firsts   each block's first row, cut off after its key
+ * </pre>
+ */
+final class SegmentIndex {
+    private static final int FORMAT = 1;
+    private static final int BLOCKS_OFFSET = 4;
+    private static final int WORDS_OFFSET = 8;
+    private static final int HEADER_BYTES = 16;
+
+    private static final int FILE_OFFSET = 0;
+    private static final int ROWS_OFFSET = 4;
+    private static final int FIRST_OFFSET = 8;
+    private static final int CHECKSUM = 12;
+    private static final int OLDEST = 16;
+    private static final int NEWEST = 24;
+    private static final int ENTRY_BYTES = 32;
+
+    /** A read may try dozens of filters, so each must seldom be wrong: about once in 200. */
+    private static final int KEYS_PER_WORD = 4;
+
+    private static final int BITS_PER_KEY = 6;
+    private static final int BIT_NUMBER_BITS = 6;
+    private static final long REMIX = 0xbf58476d1ce4e5b9L;
+
+    private final byte[] bytes;
+    private final int blocks;
+    private final int words;
+    private final int entriesAt;
+    private final int firstsAt;
+
+    SegmentIndex(byte[] bytes) {
+        Invariants.check(Fields.getInt(bytes, 0) == FORMAT, "a segment has the format that goes with its store's");
+        this.bytes = bytes;
+        blocks = Fields.getInt(bytes, BLOCKS_OFFSET);
+        words = Fields.getInt(bytes, WORDS_OFFSET);
+        entriesAt = HEADER_BYTES + words * Long.BYTES;
+        firstsAt = entriesAt + (blocks + 1) * ENTRY_BYTES;
+    }
+
+    boolean mayHold(long hash) {
+        long bits = bitsOf(hash);
+        return (Fields.getLong(bytes, wordOf(hash, words)) & bits) == bits;
+    }
+
+    /** The last block that starts at or before the position, or -1. */
+    int blockOf(Cursor position) {
+        int count = 0;
+        for (int limit = blocks; count < limit; ) {
+            int middle = (count + limit) >>> 1;
+            if (Row.isAfter(bytes, firstRowAt(middle), position)) {
+                limit = middle;
+            } else {
+                count = middle + 1;
+            }
+        }
+        return count - 1;
+    }
+
+    /** The bytes of the blocks that start within the stretch. */
+    long bytesWithin(Stretch stretch) {
+        return (long) field(blockOf(stretch.end()) + 1, ROWS_OFFSET) - field(blockOf(stretch.start()) + 1, ROWS_OFFSET);
+    }
+
+    byte[] bytes() {
+        return bytes;
+    }
+
+    /** Where in {@link #bytes} the block's first row is, without its value. */
+    int firstRowAt(int block) {
+        return firstsAt + field(block, FIRST_OFFSET);
+    }
+
+    int fileOffset(int block) {
+        return field(block, FILE_OFFSET);
+    }
+
+    int rowBytes(int block) {
+        return field(block + 1, ROWS_OFFSET) - field(block, ROWS_OFFSET);
+    }
+
+    int checksum(int block) {
+        return field(block, CHECKSUM);
+    }
+
+    long oldest(int block) {
+        return Fields.getLong(bytes, entriesAt + block * ENTRY_BYTES + OLDEST);
+    }
+
+    long newest(int block) {
+        return Fields.getLong(bytes, entriesAt + block * ENTRY_BYTES + NEWEST);
+    }
+
+    private int field(int block, int offset) {
+        return Fields.getInt(bytes, entriesAt + block * ENTRY_BYTES + offset);
+    }
+
+    private static int wordOf(long hash, int words) {
+        return HEADER_BYTES + (int) (((hash >>> Integer.SIZE) * words) >>> Integer.SIZE) * Long.BYTES;
+    }
+
+    private static long bitsOf(long hash) {
+        long mixed = (hash ^ (hash >>> 29)) * REMIX;
+        long bits = 0;
+        for (int i = 1; i <= BITS_PER_KEY; i++) {
+            bits |= 1L << (mixed >>> (Long.SIZE - i * BIT_NUMBER_BITS));
+        }
+        return bits;
+    }
+
+    /** Collects a segment's keys and blocks as they are written. */
+    static final class Builder {
+        private final Bytes hashes = new Bytes();
+        private final Bytes entries = new Bytes();
+        private final Bytes firsts = new Bytes();
+        private int fileBytes;
+        private int rowBytes;
+
+        void addKey(long hash) {
+            if (hashes.size() == 0 || Fields.getLong(hashes.array(), hashes.size() - Long.BYTES) != hash) {
+                int at = hashes.extend(Long.BYTES);
+                Fields.putLong(hashes.array(), at, hash);
+            }
+        }
+
+        void addBlock(Bytes rows, int storedBytes, int checksum, long oldest, long newest) {
+            int entry = addEntry();
+            Fields.putInt(entries.array(), entry + CHECKSUM, checksum);
+            Fields.putLong(entries.array(), entry + OLDEST, oldest);
+            Fields.putLong(entries.array(), entry + NEWEST, newest);
+            firsts.append(rows.array(), 0, Row.HEADER_BYTES + Row.keyLength(rows.array(), 0));
+            fileBytes += storedBytes;
+            rowBytes += rows.size();
+        }
+
+        byte[] build() {
+            int blocks = addEntry() / ENTRY_BYTES;
+            int words = Math.ceilDiv(hashes.size() / Long.BYTES, KEYS_PER_WORD);
+            int entriesAt = HEADER_BYTES + words * Long.BYTES;
+            byte[] index = new byte[entriesAt + entries.size() + firsts.size()];
+            Fields.putInt(index, 0, FORMAT);
+            Fields.putInt(index, BLOCKS_OFFSET, blocks);
+            Fields.putInt(index, WORDS_OFFSET, words);
+            for (int at = 0; at < hashes.size(); at += Long.BYTES) {
+                long hash = Fields.getLong(hashes.array(), at);
+                int word = wordOf(hash, words);
+                Fields.putLong(index, word, Fields.getLong(index, word) | bitsOf(hash));
+            }
+            System.arraycopy(entries.array(), 0, index, entriesAt, entries.size());
+            System.arraycopy(firsts.array(), 0, index, entriesAt + entries.size(), firsts.size());
+            return index;
+        }
+
+        private int addEntry() {
+            int entry = entries.extend(ENTRY_BYTES);
+            Fields.putInt(entries.array(), entry + FILE_OFFSET, fileBytes);
+            Fields.putInt(entries.array(), entry + ROWS_OFFSET, rowBytes);
+            Fields.putInt(entries.array(), entry + FIRST_OFFSET, firsts.size());
+            return entry;
+        }
+    }
+}

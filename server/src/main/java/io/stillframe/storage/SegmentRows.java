@@ -1,0 +1,106 @@
+package io.stillframe.storage;
+
+/**
+ * A segment's rows within a stretch. Blocks that the selection has no use for are not read. Others are read only when
+ * needed, since the index has each block's first key: so passing a large value, which is alone in its block, is free.
+ */
+final class SegmentRows extends RowSource {
+    /** Reads start with one block, for the sake of short scans, and double up to this many bytes. */
+    private static final int READ_BYTES_MAX = 128 << 10;
+
+    private final SegmentIndex index;
+    private final BlockReader reader;
+    private final Selection selection;
+    private final Cursor end;
+    private final int lastBlock;
+    private int block;
+    private int offsetInBlock;
+    private boolean expanded;
+    private int bytesRead;
+
+    SegmentRows(Segment segment, Stretch stretch, Selection selection) {
+        this.index = segment.index();
+        this.reader = new BlockReader(segment, index);
+        this.selection = selection;
+        this.end = stretch.end();
+        this.lastBlock = index.blockOf(end);
+        load(Math.max(0, index.blockOf(stretch.start())));
+        stepTo(stretch.start());
+    }
+
+    @Override
+    void next() {
+        int following = offsetInBlock + rowBytes();
+        if (following < index.rowBytes(block)) {
+            offsetInBlock = following;
+            landWithinStretch(whole().data(), following);
+        } else {
+            load(block + 1);
+        }
+    }
+
+    @Override
+    void skipTo(Cursor position) {
+        if (isBehind(position)) {
+            int target = index.blockOf(position);
+            if (target > block) {
+                load(target);
+            }
+            stepTo(position);
+        }
+    }
+
+    @Override
+    RowSource whole() {
+        if (!expanded) {
+            if (!reader.hasFetched(block)) {
+                fetchAhead();
+            }
+            land(reader.rows(block), 0);
+            expanded = true;
+        }
+        return this;
+    }
+
+    private void stepTo(Cursor position) {
+        while (isBehind(position)) {
+            next();
+        }
+    }
+
+    private void load(int first) {
+        block = first;
+        while (block <= lastBlock && !isUseful(block)) {
+            block++;
+        }
+        if (block > lastBlock) {
+            exhaust();
+            return;
+        }
+        offsetInBlock = 0;
+        expanded = false;
+        landWithinStretch(index.bytes(), index.firstRowAt(block));
+    }
+
+    private void fetchAhead() {
+        int limit = index.fileOffset(block) + Math.min(bytesRead, READ_BYTES_MAX);
+        int endBlock = block + 1;
+        while (endBlock <= lastBlock && index.fileOffset(endBlock + 1) <= limit && isUseful(endBlock)) {
+            endBlock++;
+        }
+        reader.fetch(block, endBlock);
+        bytesRead += index.fileOffset(endBlock) - index.fileOffset(block);
+    }
+
+    private boolean isUseful(int candidate) {
+        return selection.mayUse(index.oldest(candidate), index.newest(candidate));
+    }
+
+    private void landWithinStretch(byte[] rows, int rowAt) {
+        if (block == lastBlock && Row.isAfter(rows, rowAt, end)) {
+            exhaust();
+        } else {
+            land(rows, rowAt);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.stillframe.storage;
+
+import io.stillframe.protocol.Span;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A source without the spans that were cleared after it was written. */
+final class UnclearedRows extends RowSource {
+    private final RowSource source;
+    private final List<Span> cleared;
+
+    private UnclearedRows(RowSource source, List<Span> cleared) {
+        this.source = source;
+        this.cleared = cleared;
+        settle();
+    }
+
+    static RowSource of(RowSource source, List<Span> cleared) {
+        return cleared.isEmpty() ? source : new UnclearedRows(source, List.copyOf(cleared));
+    }
+
+    @Override
+    void next() {
+        source.next();
+        settle();
+    }
+
+    @Override
+    void skipTo(Cursor position) {
+        source.skipTo(position);
+        settle();
+    }
+
+    @Override
+    RowSource whole() {
+        return source.whole();
+    }
+
+    @Override
+    public void close() {
+        source.close();
+    }
+
+    private void settle() {
+        for (Span span = hidingSpan(); span != null; span = hidingSpan()) {
+            source.skipTo(Stretch.of(span).end());
+        }
+        landOn(source);
+    }
+
+    private @Nullable Span hidingSpan() {
+        for (Span span : cleared) {
+            if (source.hasRow() && Row.isWithin(source.data(), source.at(), span)) {
+                return span;
+            }
+        }
+        return null;
+    }
+}

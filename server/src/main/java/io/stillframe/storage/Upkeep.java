@@ -1,0 +1,108 @@
+package io.stillframe.storage;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The merges and the fold in progress, and which of them goes next. No two use the same run. */
+final class Upkeep {
+    /** In a store this large, counting may be a disk read for each key, so a fold that is behind takes a sample. */
+    private static final long COLD_STORE_BYTES = 16L << 30;
+
+    private static final int SAMPLING_STRIDE = 32;
+
+    private final Catalog catalog;
+    private final StoreSizes sizes;
+    private final FreezePolicy policy;
+    private final GcThreshold threshold;
+    private final Consumer<Stored> publish;
+    private final AtomicLong collectedVersions = new AtomicLong();
+
+    /** The last one started goes first, so that a long merge does not let new runs pile up. */
+    private final Deque<Merge> merges = new ArrayDeque<>();
+
+    private @Nullable Fold fold;
+
+    Upkeep(Catalog catalog, StoreSizes sizes, FreezePolicy policy, GcThreshold threshold, Consumer<Stored> publish) {
+        this.catalog = catalog;
+        this.sizes = sizes;
+        this.policy = policy;
+        this.threshold = threshold;
+        this.publish = publish;
+    }
+
+    /** Any thread. */
+    long collectedVersions() {
+        return collectedVersions.get();
+    }
+
+    /** Returns whether there was anything to do. */
+    boolean step() {
+        boolean folded = foldStep();
+        boolean merged = mergeStep();
+        // Merges and folds leave segments sparse on their way, so repacking waits until they are done.
+        return folded || merged || commit(Merge.repack(catalog));
+    }
+
+    /** Whether work is arriving faster than it is done. */
+    boolean isBehind() {
+        return catalog.stored().runs().size() > 2 * sizes.runsWanted() || isFoldBehind();
+    }
+
+    boolean mergeStep() {
+        List<Run> inputs =
+                MergePolicy.choose(catalog.stored().runs(), this::isFree, sizes.runsWanted(), policy.widthNanos());
+        if (!inputs.isEmpty()) {
+            merges.push(new Merge(catalog, sizes, inputs));
+        }
+        if (merges.isEmpty()) {
+            return false;
+        }
+        if (!commit(merges.element().step())) {
+            merges.pop();
+        }
+        return true;
+    }
+
+    private boolean foldStep() {
+        if (fold == null) {
+            List<Run> inputs = foldable().takeWhile(this::isFree).toList();
+            if (inputs.isEmpty()) {
+                return false;
+            }
+            fold = new Fold(catalog, inputs);
+        }
+        Fold.Step step = fold.step(policy.storeBytes() > COLD_STORE_BYTES && isFoldBehind() ? SAMPLING_STRIDE : 1);
+        if (step == null) {
+            fold = null;
+        } else {
+            step.edit().commit(publish);
+            collectedVersions.addAndGet(step.dropped());
+        }
+        return true;
+    }
+
+    /** Whether more runs have become foldable since the present fold began. */
+    private boolean isFoldBehind() {
+        return foldable().anyMatch(this::isFree);
+    }
+
+    private Stream<Run> foldable() {
+        return catalog.stored().runs().stream().takeWhile(run -> run.newest() <= threshold.get());
+    }
+
+    private boolean isFree(Run run) {
+        return (fold == null || !fold.uses(run)) && merges.stream().noneMatch(merge -> merge.uses(run));
+    }
+
+    private boolean commit(Catalog.@Nullable Edit edit) {
+        if (edit != null) {
+            edit.commit(publish);
+        }
+        return edit != null;
+    }
+}
