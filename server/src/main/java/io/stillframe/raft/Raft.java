@@ -232,8 +232,10 @@ public final class Raft {
             doubtLeader();
             return;
         }
-        // A learner without data may be a returning member whose earlier log is gone.
-        boolean mayHaveLostLog = !host.hasData() && !host.appliedMembership().isVoter(host.self());
+        // A learner without a log may be a returning member whose earlier log is gone. One that has a log must vote,
+        // even while it is copied again: it may have been promoted without hearing of it.
+        boolean mayHaveLostLog =
+                log.lastIndex() == 0 && !host.appliedMembership().isVoter(host.self());
         if (!promises.mayVote() || mayHaveLostLog || winsTieWith(from, request)) {
             return;
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.protocol.Response;
+import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.sim.SimFolder;
 import io.stillframe.storage.MemoryDisk;
 import java.time.Duration;
@@ -32,6 +33,21 @@ class LeaseTest {
 
         boolean revived =
                 cluster.simulator.runUntil(() -> cluster.holdsLease(cluster.node(1), "k"), Duration.ofSeconds(5));
+        assertThat(revived).isFalse();
+    }
+
+    @Test
+    void aLeaseIsNotRevivedWhenAPartitionHeals() {
+        cluster.put("k", "old");
+        cluster.cutOff(1);
+        cluster.put("k", "new");
+        cluster.heal();
+        // Heartbeats get through first, so node 1 is given new promises before it hears of the new term.
+        cluster.lose((to, message) -> to == 1 && message instanceof PeerMessage.ForRange);
+
+        boolean revived =
+                cluster.simulator.runUntil(() -> cluster.holdsLease(cluster.node(1), "k"), Duration.ofSeconds(5));
+
         assertThat(revived).isFalse();
     }
 

@@ -8,12 +8,14 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Version;
+import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.storage.Cursor;
 import io.stillframe.storage.Page;
 import io.stillframe.storage.PageLimits;
 import io.stillframe.storage.Selection;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class SealTest {
@@ -77,6 +79,38 @@ class SealTest {
     }
 
     @Test
+    void aMergedRangeWritesAboveItsRightHalfEvenIfItsLeadersClockIsBehind() {
+        cluster.change("", cluster.splitAt("m"));
+        cluster.moveLease("z", 2);
+        cluster.stopSharingClocks();
+        cluster.node(2)
+                .ranges
+                .observe(cluster.node(2).ranges.now() + Duration.ofSeconds(5).toNanos());
+        long before = cluster.put("z", "before");
+        cluster.change("", new RangeChange.Merge(Key.of("m")));
+
+        assertThat(cluster.put("z", "after")).isGreaterThan(before);
+    }
+
+    @Test
+    void aFrozenReplicaThatMissedTheMergeIsNotSealedByALaterElection() {
+        cluster.change("", cluster.splitAt("m"));
+        cluster.put("z", "before");
+        // Nodes 2 and 3 so keep their right halves, which are a majority of that range.
+        cluster.node(2).holdWriter();
+        cluster.lose((to, message) -> to == 3 && message instanceof PeerMessage.ForRaft raft && raft.rangeId() == 2);
+        cluster.change("", new RangeChange.Merge(Key.of("m")));
+        long timestamp = cluster.put("z", "after");
+        // A read makes a follower look for its leader.
+        cluster.send(cluster.node(3), TestCluster.latest("z"));
+        cluster.await(
+                "an election", () -> cluster.node(3).ranges.route(Key.of("z")).leader() > 1);
+        cluster.run(100);
+
+        assertThatThrownBy(() -> firstPage(3, "m", timestamp)).hasMessageContaining("no sealed replica");
+    }
+
+    @Test
     void aMergeIsGivenUpAndTheRangeThawedIfAReplicaMissesTheFreeze() {
         cluster.change("", cluster.splitAt("m"));
         cluster.put("z", "1");
@@ -95,6 +129,19 @@ class SealTest {
         cluster.run(2000);
 
         assertThat(cluster.export(cluster.node(2), "", timestamp)).hasSize(1);
+    }
+
+    @Test
+    void aReadThatWaitedWhileItsReplicaLostItsKeysIsRedirected() {
+        long timestamp = cluster.put("k", "v");
+        cluster.run(100);
+        cluster.cutOff(2);
+        TestNode node = cluster.node(2);
+        node.process.stall("read", Duration.ofSeconds(1).toNanos());
+        CompletableFuture<Response> read = cluster.send(node, new Request.Get(List.of(Key.of("k")), timestamp));
+        node.ranges.discardData(2);
+
+        assertThat(cluster.await(read)).isInstanceOf(Response.Redirect.class);
     }
 
     @Test

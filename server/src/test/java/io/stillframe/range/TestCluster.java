@@ -2,6 +2,7 @@ package io.stillframe.range;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Request;
@@ -11,6 +12,9 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import io.stillframe.range.peer.PeerCodec;
+import io.stillframe.range.peer.PeerFrame;
+import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.sim.Simulator;
 import io.stillframe.storage.Cursor;
 import io.stillframe.storage.Page;
@@ -23,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 
 /** Five simulated nodes, with one range on the first three, for stories about the range layer. */
@@ -34,6 +39,8 @@ final class TestCluster {
 
     private final List<TestNode> nodes = new ArrayList<>();
     private final Set<Integer> cutOff = new HashSet<>();
+    private BiPredicate<Integer, PeerMessage> lost = (_, _) -> false;
+    private boolean framesCarryClocks = true;
     private long sequence;
     private long nextRangeId = 3;
 
@@ -49,8 +56,37 @@ final class TestCluster {
 
     private void deliver(int from, int to, byte[] frame) {
         if (!cutOff.contains(from) && !cutOff.contains(to)) {
-            simulator.after(ONE_WAY_NANOS, () -> node(to).ranges.receive(frame));
+            simulator.after(ONE_WAY_NANOS, () -> node(to).ranges.receive(filter(to, frame)));
         }
+    }
+
+    private byte[] filter(int to, byte[] bytes) {
+        PeerFrame sent = PeerCodec.read(bytes);
+        List<PeerMessage> kept = sent.messages().stream()
+                .filter(message -> !lost.test(to, message))
+                .toList();
+        ByteWriter out = new ByteWriter(bytes.length);
+        PeerCodec.write(
+                out,
+                new PeerFrame(
+                        sent.from(),
+                        sent.incarnation(),
+                        framesCarryClocks ? sent.clock() : 0,
+                        sent.logPosition(),
+                        sent.sentBytes(),
+                        sent.receivedBytes(),
+                        kept));
+        return out.toBytes();
+    }
+
+    /** Until {@link #heal()}, loses the messages that this picks, given their receiver. */
+    void lose(BiPredicate<Integer, PeerMessage> which) {
+        lost = which;
+    }
+
+    /** Lets nodes' clocks drift apart, for a rule that must hold without their being close. */
+    void stopSharingClocks() {
+        framesCarryClocks = false;
     }
 
     TestNode node(int id) {
@@ -63,6 +99,7 @@ final class TestCluster {
 
     void heal() {
         cutOff.clear();
+        lost = (_, _) -> false;
     }
 
     void restart(int id) {

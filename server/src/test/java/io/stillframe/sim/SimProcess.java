@@ -96,7 +96,12 @@ public final class SimProcess implements Environment {
 
     /** Holds up one loop or one pool of workers, while the others go on. */
     public void stallSomeThread(long nanos) {
-        stalledUntilNanos.put(simulator.pick(List.copyOf(stalledUntilNanos.keySet())), simulator.nowNanos() + nanos);
+        stall(simulator.pick(List.copyOf(stalledUntilNanos.keySet())), nanos);
+    }
+
+    /** Holds up the loop or the pool of workers that has this name. */
+    public void stall(String name, long nanos) {
+        stalledUntilNanos.put(name, simulator.nowNanos() + nanos);
     }
 
     /** Ends the process. The system closes its connections, and keeps what it wrote. */
