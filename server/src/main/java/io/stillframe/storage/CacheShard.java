@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  * appended again. Lookups take no lock: they copy, and then check that nothing changed meanwhile.
  */
 final class CacheShard {
-    /** The index is made of sets, each the size of a cache line: a count of changes to its keys, then seven slots. */
+    /** The index is made of sets, each eight slots, the size of a cache line. */
     private static final int SET_LONGS = 8;
 
-    private static final int RING_BYTES_PER_SET = 768;
+    private static final int RING_BYTES_PER_SET = 1024;
 
     /** A slot is a 16-bit tag from the key's hash, and the entry's position in units of its alignment. */
     private static final int POSITION_BITS = 48;
@@ -45,7 +45,9 @@ final class CacheShard {
     private long oldest = ALIGNMENT;
 
     private long tail = ALIGNMENT;
-    private long clears;
+
+    /** Written under the lock. */
+    private volatile long changes;
 
     CacheShard(int bytes) {
         sets = Math.max(1, bytes / (RING_BYTES_PER_SET + SET_LONGS * Long.BYTES));
@@ -76,14 +78,9 @@ final class CacheShard {
         return null;
     }
 
-    /** A number that differs after any change to the key. Changes to a few other keys move it too. */
-    long ticket(long hash) {
-        long stamp = lock.readLock();
-        try {
-            return index[set(hash)] + clears;
-        } finally {
-            lock.unlockRead(stamp);
-        }
+    /** A number that differs after any change to the key. Changes to the shard's other keys move it too. */
+    long ticket() {
+        return changes;
     }
 
     /** Adds a version that was read after the ticket was taken, unless it may have been overtaken since. */
@@ -93,7 +90,7 @@ final class CacheShard {
             return;
         }
         try {
-            if (index[set(hash)] + clears == ticket && find(version.key(), hash) == NOT_FOUND) {
+            if (changes == ticket && find(version.key(), hash) == NOT_FOUND) {
                 append(oldestSlot(hash), version, hash);
             }
         } finally {
@@ -105,7 +102,10 @@ final class CacheShard {
     void update(byte[] data, int at, long hash) {
         long stamp = lock.writeLock();
         try {
-            index[set(hash)]++;
+            changes = changes + 1;
+            if (tail == oldest) {
+                return;
+            }
             Key key = Row.key(data, at);
             int slot = find(key, hash);
             if (slot == NOT_FOUND) {
@@ -127,9 +127,9 @@ final class CacheShard {
     void forget(List<Span> spans) {
         long stamp = lock.writeLock();
         try {
-            clears++;
+            changes = changes + 1;
             for (int slot = 0; slot < index.length; slot++) {
-                if (slot % SET_LONGS != 0 && position(slot) >= oldest && isWithinAny(slot, spans)) {
+                if (position(slot) >= oldest && isWithinAny(slot, spans)) {
                     index[slot] = 0;
                 }
             }
@@ -159,7 +159,7 @@ final class CacheShard {
     /** Safe without the lock, though the answer then counts only once the stamp is validated. */
     private int find(Key key, long hash) {
         int set = set(hash);
-        for (int slot = set + 1; slot < set + SET_LONGS; slot++) {
+        for (int slot = set; slot < set + SET_LONGS; slot++) {
             if (index[slot] >>> POSITION_BITS == tag(hash) && position(slot) >= oldest && holds(slot, key)) {
                 return slot;
             }
@@ -219,7 +219,7 @@ final class CacheShard {
 
     private int oldestSlot(long hash) {
         int set = set(hash);
-        int best = set + 1;
+        int best = set;
         for (int slot = best + 1; slot < set + SET_LONGS; slot++) {
             if (position(slot) < position(best)) {
                 best = slot;

@@ -29,7 +29,7 @@ final class LatestCache {
 
     /** Taken before reading what is stored. If it is the same afterwards, the key was not updated in between. */
     long ticket(long hash) {
-        return shard(hash).ticket(hash);
+        return shard(hash).ticket();
     }
 
     void fill(Version version, long hash, long ticket) {

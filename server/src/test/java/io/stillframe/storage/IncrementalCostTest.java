@@ -87,6 +87,12 @@ class IncrementalCostTest {
     }
 
     private void assertCheap(long from, long to) {
+        assertCheapAsItIs(from, to);
+        subject.store.flush();
+        assertCheapAsItIs(from, to);
+    }
+
+    private void assertCheapAsItIs(long from, long to) {
         List<Page> full = subject.pages(Selection.stateAt(from), TestStore.EXPORT_PAGE);
         List<Page> incremental = subject.pages(Selection.changes(from, to), TestStore.EXPORT_PAGE);
 

@@ -28,6 +28,10 @@ public final class MemoryDisk {
         folder = folder.copy();
     }
 
+    long segmentBytesWritten() {
+        return folder.bytesWritten();
+    }
+
     /** Another disk that holds what is durable on this one. */
     public MemoryDisk copy() {
         MemoryDisk copy = new MemoryDisk();

@@ -5,10 +5,17 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Segments in memory. Every write is durable at once, as {@link SegmentFolder} promises. */
 final class MemoryFolder implements SegmentFolder {
     private final Map<Long, byte[]> files = new ConcurrentHashMap<>();
+
+    private final AtomicLong bytesWritten = new AtomicLong();
+
+    long bytesWritten() {
+        return bytesWritten.get();
+    }
 
     MemoryFolder copy() {
         MemoryFolder copy = new MemoryFolder();
@@ -18,6 +25,7 @@ final class MemoryFolder implements SegmentFolder {
 
     @Override
     public void write(long id, byte[] bytes, int length) {
+        bytesWritten.addAndGet(length);
         Invariants.check(files.put(id, Arrays.copyOf(bytes, length)) == null, "a segment is written once");
     }
 

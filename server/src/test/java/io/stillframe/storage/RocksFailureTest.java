@@ -14,6 +14,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,13 +24,16 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksFailureTest {
     private static final int KEYS = 2000;
 
-    @Test
-    void aDamagedBlockFailsReadsAndStopsGcInsteadOfLookingEmpty() throws IOException {
-        try (TestStore subject = loadedAndClosed()) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDamagedBlockFailsReadsAndStopsGcInsteadOfLookingEmpty(boolean folded) throws IOException {
+        try (TestStore subject = loadedAndClosed(folded)) {
             try (RandomAccessFile file =
                     new RandomAccessFile(largestFile(subject.directory).toFile(), "rw")) {
                 file.seek(file.length() / 2);
@@ -43,13 +47,15 @@ class RocksFailureTest {
                                             subject.store.latest(key(number)).isLive())
                                     .isTrue()))
                     .isInstanceOf(DamagedStoreException.class);
-            assertThatThrownBy(() -> subject.collectThrough(1)).hasCauseInstanceOf(DamagedStoreException.class);
+            subject.put(everyKey(2));
+            assertThatThrownBy(() -> subject.collectThrough(2)).hasCauseInstanceOf(DamagedStoreException.class);
         }
     }
 
-    @Test
-    void aMissingTableFileIsDamage() throws IOException {
-        try (TestStore subject = loadedAndClosed()) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMissingFileIsDamage(boolean folded) throws IOException {
+        try (TestStore subject = loadedAndClosed(folded)) {
             Files.delete(largestFile(subject.directory));
 
             assertThatThrownBy(subject::open).isInstanceOf(DamagedStoreException.class);
@@ -58,12 +64,32 @@ class RocksFailureTest {
 
     @Test
     void aLostIndexIsDamageAndTheTablesAreLeftAlone() throws IOException {
-        try (TestStore subject = loadedAndClosed()) {
+        try (TestStore subject = loadedAndClosed(true)) {
             Path table = largestFile(subject.directory);
             Files.delete(subject.directory.resolve("CURRENT"));
 
             assertThatThrownBy(subject::open).isInstanceOf(DamagedStoreException.class);
             assertThat(table).exists();
+        }
+    }
+
+    @Test
+    void segmentsWhoseTablesAreAllGoneAreDamageAndAreLeftAlone() {
+        try (TestStore subject = loadedAndClosed(false)) {
+            Path segment = largestFile(subject.directory);
+            Stream.of(subject.directory.toFile().listFiles(File::isFile)).forEach(File::delete);
+            assertThatThrownBy(subject::open).isInstanceOf(DamagedStoreException.class);
+            assertThat(segment).exists();
+        }
+    }
+
+    @Test
+    void aSegmentThatACrashLeftHalfWrittenIsDeleted() throws IOException {
+        try (TestStore subject = loadedAndClosed(false)) {
+            Path leftover = Files.write(subject.directory.resolve("history/000000000099.seg"), new byte[10]);
+            subject.open();
+            assertThat(leftover).doesNotExist();
+            assertThat(subject.read(Selection.stateAt(1))).hasSize(KEYS);
         }
     }
 
@@ -76,7 +102,7 @@ class RocksFailureTest {
 
     @Test
     void aClosedStoreRefusesCallsInsteadOfCrashingTheProcess() {
-        try (TestStore subject = loadedAndClosed()) {
+        try (TestStore subject = loadedAndClosed(true)) {
             assertThatThrownBy(() -> subject.store.latest(key(0))).hasMessageContaining("closed");
             assertThatThrownBy(subject.store::snapshot).hasMessageContaining("closed");
             assertThatThrownBy(subject.store::flush).hasMessageContaining("closed");
@@ -130,12 +156,19 @@ class RocksFailureTest {
         }
     }
 
-    private static TestStore loadedAndClosed() {
-        SplittableRandom random = new SplittableRandom(1);
+    private static List<Version> everyKey(long timestamp) {
+        SplittableRandom random = new SplittableRandom(timestamp);
+        return IntStream.range(0, KEYS)
+                .mapToObj(number -> new Version(key(number), timestamp, TestStore.noise(random, 500)))
+                .toList();
+    }
+
+    /** The data is in a table of the base if it is folded, and otherwise in a segment. */
+    private static TestStore loadedAndClosed(boolean folded) {
         TestStore subject = new TestStore(Kind.ROCKS);
-        subject.put(IntStream.range(0, KEYS)
-                .mapToObj(number -> new Version(key(number), 1, TestStore.noise(random, 500)))
-                .toList());
+        subject.put(everyKey(1));
+        subject.collectThrough(folded ? 1 : 0);
+        subject.runtime.runFor(Duration.ofSeconds(10));
         subject.store.flush();
         subject.store.close();
         return subject;

@@ -19,13 +19,15 @@ import org.HdrHistogram.Histogram;
 
 /**
  * Measures one store on Linux, from one thread. Rates are per second of the whole process's CPU, so they include
- * flushes and compactions. Arguments: an empty directory, the number of keys, and the store's memory in MiB.
+ * flushes and compactions. Arguments: an empty directory, the number of keys, and the store's memory in MiB. The system
+ * property {@code valueBytes} sets the size of a value.
  */
 public final class StoreBenchmark {
-    private static final int VALUE_BYTES = 256;
+    private static final int VALUE_BYTES = Integer.getInteger("valueBytes", 256);
     private static final int ROW_BYTES = 24 + VALUE_BYTES;
     private static final long WRITE_GAP_NANOS = 10_000;
-    private static final int READS = 200_000;
+    private static final int READS = Math.min(1_000_000, (1 << 30) / ROW_BYTES);
+    private static final int BATCH_ROWS_MAX = Math.max(1, (512 << 10) / ROW_BYTES);
 
     private final ManualRuntime runtime = new ManualRuntime();
     private final SplittableRandom random = new SplittableRandom(1);
@@ -116,7 +118,8 @@ public final class StoreBenchmark {
         }
     }
 
-    private long write(int count, int batchSize, LongSupplier keyNumbers) {
+    private long write(int count, int rowsWanted, LongSupplier keyNumbers) {
+        int batchSize = Math.min(rowsWanted, BATCH_ROWS_MAX);
         for (int done = 0; done < count; done += batchSize) {
             Store.Batch batch = store.batch();
             for (int i = 0; i < batchSize; i++) {

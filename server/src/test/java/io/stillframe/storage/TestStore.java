@@ -109,6 +109,10 @@ final class TestStore implements AutoCloseable {
         return versions(pages(selection, EXPORT_PAGE));
     }
 
+    long segmentBytesWritten() {
+        return disk.segmentBytesWritten();
+    }
+
     int runs() {
         return ((MvccStore) store).runCount();
     }

@@ -33,6 +33,9 @@ public sealed interface Command {
     default byte[] encode() {
         ByteWriter out = new ByteWriter(400);
         switch (this) {
+            case Client(Request.Load load) -> {
+                return PackedLoads.pack(6, load);
+            }
             case Client(Request request) -> Codec.writeRequest(out.writeByte(1), request);
             case SetRows(List<Version> rows) -> out.writeByte(2).writeList(rows, ByteWriter::writeVersion);
             case Split split ->
@@ -54,6 +57,7 @@ public sealed interface Command {
             case 3 -> new Split(in.readKey(), in.readVarint(), in.readBoolean());
             case 4 -> new TakeRole(MergeRole.read(in));
             case 5 -> new Merge(in.readVarint(), in.readVarint());
+            case 6 -> new Client(PackedLoads.unpack(in));
             default -> throw ByteReader.malformed("unknown command");
         };
     }

@@ -1,0 +1,22 @@
+package io.stillframe.range.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Version;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PackedLoadsTest {
+    @Test
+    void aLoadShrinksInTheLogButNeverSoFarThatABatchOfEntriesIsHuge() {
+        List<Version> rows = IntStream.range(100, 200)
+                .mapToObj(number -> new Version(Key.of("key" + number), 1, number == 150 ? null : new byte[10_000]))
+                .toList();
+        Command load = new Command.Client(new Request.Load(7, rows));
+        assertThat(load.encode().length).isBetween(120_000, 130_000);
+        assertThat(Command.decode(load.encode())).isEqualTo(load);
+    }
+}
