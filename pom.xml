@@ -86,6 +86,7 @@
           <version>3.5.4</version>
           <configuration>
             <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <redirectTestOutputToFile>true</redirectTestOutputToFile>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <environmentVariables>
               <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
@@ -120,11 +121,25 @@
         <module>bench/peers</module>
       </modules>
     </profile>
+    <!-- The launcher builds from a copy that leaves the examples out. -->
+    <profile>
+      <id>examples</id>
+      <activation>
+        <file>
+          <exists>examples/pom.xml</exists>
+        </file>
+      </activation>
+      <modules>
+        <module>examples</module>
+      </modules>
+    </profile>
     <!-- Error Prone on all code, NullAway on the source. Warnings fail the build. -->
     <profile>
       <id>lint</id>
       <modules>
         <module>bench/peers</module>
+      </modules>
+    </profile>
       </modules>
       <build>
         <plugins>

@@ -8,6 +8,11 @@
   </parent>
   <artifactId>stillframe-server</artifactId>
 
+  <properties>
+    <!-- Test classes run side by side, one for every four cores. -->
+    <forkCount>0.25C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.stillframe</groupId>

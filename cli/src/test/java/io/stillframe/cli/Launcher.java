@@ -25,15 +25,21 @@ public final class Launcher {
 
     private static final Duration PATIENCE = Duration.ofMinutes(5);
 
+    private final Path program;
     private final Path workingDir;
     private final Map<String, String> environment;
 
     /** What a command did. */
     public record Outcome(int status, String out, String err) {
-        /** The one JSON document on standard output, of a command that must have succeeded. */
-        public JsonNode json() {
+        /** Standard output, of a command that must have succeeded. */
+        public String output() {
             assertThat(status).as(err).isZero();
-            return parse(out);
+            return out;
+        }
+
+        /** The one JSON document that is its output. */
+        public JsonNode json() {
+            return parse(output());
         }
     }
 
@@ -53,8 +59,18 @@ public final class Launcher {
     }
 
     public Launcher(Path workingDir, Map<String, String> environment) {
+        this(CHECKOUT.resolve("bin/stillframe"), workingDir, environment);
+    }
+
+    private Launcher(Path program, Path workingDir, Map<String, String> environment) {
+        this.program = program;
         this.workingDir = workingDir;
         this.environment = environment;
+    }
+
+    /** Runs another program, in the same directory and environment. */
+    public Launcher of(Path otherProgram) {
+        return new Launcher(otherProgram, workingDir, environment);
     }
 
     public Outcome run(Object... args) {
@@ -69,8 +85,7 @@ public final class Launcher {
     }
 
     public Running start(Object... args) {
-        ProcessBuilder builder = new ProcessBuilder(
-                        CHECKOUT.resolve("bin/stillframe").toString())
+        ProcessBuilder builder = new ProcessBuilder(program.toString())
                 .directory(workingDir.toFile())
                 .redirectInput(new File("/dev/null"));
         List.of(args).forEach(arg -> builder.command().add(arg.toString()));

@@ -38,6 +38,11 @@ public final class ProcessCluster implements AutoCloseable {
         return cluster;
     }
 
+    /** A port for another server that a test starts. */
+    public static int freePort() throws IOException {
+        return LocalPorts.freeBasePort(1);
+    }
+
     /** Starts the nodes that are not running. */
     public void startStopped(Object... options) {
         List<Object> command = new ArrayList<>(List.of("local", "start", "--dir", dir));

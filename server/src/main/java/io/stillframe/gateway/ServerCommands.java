@@ -71,7 +71,9 @@ final class ServerCommands {
         return switch (subcommand) {
             case "INFO" -> arguments.hasMore() ? describeNamed(arguments) : describeAll();
             case "COUNT" -> {
-                arguments.requireEnd();
+                if (arguments.hasMore()) {
+                    throw Refusal.arity("command|count");
+                }
                 yield new Reply.Int(Command.values().length);
             }
             case "LIST" -> {

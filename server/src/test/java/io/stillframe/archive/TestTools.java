@@ -28,7 +28,16 @@ public final class TestTools {
                 .filter(Files::isExecutable)
                 .findFirst()
                 .orElse(null);
-        String remedy = "this test needs the program " + program + ": run tools/install-test-tools";
+        return requireFound(found, "the program " + program);
+    }
+
+    /** The same, for a library. */
+    public static Path requireFile(Path file) {
+        return requireFound(Files.exists(file) ? file : null, file.toString());
+    }
+
+    private static Path requireFound(Path found, String what) {
+        String remedy = "this test needs " + what + ": run tools/install-test-tools";
         if ("true".equals(System.getenv("CI"))) {
             assertThat(found).as(remedy).isNotNull();
         }

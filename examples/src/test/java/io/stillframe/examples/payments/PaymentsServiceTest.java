@@ -1,0 +1,91 @@
+package io.stillframe.examples.payments;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.cli.ProcessCluster;
+import io.stillframe.client.StillframeClient;
+import io.stillframe.runtime.Futures;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PaymentsServiceTest {
+    private static final HttpClient HTTP = HttpClient.newHttpClient();
+
+    private static ProcessCluster cluster;
+    private static StillframeClient client;
+    private static PaymentsService service;
+
+    @BeforeAll
+    static void start(@TempDir Path dir) throws IOException {
+        cluster = ProcessCluster.start(dir, 3);
+        client = StillframeClient.connect(cluster.address(0), cluster.address(1), cluster.address(2));
+        service = new PaymentsService(new Ledger(client), 0);
+    }
+
+    @AfterAll
+    static void stop() {
+        service.close();
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void aRepeatedPaymentGetsItsFirstAnswerAndChangesNothing() {
+        String declined = pay("ada", "order-1", -250).join();
+        pay("ada", "top-up", 1000).join();
+        String approved = pay("ada", "order-2", -250).join();
+
+        assertThat(declined).isEqualTo("402 {\"cents\":-250,\"approved\":false,\"balance\":0}");
+        assertThat(approved).isEqualTo("200 {\"cents\":-250,\"approved\":true,\"balance\":750}");
+        assertThat(pay("ada", "order-1", -250).join()).isEqualTo(declined);
+        assertThat(pay("ada", "order-2", -250).join()).isEqualTo(approved);
+        assertThat(pay("ada", "order-2", -1).join()).startsWith("409");
+        assertThat(send("GET", "/accounts/ada").join()).isEqualTo("200 {\"balance\":750}");
+    }
+
+    @Test
+    void racingPaymentsApplyOnceAndNeverOverdrawWhileANodeDies() throws InterruptedException {
+        pay("bob", "top-up", 1000).join();
+
+        // Each of 30 orders is sent twice, and the money covers 10.
+        CompletableFuture<List<String>> racing = Futures.all(IntStream.range(0, 60)
+                .mapToObj(i -> pay("bob", "order-" + i % 30, -100))
+                .toList());
+        cluster.kill(0);
+        List<String> answers = racing.join();
+
+        assertThat(answers.subList(0, 30))
+                .isEqualTo(answers.subList(30, 60))
+                .filteredOn(answer -> answer.startsWith("200"))
+                .hasSize(10);
+        assertThat(send("GET", "/accounts/bob").join()).isEqualTo("200 {\"balance\":0}");
+    }
+
+    @Test
+    void aNameCannotReachIntoAnotherAccountsGroup() {
+        assertThat(pay("ada%7Dx", "order", 1).join()).startsWith("400");
+    }
+
+    private static CompletableFuture<String> pay(String account, String key, long cents) {
+        return send("PUT", "/accounts/" + account + "/payments/" + key + "?cents=" + cents);
+    }
+
+    private static CompletableFuture<String> send(String method, String path) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(service.url() + path))
+                .method(method, HttpRequest.BodyPublishers.noBody())
+                .build();
+        return HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                .thenApply(response -> response.statusCode() + " " + response.body());
+    }
+}
