@@ -139,8 +139,6 @@
       <modules>
         <module>bench/peers</module>
       </modules>
-    </profile>
-      </modules>
       <build>
         <plugins>
           <plugin>
