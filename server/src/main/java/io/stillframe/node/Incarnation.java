@@ -7,6 +7,7 @@ import io.stillframe.gateway.Gateway;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.net.NettyEnvironment;
 import io.stillframe.net.Tls;
+import io.stillframe.range.RequestLimits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -48,6 +49,7 @@ final class Incarnation {
                             options.join(),
                             options.zone(),
                             Destinations::open,
+                            RequestLimits.DEFAULT,
                             listener),
                     new Node.Watcher(console::attach, console::recordWrite));
             closers.push(node::close);

@@ -1,6 +1,7 @@
 package io.stillframe.node;
 
 import io.stillframe.archive.Destination;
+import io.stillframe.range.RequestLimits;
 import io.stillframe.runtime.Environment;
 import java.util.List;
 import java.util.function.Function;
@@ -19,6 +20,7 @@ public record NodeConfig(
         List<String> join,
         String zone,
         Function<String, Destination> destinations,
+        RequestLimits limits,
         Listener listener) {
 
     /** Hears why the node cannot go on, on one of its threads. Its owner must then stop it. */

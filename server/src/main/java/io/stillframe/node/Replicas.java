@@ -43,7 +43,16 @@ record Replicas(
         PeerLinks links = new PeerLinks(environment, rangeLoop, self, roster::addressOf);
         Peers peers = (node, lane, frame) -> links.send(node, lane.ordinal(), frame);
         RangeHost ranges = RangeHost.start(new RangeHostConfig(
-                identity.nodeId(), environment, rangeLoop, writer, log, store, peers, isCopy, listener));
+                identity.nodeId(),
+                environment,
+                rangeLoop,
+                writer,
+                log,
+                store,
+                peers,
+                isCopy,
+                config.limits(),
+                listener));
         return new Replicas(identity, roster, store, rangeLoop, log, links, ranges);
     }
 

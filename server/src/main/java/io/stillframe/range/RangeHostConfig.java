@@ -23,6 +23,7 @@ public record RangeHostConfig(
         Store store,
         Peers peers,
         boolean directoryMoved,
+        RequestLimits limits,
         Listener listener) {
 
     /** Hears of events on the range loop, and must not hold it up. */

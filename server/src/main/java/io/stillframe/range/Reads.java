@@ -27,14 +27,14 @@ import java.util.function.Supplier;
 final class Reads {
     private static final int READERS = 4;
     private static final int SCAN_BYTES_MAX = 1 << 20;
-    private static final int QUEUED_BYTES_MAX = 16 << 20;
 
     private final NodeContext node;
     private final Executor readers;
-    private final Budget budget = new Budget(QUEUED_BYTES_MAX, "too many reads are waiting on this node");
+    private final Budget budget;
 
     Reads(NodeContext node) {
         this.node = node;
+        this.budget = new Budget(node.config.limits().queuedReadBytes(), "too many reads are waiting on this node");
         this.readers = node.config.environment().newWorkers("read", READERS);
     }
 

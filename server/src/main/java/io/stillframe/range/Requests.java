@@ -24,13 +24,18 @@ final class Requests {
 
     private final NodeContext node;
     private final Reads reads;
-    private final Budget writes = new Budget(24 << 20, "too many writes are waiting on this node");
-    private final Budget loads = new Budget(8 << 20, "too many restored rows are waiting on this node");
-    private final Budget waitingReads = new Budget(8 << 20, "too many reads are waiting for their ranges on this node");
+    private final Budget writes;
+    private final Budget loads;
+    private final Budget waitingReads;
 
     Requests(NodeContext node) {
         this.node = node;
         this.reads = new Reads(node);
+        RequestLimits limits = node.config.limits();
+        this.writes = new Budget(limits.writeBytes(), "too many writes are waiting on this node");
+        this.loads = new Budget(limits.loadBytes(), "too many restored rows are waiting on this node");
+        this.waitingReads =
+                new Budget(limits.waitingReadBytes(), "too many reads are waiting for their ranges on this node");
     }
 
     /** Any thread. */

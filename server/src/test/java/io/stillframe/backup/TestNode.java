@@ -6,6 +6,7 @@ import io.stillframe.net.Network;
 import io.stillframe.node.Node;
 import io.stillframe.node.NodeConfig;
 import io.stillframe.node.NodeDisk;
+import io.stillframe.range.RequestLimits;
 import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Loop;
 import io.stillframe.sim.SimFolder;
@@ -58,7 +59,8 @@ final class TestNode implements NodeDisk, NodeConfig.Listener, Environment {
 
     void start() {
         process = machine.start();
-        node = Node.start(new NodeConfig(this, this, address, address, join, "", uri -> destinations.apply(uri), this));
+        node = Node.start(new NodeConfig(
+                this, this, address, address, join, "", uri -> destinations.apply(uri), RequestLimits.DEFAULT, this));
     }
 
     void cutPower() {

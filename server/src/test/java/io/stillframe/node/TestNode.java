@@ -1,6 +1,7 @@
 package io.stillframe.node;
 
 import io.stillframe.archive.MemoryDestination;
+import io.stillframe.range.RequestLimits;
 import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
@@ -45,8 +46,16 @@ final class TestNode implements NodeConfig.Listener {
 
     void start() {
         process = machine.start();
-        node = Node.start(
-                new NodeConfig(process, disk, address, address, join, zone, _ -> new MemoryDestination(), this));
+        node = Node.start(new NodeConfig(
+                process,
+                disk,
+                address,
+                address,
+                join,
+                zone,
+                _ -> new MemoryDestination(),
+                RequestLimits.DEFAULT,
+                this));
     }
 
     void kill() {

@@ -49,8 +49,8 @@ final class TestNode implements RangeHostConfig.Listener {
         }
         try {
             Wal wal = Wal.open(process, loop, logFolder.mount(), WalOptions.DEFAULT);
-            ranges = RangeHost.start(
-                    new RangeHostConfig(id, process, loop, this::write, wal, store, peers, directoryMoved, this));
+            ranges = RangeHost.start(new RangeHostConfig(
+                    id, process, loop, this::write, wal, store, peers, directoryMoved, RequestLimits.DEFAULT, this));
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

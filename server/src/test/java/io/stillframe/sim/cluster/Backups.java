@@ -51,32 +51,37 @@ final class Backups {
 
     /** The collection holds the backups that were reported complete and no others, and each one's chain is exact. */
     void checkCollection() {
-        Archive archive = openArchive();
+        Archive archive = openCopyOf(world.destination());
         assertThat(archive.list().stream().map(Manifest::id))
                 .as("the collection's backups")
                 .containsExactlyInAnyOrderElementsOf(
                         complete.stream().map(JobInfo::id).toList());
         assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
-        for (JobInfo backup : complete) {
-            List<Version> state = new ArrayList<>();
-            archive.liveKeys(archive.chain(backup.asOf()), Span.ALL).forEachRemaining(state::add);
-            world.history()
-                    .sawExactly("The chain to " + backup.id(), state, Span.ALL, Selection.stateAt(backup.asOf()));
-        }
+        complete.forEach(backup -> checkChain(world, archive, backup.id(), backup.asOf()));
     }
 
     /** Reads it at once: a backup must be whole as soon as it is called complete. */
     private void record(JobInfo backup, Selection selection) {
         complete.add(backup);
-        List<Version> versions = new ArrayList<>();
-        openArchive().dump(backup.id()).forEachRemaining(versions::add);
-        world.history().sawExactly("Backup " + backup.id(), versions, Span.ALL, selection);
+        checkVersions(world, openCopyOf(world.destination()), backup.id(), selection);
     }
 
     /** A copy of the destination, out of the faults' reach. */
-    private Archive openArchive() {
+    static Archive openCopyOf(MemoryDestination destination) {
         MemoryDestination copy = new MemoryDestination();
-        copy.files().putAll(world.destination().files());
+        copy.files().putAll(destination.files());
         return new Archive(copy, null);
+    }
+
+    static void checkChain(World world, Archive archive, String id, long asOf) {
+        List<Version> state = new ArrayList<>();
+        archive.liveKeys(archive.chain(asOf), Span.ALL).forEachRemaining(state::add);
+        world.history().sawExactly("The chain to " + id, state, Span.ALL, Selection.stateAt(asOf));
+    }
+
+    static void checkVersions(World world, Archive archive, String id, Selection selection) {
+        List<Version> versions = new ArrayList<>();
+        archive.dump(id).forEachRemaining(versions::add);
+        world.history().sawExactly("Backup " + id, versions, Span.ALL, selection);
     }
 }

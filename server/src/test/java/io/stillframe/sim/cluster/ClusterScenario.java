@@ -5,6 +5,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Forms a cluster, and runs users, backups, restores and range changes through faults. Then heals it, and judges. */
@@ -41,10 +42,13 @@ public final class ClusterScenario {
 
     private void play() {
         form();
+        Optional<Schedules> schedules =
+                simulator.chance(0.25) ? Optional.of(new Schedules(world, terminal, hosts)) : Optional.empty();
         List<User> users = IntStream.rangeClosed(1, world.shape().users())
                 .mapToObj(number -> new User(world, "user" + number))
                 .toList();
-        Nemesis nemesis = new Nemesis(world, hosts, users);
+        Nemesis nemesis = new Nemesis(world, terminal, hosts, users);
+        nemesis.beforeEachClockJump(() -> schedules.ifPresent(Schedules::onClockJump));
         Reshaper reshaper = new Reshaper(world, terminal, nemesis);
         Prober prober = new Prober(world, hosts);
         Operator operator = new Operator(world, terminal, nemesis);
@@ -61,6 +65,7 @@ public final class ClusterScenario {
         simulator.await(
                 "every request to end", Terminal.PATIENCE, () -> users.stream().allMatch(User::isIdle));
         requireService();
+        schedules.ifPresent(Schedules::finish);
         operator.finish();
         replicas.requireNoMismatchFound();
         world.history().check(Keyspace.CLIENT_SPANS);

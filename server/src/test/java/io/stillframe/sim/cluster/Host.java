@@ -26,6 +26,7 @@ final class Host implements NodeConfig.Listener {
     private Node node;
     private Loop probeLoop;
     private boolean diskIsOld;
+    private boolean mayBeRemoved;
 
     Host(World world, String name) {
         this.world = world;
@@ -42,6 +43,16 @@ final class Host implements NodeConfig.Listener {
 
     SimDisk disk() {
         return disk;
+    }
+
+    /** 0 until the node has read its identity, or joined. */
+    int nodeId() {
+        return node.nodeId();
+    }
+
+    /** If the node is told that it has been removed, the machine joins again with an empty disk. */
+    void expectRemoval() {
+        mayBeRemoved = true;
     }
 
     void replaceDisk(SimDisk replacement, boolean old) {
@@ -103,7 +114,12 @@ final class Host implements NodeConfig.Listener {
 
     @Override
     public void onCannotRun(String reason) {
-        simulator.fail(machine + " cannot run: " + reason, new IllegalStateException());
+        if (mayBeRemoved && reason.contains("has been removed")) {
+            simulator.count("nodes that heard of their removal");
+            simulator.after(0, () -> replaceDisk(new SimDisk(world), false));
+        } else {
+            simulator.fail(machine + " cannot run: " + reason, new IllegalStateException());
+        }
     }
 
     private void start() {
@@ -112,7 +128,15 @@ final class Host implements NodeConfig.Listener {
         probeLoop = process.newLoop("network-1");
         process.whenEnded(this::onEnded);
         node = Node.start(new NodeConfig(
-                process, disk, address, address, world.shape().addresses(), "", _ -> world.destination(), this));
+                process,
+                disk,
+                address,
+                address,
+                world.shape().addresses(),
+                "",
+                world::destinationAt,
+                world.shape().limits(),
+                this));
     }
 
     private void onEnded(boolean powerLost) {

@@ -1,6 +1,7 @@
 package io.stillframe.sim.cluster;
 
 import io.stillframe.archive.MemoryDestination;
+import io.stillframe.meta.Admin;
 import io.stillframe.sim.Partitions;
 import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.Simulator;
@@ -27,27 +28,27 @@ final class Nemesis {
         CLOCK_JUMP,
         DESTINATION_ERRORS,
         LOST_DISK,
-        DISCARDED_REPLICA
+        DISCARDED_REPLICA,
+        DRAIN
     }
 
     private static final long USUAL_DELAY_NANOS = 1_000_000;
 
     private final World world;
     private final Simulator simulator;
+    private final Terminal terminal;
     private final RandomGenerator random;
     private final List<Host> hosts;
     private final List<SimMachine> machines;
     private final List<Fault> faults;
     private final double ambushRate;
-
-    /** The only host that loses data, since two could be a majority. */
-    private final Host unsound;
+    private final Losses losses;
 
     private double destinationErrorRate;
-    private boolean diskLost;
+    private Runnable clockListener = () -> {};
     private boolean stopped;
 
-    Nemesis(World world, List<Host> hosts, List<User> users) {
+    Nemesis(World world, Terminal terminal, List<Host> hosts, List<User> users) {
         this.world = world;
         this.hosts = hosts;
         simulator = world.simulator();
@@ -57,15 +58,18 @@ final class Nemesis {
                 .toList();
         faults =
                 Arrays.stream(Fault.values()).filter(_ -> simulator.chance(0.5)).toList();
-        unsound = simulator.pick(hosts);
+        this.terminal = terminal;
+        losses = new Losses(world, terminal, hosts);
         ambushRate = simulator.pick(List.of(0.0, 0.1, 0.4));
         MemoryDestination.Fault outage = (_, _) -> {
             if (simulator.chance(destinationErrorRate)) {
                 throw MemoryDestination.outage();
             }
         };
-        world.destination().beforeEachCall(outage);
-        world.destination().afterEachCall(outage);
+        for (MemoryDestination destination : List.of(world.destination(), world.scheduleDestination())) {
+            destination.beforeEachCall(outage);
+            destination.afterEachCall(outage);
+        }
         scheduleNext();
     }
 
@@ -73,6 +77,7 @@ final class Nemesis {
     void heal() {
         simulator.log(() -> "HEALED");
         stopped = true;
+        losses.stop();
         destinationErrorRate = 0;
         simulator.network().heal();
         simulator.network().setDelay(USUAL_DELAY_NANOS);
@@ -80,6 +85,10 @@ final class Nemesis {
             host.disk().log.cancelPowerCut();
             host.startIfDown();
         }
+    }
+
+    void beforeEachClockJump(Runnable listener) {
+        clockListener = listener;
     }
 
     /** Something delicate is about to begin, and to take about this long. A fault at a random time would miss it. */
@@ -102,7 +111,7 @@ final class Nemesis {
         if (!stopped && !faults.isEmpty()) {
             Fault fault = simulator.pick(faults);
             boolean losesData = fault == Fault.LOST_DISK || fault == Fault.DISCARDED_REPLICA;
-            inject(fault, losesData ? unsound : simulator.pick(hosts));
+            inject(fault, losesData ? losses.unsound : simulator.pick(hosts));
         }
     }
 
@@ -129,6 +138,7 @@ final class Nemesis {
                 simulator.after(lengthNanos, () -> simulator.network().setDelay(USUAL_DELAY_NANOS));
             }
             case CLOCK_JUMP -> {
+                clockListener.run();
                 long nanos = simulator.between(Duration.ofMillis(50), Duration.ofHours(10));
                 host.machine.setWallError(Duration.ofNanos(random.nextBoolean() ? nanos : -nanos));
             }
@@ -136,8 +146,17 @@ final class Nemesis {
                 destinationErrorRate = simulator.pick(List.of(0.1, 0.4, 1.0));
                 simulator.after(lengthNanos, () -> destinationErrorRate = 0);
             }
-            case LOST_DISK -> loseDisk(host, lengthNanos);
+            case LOST_DISK -> losses.loseDisk(lengthNanos);
             case DISCARDED_REPLICA -> host.discardSomeReplica();
+            case DRAIN -> drain(host.nodeId(), lengthNanos);
+        }
+    }
+
+    /** A drain that is not called off must end, after healing, with a node that holds nothing. */
+    private void drain(int node, long lengthNanos) {
+        terminal.send(new Admin.DrainNode(node, false)).thenRun(() -> simulator.count("drains begun"));
+        if (simulator.chance(0.7)) {
+            simulator.after(lengthNanos, () -> terminal.send(new Admin.DrainNode(node, true)));
         }
     }
 
@@ -145,21 +164,5 @@ final class Nemesis {
         if (simulator.chance(0.4)) {
             hosts.forEach(host -> host.process().cutPower());
         }
-    }
-
-    /** Swaps in an empty disk, or a copy made some time before. Only once: a second loss could take a majority. */
-    private void loseDisk(Host host, long ageNanos) {
-        if (diskLost) {
-            return;
-        }
-        diskLost = true;
-        boolean old = random.nextBoolean();
-        SimDisk replacement = old ? host.disk().copy() : new SimDisk(world);
-        simulator.after(ageNanos, () -> {
-            if (!stopped) {
-                simulator.log(() -> "FAULT " + host.machine + " gets an " + (old ? "old" : "empty") + " disk");
-                host.replaceDisk(replacement, old);
-            }
-        });
     }
 }

@@ -69,6 +69,11 @@ final class ReplicaCheck {
             holders.forEach(node -> checkReplica(node, range));
             next = range.end();
         }
+        for (NodeStatus node : nodes) {
+            if (node.state() == NodeStatus.State.DRAINING && node.replicas() > 0) {
+                throw new AssertionError("No progress: a drain does not end, at " + node);
+            }
+        }
         if (ranges.isEmpty() || !next.isEmpty()) {
             throw new AssertionError("The directory ends early: " + ranges);
         }

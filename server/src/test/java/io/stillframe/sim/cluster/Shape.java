@@ -1,5 +1,6 @@
 package io.stillframe.sim.cluster;
 
+import io.stillframe.range.RequestLimits;
 import io.stillframe.sim.Simulator;
 import io.stillframe.wal.WalOptions;
 import java.time.Duration;
@@ -19,6 +20,7 @@ record Shape(
         Duration faultGapMax,
         Duration changeGapMax,
         WalOptions log,
+        RequestLimits limits,
         Map<String, String> settings) {
 
     static Shape choose(Simulator simulator) {
@@ -50,7 +52,14 @@ record Shape(
                         2048,
                         8192,
                         simulator.pick(List.of(1L << 10, 1L << 20))),
+                simulator.chance(0.2) ? tinyLimits(simulator) : RequestLimits.DEFAULT,
                 settings);
+    }
+
+    /** Room for one request of each kind, or for a few. */
+    private static RequestLimits tinyLimits(Simulator simulator) {
+        long bytes = simulator.pick(List.of(1L, 2000L));
+        return new RequestLimits(bytes, bytes, bytes, bytes);
     }
 
     static String address(String host) {

@@ -5,12 +5,15 @@ import io.stillframe.node.NodeDisk;
 import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Loop;
 import io.stillframe.sim.SimFolder;
+import io.stillframe.sim.SimProcess;
 import io.stillframe.storage.MemoryDisk;
 import io.stillframe.storage.Store;
 import io.stillframe.wal.Wal;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** All that one node keeps. */
@@ -22,6 +25,8 @@ final class SimDisk implements NodeDisk {
     private final Map<Item, byte[]> items = new EnumMap<>(Item.class);
     private boolean copy;
     private @Nullable Store store;
+    private @Nullable Wal wal;
+    private @Nullable Loop walLoop;
 
     SimDisk(World world) {
         this(world, new SimFolder(), new MemoryDisk());
@@ -52,11 +57,39 @@ final class SimDisk implements NodeDisk {
     /** The store keeps what is unflushed in the process's memory, and the log keeps it in the machine's. */
     void onProcessEnded(boolean powerLost) {
         store = null;
+        wal = null;
         data.crash(world.simulator().random());
         log.cancelPowerCut();
         if (powerLost) {
             log.losePower(world.simulator().random());
         }
+    }
+
+    /** The position at which a node that started on this disk would find its log. */
+    long logPosition() {
+        SimProcess reader = world.simulator().newMachine("log-reader").start();
+        try {
+            return Wal.open(
+                            reader,
+                            reader.newLoop("log"),
+                            log.copy().mount(),
+                            world.shape().log())
+                    .durablePosition();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        } finally {
+            reader.kill();
+        }
+    }
+
+    /** Completes once this disk durably holds that the node's log went past the position. Otherwise, never. */
+    CompletableFuture<Void> remembers(int node, long position) {
+        CompletableFuture<Void> durable = new CompletableFuture<>();
+        Wal open = wal;
+        if (open != null && open.witnessed(node) > position) {
+            walLoop.execute(() -> open.sync(() -> durable.complete(null)));
+        }
+        return durable;
     }
 
     @Nullable
@@ -92,7 +125,9 @@ final class SimDisk implements NodeDisk {
 
     @Override
     public Wal openLog(Environment environment, Loop rangeLoop) throws IOException {
-        return Wal.open(environment, rangeLoop, log.mount(), world.shape().log());
+        wal = Wal.open(environment, rangeLoop, log.mount(), world.shape().log());
+        walLoop = rangeLoop;
+        return wal;
     }
 
     @Override

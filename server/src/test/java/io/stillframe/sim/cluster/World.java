@@ -12,7 +12,8 @@ record World(
         Keyspace keys,
         Ledger ledger,
         History history,
-        MemoryDestination destination) {
+        MemoryDestination destination,
+        MemoryDestination scheduleDestination) {
 
     static World choose(Simulator simulator) {
         Ledger ledger = new Ledger();
@@ -22,6 +23,11 @@ record World(
                 new Keyspace(simulator.random()),
                 ledger,
                 new History(simulator, ledger),
+                new MemoryDestination(),
                 new MemoryDestination());
+    }
+
+    MemoryDestination destinationAt(String uri) {
+        return uri.equals(Schedules.URI) ? scheduleDestination : destination;
     }
 }

@@ -1,0 +1,107 @@
+package io.stillframe.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.Kind;
+import io.stillframe.archive.Manifest;
+import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.sim.Simulator;
+import io.stillframe.storage.Selection;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Runs a schedule that prunes, in a collection of its own. Its backups must be exact, and last as long as promised. */
+final class Schedules {
+    static final String URI = "/scheduled";
+
+    private static final Duration KEEP = Duration.ofSeconds(6);
+    private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+
+    /** A little more than the fastest machine's clock gains on true time. */
+    private static final double CLOCK_RATE_MAX = 1.06;
+
+    private final World world;
+    private final Simulator simulator;
+    private final Terminal terminal;
+    private final List<Host> hosts;
+    private final long schedule;
+    private final Map<String, Manifest> seen = new TreeMap<>();
+
+    /** No node's clock is ahead of this. Where wall clocks jump, one could be ahead and die unseen. */
+    private long latestTime;
+
+    private boolean clocksJumped;
+    private boolean stopped;
+
+    Schedules(World world, Terminal terminal, List<Host> hosts) {
+        this.world = world;
+        this.terminal = terminal;
+        this.hosts = hosts;
+        simulator = world.simulator();
+        schedule = terminal.call(new ScheduleCalls.CreateSchedule(
+                        simulator.random().nextLong(), URI, null, "*/5 * * * * *", "*/2 * * * * *", KEEP.toNanos()))
+                .schedule();
+        keepLooking();
+    }
+
+    void onClockJump() {
+        clocksJumped = true;
+    }
+
+    /** On a healed cluster the schedule must go on by itself. */
+    void finish() {
+        int before = seen.size();
+        simulator.await("a scheduled backup", Terminal.PATIENCE, () -> seen.size() > before);
+        terminal.call(new ScheduleCalls.DropSchedule(schedule));
+        stopped = true;
+        Archive archive = Backups.openCopyOf(world.scheduleDestination());
+        assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
+    }
+
+    private void keepLooking() {
+        if (!stopped) {
+            advanceTime();
+            look(Backups.openCopyOf(world.scheduleDestination()));
+            simulator.after(LOOK_EVERY.toNanos(), this::keepLooking);
+        }
+    }
+
+    private void advanceTime() {
+        latestTime += (long) (LOOK_EVERY.toNanos() * CLOCK_RATE_MAX);
+        hosts.stream()
+                .map(Host::ranges)
+                .filter(Objects::nonNull)
+                .forEach(ranges -> latestTime = Math.max(latestTime, ranges.now()));
+    }
+
+    private void look(Archive archive) {
+        List<Manifest> listed = archive.list();
+        for (Manifest backup : listed) {
+            if (seen.putIfAbsent(backup.id(), backup) == null) {
+                simulator.count("scheduled backups: " + backup.kind());
+                Backups.checkVersions(world, archive, backup.id(), selectionOf(backup));
+            }
+        }
+        if (listed.size() < seen.size()) {
+            simulator.count("looks at a pruned collection");
+            seen.values().stream()
+                    .filter(this::mustBeKept)
+                    .forEach(backup -> Backups.checkChain(world, archive, backup.id(), backup.asOf()));
+        }
+    }
+
+    private boolean mustBeKept(Manifest backup) {
+        boolean newest = seen.values().stream().noneMatch(other -> other.asOf() > backup.asOf());
+        return newest || (!clocksJumped && backup.asOf() >= latestTime - KEEP.toNanos());
+    }
+
+    private static Selection selectionOf(Manifest backup) {
+        return backup.kind() == Kind.FULL
+                ? Selection.stateAt(backup.asOf())
+                : Selection.changes(backup.from(), backup.asOf());
+    }
+}
