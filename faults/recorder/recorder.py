@@ -106,8 +106,8 @@ class Recorder:
         return Client(Session(node, self._tls, self._record), self._timestamps)
 
     def _insist(self, commands):
-        session = Session(self._nodes[0], self._tls, self._record)
-        session.connect()
+        sessions = [Session(node, self._tls, self._record) for node in self._nodes]
+        session = next(filter(Session.connect, sessions), sessions[0])  # A destroyed node may never have come back.
         replies = session.pipeline(commands)
         for reply in replies:
             if isinstance(reply, Error):
