@@ -29,6 +29,7 @@ could make two holders of a range set their data aside in the same minute. The s
 
 ## Evidence
 
-`ReplicaAuditTest` changes one store behind its log's back, on the leader and on each follower. In the simulator the
+`ReplicaAuditTest` changes one store behind its log's back, on the leader and on each follower. `LatentDamageTest`
+flips a byte of a real file that no client reads. In the simulator the
 comparison always runs, and any difference that it reports fails the seed. Discarding a replica at a random moment is
 one of the simulator's faults: 400 seeds with 1,114 of them passed.

@@ -30,12 +30,14 @@ public final class SpanHasher {
 
     record Hashed(Span span, Hash hash, long scannedBytes) {}
 
+    private final Environment environment;
     private final Loop loop;
     private final Executor worker;
     private final SealedData data;
     private int waiting;
 
     SpanHasher(Environment environment, Loop loop, SealedData data) {
+        this.environment = environment;
         this.loop = loop;
         this.worker = environment.newBackgroundWorkers("audit", 1);
         this.data = data;
@@ -59,7 +61,7 @@ public final class SpanHasher {
         return Futures.on(loop, hashed).whenComplete((_, _) -> waiting--);
     }
 
-    /** Only refusals are caught. Damage must stop the node, as it would under a client's read, or it is never repaired. */
+    /** Damage must stop the node, as it would under a client's read, or it is never repaired. */
     private CompletableFuture<Hashed> onWorker(Supplier<Hashed> reading) {
         CompletableFuture<Hashed> result = new CompletableFuture<>();
         worker.execute(() -> {
@@ -67,6 +69,8 @@ public final class SpanHasher {
                 result.complete(reading.get());
             } catch (StillframeException refusal) {
                 result.completeExceptionally(refusal);
+            } catch (RuntimeException failure) {
+                environment.halt(failure);
             }
         });
         return result;

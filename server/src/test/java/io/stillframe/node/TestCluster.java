@@ -27,13 +27,25 @@ import java.util.stream.Stream;
 final class TestCluster {
     private static final Duration PATIENCE = Duration.ofMinutes(3);
 
-    final Simulator simulator = new Simulator(1);
+    final Simulator simulator;
     final List<TestNode> nodes = new ArrayList<>();
     private final List<String> join = List.of(TestNode.addressOf(1), TestNode.addressOf(2), TestNode.addressOf(3));
-    private final SimProcess outside = simulator.newMachine("operator").start();
-    private final Loop loop = outside.newLoop("operator");
-    private final RpcCaller caller = new RpcCaller(outside, loop, Self.CLIENT);
-    private final AsyncClient client = new AsyncClient(outside, loop, ClientOptions.of(join));
+    private final SimProcess outside;
+    private final Loop loop;
+    private final RpcCaller caller;
+    private final AsyncClient client;
+
+    TestCluster() {
+        this(1);
+    }
+
+    TestCluster(long seed) {
+        simulator = new Simulator(seed);
+        outside = simulator.newMachine("operator").start();
+        loop = outside.newLoop("operator");
+        caller = new RpcCaller(outside, loop, Self.CLIENT);
+        client = new AsyncClient(outside, loop, ClientOptions.of(join));
+    }
 
     /** A cluster that serves, on nodes without zones. */
     static TestCluster of(int size) {

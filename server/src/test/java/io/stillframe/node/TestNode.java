@@ -7,6 +7,7 @@ import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** One simulated machine, and what its supervisor would do. */
 final class TestNode implements NodeConfig.Listener {
@@ -45,10 +46,14 @@ final class TestNode implements NodeConfig.Listener {
     }
 
     void start() {
+        startOn(disk);
+    }
+
+    void startOn(NodeDisk mounted) {
         process = machine.start();
         node = Node.start(new NodeConfig(
                 process,
-                disk,
+                mounted,
                 address,
                 address,
                 join,
@@ -56,6 +61,10 @@ final class TestNode implements NodeConfig.Listener {
                 _ -> new MemoryDestination(),
                 RequestLimits.DEFAULT,
                 this));
+    }
+
+    void onHalt(Consumer<Throwable> handler) {
+        process.onHalt(handler);
     }
 
     void kill() {

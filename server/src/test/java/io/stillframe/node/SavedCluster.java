@@ -1,0 +1,139 @@
+package io.stillframe.node;
+
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Key;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Three nodes on real data directories, with a simulated network and clock so that saved addresses and timestamps stay
+ * good. Its {@link #main} saves a new fixture, which is due with each new format. Old ones are never made again.
+ */
+final class SavedCluster implements AutoCloseable {
+    /** Writes are made in rounds, each of which overwrites some keys, deletes some and leaves the rest. */
+    static final int ROUNDS = 4;
+
+    /** History before this round has been collected. */
+    static final int FIRST_RETAINED_ROUND = 2;
+
+    static final List<Key> SPLITS = List.of(Key.of("key/020"), Key.of("key/040"));
+    static final String FULL_CRON = "0 2 1 6 *";
+    static final String SCHEDULE_URI = "/backups";
+
+    private static final int KEYS = 60;
+    private static final long MEMORY_BYTES = 128 << 20;
+
+    final TestCluster cluster;
+    private final List<DataDirectory> directories = new ArrayList<>();
+
+    /** Each opening needs its own seed, or its client would draw the session id of an earlier one. */
+    SavedCluster(Path folder, long seed) throws IOException {
+        cluster = new TestCluster(seed);
+        for (int number = 1; number <= 3; number++) {
+            DataDirectory directory = DataDirectory.open(folder.resolve("node-" + number), MEMORY_BYTES);
+            directories.add(directory);
+            cluster.add("").startOn(directory);
+        }
+        cluster.runFor(Duration.ofSeconds(1));
+    }
+
+    /** Takes the path of the zip file to make, and an empty folder to work in. */
+    public static void main(String[] arguments) throws IOException {
+        Path folder = Path.of(arguments[1]);
+        try (SavedCluster saved = new SavedCluster(folder, 1);
+                FileSystem zip = FileSystems.newFileSystem(Path.of(arguments[0]), Map.of("create", "true"))) {
+            saved.fill();
+            // Closing would flush the stores. As after a crash, the last round is only in the logs.
+            copy(folder, zip.getPath("/"));
+        }
+    }
+
+    static void copy(Path from, Path to) throws IOException {
+        try (Stream<Path> paths = Files.walk(from)) {
+            // RocksDB's diagnostic log describes the machine that made it.
+            for (Path path : paths.filter(path -> Files.isRegularFile(path) && !path.endsWith("LOG"))
+                    .toList()) {
+                Path target = to.resolve(from.relativize(path).toString());
+                Files.createDirectories(target.getParent());
+                Files.copy(path, target);
+            }
+        }
+    }
+
+    /** The keys under "key/" that are live after a round. */
+    static SortedMap<String, String> stateAfter(int round) {
+        SortedMap<String, String> state = round == 0 ? new TreeMap<>() : stateAfter(round - 1);
+        state.putAll(writesOf(round));
+        state.values().removeIf(value -> value == null);
+        return state;
+    }
+
+    /** This key holds the timestamp at which the round ended. */
+    static String endOf(int round) {
+        return "round/" + round;
+    }
+
+    @Override
+    public void close() throws IOException {
+        cluster.nodes.forEach(TestNode::kill);
+        for (DataDirectory directory : directories) {
+            directory.closeStore();
+            directory.close();
+        }
+    }
+
+    /** A null value is a delete. Values run from empty to larger than a block. */
+    private static SortedMap<String, String> writesOf(int round) {
+        SortedMap<String, String> writes = new TreeMap<>();
+        for (int key = 0; key < KEYS; key += round + 1) {
+            String value = (key + "@" + round + " ").repeat(key == 36 ? 20_000 : key % 5 * 7);
+            writes.put("key/%03d".formatted(key), round > 0 && (key + round) % 7 == 0 ? null : value);
+        }
+        return writes;
+    }
+
+    private void fill() {
+        cluster.call(new Admin.Init());
+        cluster.awaitServing();
+        cluster.call(new Admin.SplitRanges(SPLITS));
+        cluster.set("history.retention", "2s");
+        for (int round = 0; round < ROUNDS; round++) {
+            if (round == FIRST_RETAINED_ROUND) {
+                cluster.set("history.retention", "30d");
+            }
+            write(round);
+            cluster.runFor(round < ROUNDS - 1 ? Duration.ofSeconds(90) : Duration.ZERO);
+        }
+        cluster.call(new ScheduleCalls.CreateSchedule(1, SCHEDULE_URI, null, FULL_CRON, null, 0));
+        cluster.set("export.rate", "1KiB");
+        long job = cluster.call(
+                        new JobCalls.StartFingerprint(2, Long.parseLong(cluster.get(endOf(FIRST_RETAINED_ROUND)))))
+                .job();
+        cluster.eventually(
+                "a checkpoint", () -> cluster.call(new JobCalls.ShowJob(job)).doneBytes() > 0);
+        cluster.call(new JobCalls.PauseJob(job));
+    }
+
+    private void write(int round) {
+        writesOf(round).forEach((key, value) -> {
+            if (value == null) {
+                cluster.result(cluster.client().delete(Key.of(key)));
+            } else {
+                cluster.put(key, value);
+            }
+        });
+        cluster.put(endOf(round), Long.toString(cluster.result(cluster.client().now())));
+    }
+}
