@@ -91,7 +91,8 @@ public final class BackupService implements AutoCloseable {
                 request -> Futures.on(cluster.loop(), sender.apply(request)),
                 destinations);
         cluster.watchSettings(service::configure);
-        cluster.reportExports(() -> new NodeStatus.Exports(service.admission.running(), service.exporter.queued()));
+        cluster.reportExports(() -> new NodeStatus.Exports(
+                service.admission.running(), service.exporter.queued(), service.admission.scannedBytes()));
         acceptCalls(cluster);
         return service;
     }

@@ -29,7 +29,8 @@ public final class Console implements AutoCloseable {
 
     /** Opens the port, or throws. Any thread may call {@code describe}. */
     public void listen(String address, Supplier<Description> describe) {
-        Site site = new Site(describe, this::askLeader, metrics, environment.newWorkers("console", 1));
+        Site site =
+                new Site(describe, this::askLeader, this::scannedBytes, metrics, environment.newWorkers("console", 1));
         listener = HttpPort.open(environment, address, site);
     }
 
@@ -49,6 +50,13 @@ public final class Console implements AutoCloseable {
         if (listener != null) {
             listener.close().awaitUninterruptibly();
         }
+    }
+
+    private CompletableFuture<Long> scannedBytes() {
+        Cluster joined = cluster;
+        return joined == null
+                ? CompletableFuture.completedFuture(0L)
+                : CompletableFuture.supplyAsync(() -> joined.exports().scannedBytes(), joined.loop());
     }
 
     private <R> CompletableFuture<R> askLeader(Call<R> call) {

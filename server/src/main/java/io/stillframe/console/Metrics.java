@@ -32,7 +32,7 @@ final class Metrics {
     }
 
     /** Without figures from the metadata leader, their metrics are left out rather than repeated stale. */
-    Page scrape(boolean serving, @Nullable Figures figures) {
+    Page scrape(boolean serving, long scannedBytes, @Nullable Figures figures) {
         PrometheusRegistry registry = new PrometheusRegistry();
         registry.register(writeSeconds);
         ProcessMetrics.builder().register(registry);
@@ -41,6 +41,11 @@ final class Metrics {
         gauge(registry, "serving", "Whether this node serves requests").set(serving ? 1 : 0);
         gauge(registry, "metadata_up", "Whether the metadata leader answered this node")
                 .set(figures == null ? 0 : 1);
+        Counter.builder()
+                .name("stillframe_export_scanned_bytes_total")
+                .help("Bytes that exports have scanned on this node, which export.rate limits")
+                .register(registry)
+                .inc(scannedBytes);
         if (figures != null) {
             addCluster(registry, figures);
             addBackups(registry, figures);

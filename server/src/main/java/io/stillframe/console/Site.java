@@ -37,13 +37,20 @@ final class Site {
 
     private final Supplier<Description> node;
     private final Leader leader;
+    private final Supplier<CompletableFuture<Long>> scannedBytes;
     private final Metrics metrics;
     private final Executor worker;
 
     /** The worker renders pages, which is too slow for the loops that carry traffic. */
-    Site(Supplier<Description> node, Leader leader, Metrics metrics, Executor worker) {
+    Site(
+            Supplier<Description> node,
+            Leader leader,
+            Supplier<CompletableFuture<Long>> scannedBytes,
+            Metrics metrics,
+            Executor worker) {
         this.node = node;
         this.leader = leader;
+        this.scannedBytes = scannedBytes;
         this.metrics = metrics;
         this.worker = worker;
     }
@@ -76,7 +83,11 @@ final class Site {
 
     private CompletableFuture<Page> scrape(Description node) {
         return leader.ask(new ConsoleCalls.GetFigures(node.id()))
-                .handleAsync((figures, _) -> metrics.scrape(node.serving(), figures), worker);
+                .exceptionally(_ -> null)
+                .thenCombineAsync(
+                        scannedBytes.get(),
+                        (figures, scanned) -> metrics.scrape(node.serving(), scanned, figures),
+                        worker);
     }
 
     private CompletableFuture<Page> overview(Role role) {

@@ -182,6 +182,11 @@ public final class Agent implements Cluster, AutoCloseable {
         exports = figures;
     }
 
+    @Override
+    public NodeStatus.Exports exports() {
+        return exports.get();
+    }
+
     private <R> CompletableFuture<R> answer(Call<R> call) {
         return CompletableFuture.completedFuture(call).thenComposeAsync(handlers::answer, loop());
     }

@@ -53,4 +53,7 @@ public interface Cluster {
 
     /** Says where this node's export figures for {@code status} come from. They are read about once a second. */
     void reportExports(Supplier<NodeStatus.Exports> figures);
+
+    /** This node's export figures at this instant. */
+    NodeStatus.Exports exports();
 }

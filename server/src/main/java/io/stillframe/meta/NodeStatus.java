@@ -37,8 +37,8 @@ public record NodeStatus(
         }
     }
 
-    /** Exports that hold a slot on the node, and ranges that wait for one. */
-    public record Exports(int running, int queued) {
-        public static final Exports NONE = new Exports(0, 0);
+    /** Exports that hold a slot on the node, ranges that wait for one, and the bytes scanned since it started. */
+    public record Exports(int running, int queued, long scannedBytes) {
+        public static final Exports NONE = new Exports(0, 0, 0);
     }
 }
