@@ -1,0 +1,99 @@
+package io.stillframe.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.client.ScanPage;
+import io.stillframe.meta.Admin;
+import io.stillframe.meta.NodeStatus;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** If this fails, users' data no longer opens. Teach the new code the old format; never replace the fixture. */
+class SavedClusterTest {
+    private TestCluster cluster;
+
+    @ParameterizedTest
+    @ValueSource(strings = "data-format-1.zip")
+    void dataDirectoriesOfEveryEarlierVersionOpenWhole(String fixture, @TempDir Path folder) throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources", fixture))) {
+            SavedCluster.copy(zip.getPath("/"), folder);
+        }
+        try (SavedCluster saved = new SavedCluster(folder, 2)) {
+            cluster = saved.cluster;
+            cluster.awaitServing();
+
+            assertSameMetadata();
+            assertSameKeysOnEveryNode();
+            assertPausedJobGoesOn();
+        }
+    }
+
+    private void assertSameMetadata() {
+        assertThat(cluster.status().nodes()).extracting(NodeStatus::id).containsExactly(1, 2, 3);
+        assertThat(cluster.ranges()).extracting(Admin.RangeInfo::start).containsAll(SavedCluster.SPLITS);
+        assertThat(cluster.call(new Admin.ListSettings()).settings())
+                .filteredOn(setting -> setting.name().equals("history.retention"))
+                .extracting(Admin.SettingInfo::value)
+                .containsExactly("30d");
+        assertThat(cluster.call(new ScheduleCalls.ListSchedules()).schedules())
+                .extracting(schedule -> schedule.uri() + " " + schedule.full())
+                .containsExactly(SavedCluster.SCHEDULE_URI + " " + SavedCluster.FULL_CRON);
+    }
+
+    /** Each node leads in turn, so that each one's copy is read and written. */
+    private void assertSameKeysOnEveryNode() {
+        for (int node = 1; node <= 3; node++) {
+            for (Admin.RangeInfo range : cluster.ranges()) {
+                cluster.call(new Admin.MoveLease(range.start(), node));
+            }
+            for (int round = SavedCluster.FIRST_RETAINED_ROUND; round < SavedCluster.ROUNDS; round++) {
+                assertThat(keysAt(Long.parseLong(cluster.get(SavedCluster.endOf(round)))))
+                        .isEqualTo(SavedCluster.stateAfter(round));
+            }
+            assertThat(keysAt(cluster.put("written", "by node " + node)))
+                    .isEqualTo(SavedCluster.stateAfter(SavedCluster.ROUNDS - 1));
+        }
+    }
+
+    private void assertPausedJobGoesOn() {
+        JobInfo paused = cluster.call(new JobCalls.ShowJob(1));
+        assertThat(paused.state()).isEqualTo(JobState.PAUSED);
+        cluster.set("export.rate", "unlimited");
+        cluster.call(new JobCalls.ResumeJob(paused.job()));
+        long fresh =
+                cluster.call(new JobCalls.StartFingerprint(3, paused.asOf())).job();
+
+        assertThat(fingerprintOf(paused.job())).isEqualTo(fingerprintOf(fresh));
+    }
+
+    private String fingerprintOf(long job) {
+        cluster.eventually(
+                "job " + job, () -> cluster.call(new JobCalls.ShowJob(job)).state() == JobState.COMPLETE);
+        return cluster.call(new JobCalls.ShowJob(job)).fingerprint();
+    }
+
+    private Map<String, String> keysAt(long timestamp) {
+        Span keys = Span.ofPrefix(Key.of("key/"));
+        Map<String, String> found = new TreeMap<>();
+        for (Key start = keys.start(); start != null; ) {
+            ScanPage page = cluster.result(cluster.client().scan(keys.withStart(start), timestamp, 1000));
+            page.rows().forEach(row -> found.put(new String(row.key().bytes(), UTF_8), new String(row.value(), UTF_8)));
+            start = page.resume();
+        }
+        return found;
+    }
+}
