@@ -60,6 +60,26 @@ class ScheduleTest extends ClusterFixture {
     }
 
     @Test
+    void pruningSparesTheBackupThatASlowIncrementalFollows() {
+        JobInfo parent = cluster.completed(cluster.startFull());
+        cluster.load(400, 400);
+        cluster.set("export.rate", "1KiB");
+        JobInfo slow = cluster.startIncremental();
+        cluster.untilWaitingFor(slow, "export.rate");
+        cluster.call(new JobCalls.PauseJob(slow.job()));
+        cluster.set("export.rate", "unlimited");
+        cluster.call(new CreateSchedule(
+                1, URI, null, HOURLY, null, Duration.ofSeconds(1).toNanos()));
+        pass(20);
+        cluster.call(new JobCalls.ResumeJob(slow.job()));
+        cluster.completed(slow);
+
+        assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
+        pass(20);
+        assertThat(archive.list()).noneMatch(backup -> backup.id().equals(parent.id()));
+    }
+
+    @Test
     void inAnOutageRunsDoNotPileUpStatusSaysSoAndTheChainSurvives() {
         create(Duration.ZERO);
         JobInfo first = cluster.completed(

@@ -31,6 +31,16 @@ class RetryTest {
     }
 
     @Test
+    void aWriteToTheRightHalfIsNotAppliedAgainAfterAMerge() {
+        cluster.change("", cluster.splitAt("m"));
+        long timestamp = ((Response.Written) cluster.ask(increment)).timestamp();
+
+        cluster.change("", new RangeChange.Merge(Key.of("m")));
+
+        assertAnsweredFromTheReceipt(timestamp);
+    }
+
+    @Test
     void aReceiptOutlivesAFlushAndARestart() {
         long timestamp = ((Response.Written) cluster.ask(increment)).timestamp();
         cluster.run(100);

@@ -1,7 +1,5 @@
 package io.stillframe.sim.cluster;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Kind;
 import io.stillframe.archive.Manifest;
@@ -59,7 +57,10 @@ final class Schedules {
         terminal.call(new ScheduleCalls.DropSchedule(schedule));
         stopped = true;
         Archive archive = Backups.openCopyOf(world.scheduleDestination());
-        assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
+        List<String> problems = archive.verify(null, Runnable::run).problems();
+        if (!problems.isEmpty()) {
+            throw new AssertionError("The schedule's collection is not sound: " + problems);
+        }
     }
 
     private void keepLooking() {
