@@ -163,6 +163,52 @@ class RestoreTest extends ClusterFixture {
         assertThat(target.contents()).isEqualTo(cluster.acknowledged.contentsAt(full.asOf()));
     }
 
+    @Test
+    void aRestoreThatHasFencedNothingHoldsUpNoBackup() {
+        cluster.write(IntStream.range(0, KEYS).mapToObj(TestCluster::key).toList(), -1);
+        beginOutage();
+        JobInfo restore = cluster.startRestore(full.asOf(), "");
+        cluster.call(new JobCalls.PauseJob(restore.job()));
+        endOutage();
+
+        JobInfo incremental = cluster.completed(cluster.startIncremental());
+        cluster.call(new JobCalls.ResumeJob(restore.job()));
+        cluster.completed(restore);
+        cluster.completed(cluster.startIncremental());
+
+        assertThat(target.completed(target.startRestore(incremental.asOf(), "")).versions())
+                .isZero();
+    }
+
+    @Test
+    void statusNamesARestoreThatHoldsUpBackups() {
+        JobInfo restore = startSlowly("key/001");
+        assertThat(target.status().warnings()).isEmpty();
+
+        target.call(new JobCalls.PauseJob(restore.job()));
+
+        assertThat(target.status().warnings()).singleElement().asString().contains("no backup can start");
+    }
+
+    @Test
+    void jobsCancelledAtAnyMomentLeaveNoFenceAndNoProtection() {
+        target.set("restore.rate", "16KiB");
+        for (int round = 0; round < 12; round++) {
+            JobInfo restore = target.startRestore(full.asOf(), "");
+            JobInfo fingerprint = target.call(new JobCalls.StartFingerprint(2000 + round, NEWEST));
+            simulator.runFor(Duration.ofMillis(1L << round));
+            target.call(new JobCalls.CancelJob(fingerprint.job()));
+            target.call(new JobCalls.CancelJob(restore.job()));
+            TestNode coordinator = target.coordinator();
+            coordinator.cutPower();
+            coordinator.start();
+
+            assertThat(target.ended(restore).state()).isEqualTo(JobState.CANCELLED);
+            assertThat(target.contents()).isEmpty();
+            assertThat(target.status().protections()).isEmpty();
+        }
+    }
+
     private JobInfo startSlowly(String prefix) {
         target.set("restore.rate", "1KiB");
         return target.until(target.startRestore(NEWEST, prefix), shown -> shown.doneBytes() > 0);

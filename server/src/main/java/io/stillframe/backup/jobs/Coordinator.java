@@ -33,6 +33,7 @@ public final class Coordinator {
     private final Term term;
     private final JobStore store;
     private final Protections protections;
+    private final ReadTimes times;
     private final Procedure backups;
     private final Procedure restores;
     private final Procedure fingerprints;
@@ -44,7 +45,7 @@ public final class Coordinator {
         this.term = term;
         this.store = new JobStore(term);
         this.protections = new Protections(term);
-        ReadTimes times = new ReadTimes(store);
+        this.times = new ReadTimes(store);
         this.backups = new BackupProcedure(term, store, times);
         this.restores = new RestoreProcedure(term, times);
         this.fingerprints = new FingerprintProcedure(term, store, times);
@@ -56,6 +57,7 @@ public final class Coordinator {
         new JobDesk(term, coordinator, coordinator.store, coordinator.protections).open();
         new Janitor(term, coordinator.store).start();
         term.leader().repeat(WATCH_PERIOD, coordinator::watch);
+        term.leader().addWarnings(coordinator.times::warnings);
         term.leader().ended().whenComplete((_, _) -> coordinator.runs.values().forEach(Run::stop));
         coordinator.store.unfinished().forEach(coordinator::begin);
         return coordinator;

@@ -30,9 +30,7 @@ final class ReadTimes {
                         "at " + Timestamps.format(asOf) + " job " + job.id() + " was in the middle of a restore."
                                 + " Choose a time before " + Timestamps.format(window.first()) + " or after that job");
             }
-            // A restore that is still preparing may yet put its fence below this timestamp.
-            boolean preparing = job.kind() == JobKind.RESTORE && job.phase() == Phase.PREPARING;
-            if (preparing || (window != null && window.contains(asOf))) {
+            if (window != null && window.contains(asOf)) {
                 throw waitFor(job);
             }
         }
@@ -41,11 +39,21 @@ final class ReadTimes {
 
     /** Fails for now if the order is for the newest state, and a restore is under way. */
     void requireNoRestoreAhead(Order order) {
-        for (Job job : store.unfinished()) {
-            if (order.asOf() == JobCalls.NEWEST && job.kind() == JobKind.RESTORE) {
-                throw waitFor(job);
-            }
+        List<Job> restores = fencedRestores();
+        if (order.asOf() == JobCalls.NEWEST && !restores.isEmpty()) {
+            throw waitFor(restores.getFirst());
         }
+    }
+
+    /** A running restore ends by itself, so it is worth a warning only once a backup waits for it. */
+    List<String> warnings() {
+        boolean backupWaits =
+                store.unfinished().stream().anyMatch(job -> job.kind().isBackup() && job.phase() == Phase.PREPARING);
+        return fencedRestores().stream()
+                .filter(restore -> restore.paused() || backupWaits)
+                .map(restore -> "no backup can start until job %d, a %s restore, is complete or cancelled"
+                        .formatted(restore.id(), restore.state()))
+                .toList();
     }
 
     /** The restores that were under way at some time in the period. */
@@ -57,13 +65,19 @@ final class ReadTimes {
                 .toList();
     }
 
-    /** The highest timestamp that an unfinished job reads at. A new fence must be stamped above it. */
+    /** The highest timestamp that a job reads at, or has read at. A new fence must be stamped above it. */
     long highestInUse() {
-        return store.unfinished().stream()
+        return store.all().stream()
                 .filter(job -> job.kind() != JobKind.RESTORE)
                 .mapToLong(job -> job.plan().asOf())
                 .max()
                 .orElse(0);
+    }
+
+    private List<Job> fencedRestores() {
+        return store.unfinished().stream()
+                .filter(job -> job.restoreWindow() != null)
+                .toList();
     }
 
     private static StillframeException waitFor(Job restore) {

@@ -14,6 +14,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -84,8 +85,17 @@ final class RestoreProcedure implements Procedure {
             long asOf = Math.max(now, times.highestInUse());
             return walk(job, run, span -> none.requireEmpty(span, asOf))
                     .exceptionallyCompose(RestoreProcedure::retryIfTooOld)
-                    .thenApply(_ -> asOf);
+                    .thenApply(_ -> requireAboveBackups(asOf));
         });
+    }
+
+    /** Backups do not wait for a restore that has fenced nothing, so one may have chosen its time during the check. */
+    private long requireAboveBackups(long checkedAt) {
+        if (times.highestInUse() > checkedAt) {
+            throw new StillframeException(
+                    ErrorCode.UNAVAILABLE, "a backup started during the check that no key is in use");
+        }
+        return checkedAt;
     }
 
     /** The check protects no history, so an outage can outlast its timestamp. It is then made again, at a new one. */
