@@ -127,7 +127,9 @@ public final class NodeProcess implements AutoCloseable {
 
     private static void setAside(DataDirectory directory, String evidence) throws IOException {
         LOG.warn("This node's data cannot be used: {}", evidence);
-        LOG.warn("It is now in {}, which may be deleted. Rejoining as a new node", directory.setAside());
+        LOG.warn(
+                "It is now in {}. Keep that until `stillframe status` shows no under-replicated range. Rejoining as a new node",
+                directory.setAside());
     }
 
     private static long memoryBytes(NodeOptions options) {

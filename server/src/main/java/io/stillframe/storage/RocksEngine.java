@@ -52,6 +52,12 @@ final class RocksEngine implements Engine {
             return new RocksEngine(database, families, tuning);
         } catch (RocksDBException e) {
             tuning.close();
+            // Calling this damage would make every node of a cluster set its data aside after a change of release.
+            if (String.valueOf(e.getMessage()).contains("Column families not opened")) {
+                throw new IllegalStateException(
+                        "The store has tables that this release does not know. Start the node with the release that wrote it.",
+                        e);
+            }
             throw lacksItsIndex(e)
                     ? new DamagedStoreException(String.valueOf(e.getMessage()), e)
                     : RocksHandle.translate(e);

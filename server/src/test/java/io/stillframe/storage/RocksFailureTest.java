@@ -4,6 +4,7 @@ import static io.stillframe.storage.TestStore.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.TestStore.Kind;
@@ -26,6 +27,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 class RocksFailureTest {
     private static final int KEYS = 2000;
@@ -91,6 +96,21 @@ class RocksFailureTest {
             assertThat(leftover).doesNotExist();
             assertThat(subject.read(Selection.stateAt(1))).hasSize(KEYS);
         }
+    }
+
+    @Test
+    void anotherReleasesTablesAreRefusedAndAreNotDamage(@TempDir Path directory) throws RocksDBException {
+        RocksLibrary.load();
+        try (Options options = new Options().setCreateIfMissing(true);
+                RocksDB other = RocksDB.open(options, directory.toString())) {
+            other.createColumnFamily(new ColumnFamilyDescriptor(Key.of("other").bytes()))
+                    .close();
+        }
+        ManualRuntime runtime = new ManualRuntime();
+
+        assertThatThrownBy(() -> Stores.open(directory, 8 << 20, runtime, runtime))
+                .isNotInstanceOf(DamagedStoreException.class)
+                .hasMessageContaining("the release that wrote it");
     }
 
     @Test
