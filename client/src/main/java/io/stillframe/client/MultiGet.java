@@ -5,6 +5,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Validation;
 import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
@@ -39,6 +40,17 @@ final class MultiGet {
         }
     }
 
+    /** Each range limits only its own part, and reads a repeated key once. */
+    private static final class ReplySize {
+        private long bytes;
+
+        List<Version> add(List<Version> versions) {
+            bytes += versions.stream().mapToLong(Version::logicalBytes).sum();
+            Validation.checkReply(bytes);
+            return versions;
+        }
+    }
+
     MultiGet(Dispatcher dispatcher, SnapshotClock clock, List<Key> keys) {
         this.dispatcher = dispatcher;
         this.clock = clock;
@@ -47,18 +59,19 @@ final class MultiGet {
     }
 
     CompletableFuture<List<Version>> read(long asOf) {
-        CompletableFuture<Round> round = asOf == Request.LATEST ? readLatest(TRIES_MAX) : read(sorted, asOf, asOf);
-        return round.thenApply(found -> asked.stream()
-                .map(key -> found.versions.get(Collections.binarySearch(sorted, key)))
-                .toList());
+        CompletableFuture<Round> round = asOf == Request.LATEST ? readLatest(TRIES_MAX) : readAll(asOf, asOf);
+        return round.thenApply(found -> new ReplySize()
+                .add(asked.stream()
+                        .map(key -> found.versions.get(Collections.binarySearch(sorted, key)))
+                        .toList()));
     }
 
     private CompletableFuture<Round> readLatest(int triesLeft) {
         long startNanos = dispatcher.loop.nanoTime();
-        return read(sorted, Request.LATEST, 0)
+        return readAll(Request.LATEST, 0)
                 .thenCompose(first -> first.requests == 1
                         ? CompletableFuture.completedFuture(first)
-                        : read(sorted, Request.LATEST, 0).thenCompose(second -> settle(first, second, startNanos)))
+                        : readAll(Request.LATEST, 0).thenCompose(second -> settle(first, second, startNanos)))
                 .exceptionallyCompose(failure -> Futures.codeOf(failure) == ErrorCode.TOOOLD && triesLeft > 1
                         ? readLatest(triesLeft - 1)
                         : CompletableFuture.failedFuture(failure));
@@ -71,12 +84,12 @@ final class MultiGet {
         if (agree(first.versions, second.versions)) {
             return CompletableFuture.completedFuture(second);
         }
-        return read(sorted, Math.max(first.newest(), second.newest()), 0);
+        return readAll(Math.max(first.newest(), second.newest()), 0);
     }
 
     private CompletableFuture<Round> readAtClockTime() {
         Span span = new Span(sorted.getFirst(), sorted.getLast().next());
-        return clock.now(span).thenCompose(timestamp -> read(sorted, timestamp, 0));
+        return clock.now(span).thenCompose(timestamp -> readAll(timestamp, 0));
     }
 
     private static boolean agree(List<Version> first, List<Version> second) {
@@ -88,16 +101,20 @@ final class MultiGet {
         return true;
     }
 
+    private CompletableFuture<Round> readAll(long asOf, long usersTimestamp) {
+        return read(sorted, asOf, usersTimestamp, new ReplySize());
+    }
+
     /** Sends one request for each run of keys that the cache puts in one range, and divides again if it was wrong. */
-    private CompletableFuture<Round> read(List<Key> keys, long asOf, long usersTimestamp) {
+    private CompletableFuture<Round> read(List<Key> keys, long asOf, long usersTimestamp, ReplySize size) {
         List<CompletableFuture<Round>> parts = new ArrayList<>();
         for (List<Key> run : runsOf(keys)) {
             Request get = new Request.Get(run, asOf);
             parts.add(dispatcher
                     .submit(new RepeatableOperation<>(dispatcher, get, usersTimestamp, Function.identity()))
                     .thenCompose(response -> response instanceof Response.Values(var versions)
-                            ? CompletableFuture.completedFuture(new Round(versions, 1))
-                            : read(run, asOf, usersTimestamp)));
+                            ? CompletableFuture.completedFuture(new Round(size.add(versions), 1))
+                            : read(run, asOf, usersTimestamp, size)));
         }
         return parts.size() == 1 ? parts.getFirst() : Futures.all(parts).thenApply(MultiGet::join);
     }

@@ -106,7 +106,15 @@ final class WriteOperation<T> extends Operation<T> {
                 }
             }
             // These depend only on the write, or are its recorded outcome, so they hold for every attempt.
-            case ERR, CROSSGROUP, TOOLARGE, NOPERM -> fail(failure.code(), failure.message());
+            case ERR, CROSSGROUP, NOPERM -> fail(failure.code(), failure.message());
+            // The watched keys are read before each attempt, and an earlier one may be what made them too large.
+            case TOOLARGE -> {
+                if (isUnsettled()) {
+                    giveUp("a retry was refused");
+                } else {
+                    fail(failure.code(), failure.message());
+                }
+            }
             default -> {
                 if (isUnsettled()) {
                     retry();

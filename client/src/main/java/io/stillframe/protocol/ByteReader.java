@@ -94,7 +94,15 @@ public final class ByteReader {
     }
 
     public <T> List<T> readList(Function<ByteReader, T> readItem) {
+        return readList(Integer.MAX_VALUE, readItem);
+    }
+
+    /** For items that take far more memory than the one byte that may stand for them. */
+    public <T> List<T> readList(int countMax, Function<ByteReader, T> readItem) {
         int count = readInt();
+        if (count > countMax) {
+            throw malformed("a list has more than " + countMax + " items");
+        }
         require(count);
         if (count <= 1) {
             return count == 0 ? List.of() : List.of(readItem.apply(this));

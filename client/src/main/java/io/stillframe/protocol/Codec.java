@@ -64,12 +64,12 @@ public final class Codec {
 
     public static Request readRequest(ByteReader in) {
         return switch (in.readByte()) {
-            case GET -> new Request.Get(in.readList(ByteReader::readKey), in.readVarint());
+            case GET -> new Request.Get(in.readList(Validation.KEYS_MAX, ByteReader::readKey), in.readVarint());
             case ATTEMPT -> readAttempt(in);
             case SCAN -> new Request.Scan(in.readSpan(), in.readVarint(), in.readInt(), in.readVarint());
             case TIME -> new Request.Time(in.readKey());
             case FENCE -> new Request.Fence(in.readVarint(), in.readSpan());
-            case LOAD -> new Request.Load(in.readVarint(), in.readList(ByteReader::readVersion));
+            case LOAD -> new Request.Load(in.readVarint(), in.readList(Validation.KEYS_MAX, ByteReader::readVersion));
             case UNFENCE -> new Request.Unfence(in.readVarint(), in.readSpan(), in.readLong());
             default -> throw malformed("unknown kind of request");
         };
@@ -120,7 +120,10 @@ public final class Codec {
     }
 
     public static Write readWrite(ByteReader in) {
-        return new Write(in.readList(Codec::readCondition), in.readList(Codec::readStep), in.readBoolean());
+        return new Write(
+                in.readList(Validation.KEYS_MAX, Codec::readCondition),
+                in.readList(Validation.KEYS_MAX, Codec::readStep),
+                in.readBoolean());
     }
 
     public static ByteWriter writeStepResult(ByteWriter out, StepResult result) {
@@ -189,7 +192,7 @@ public final class Codec {
     }
 
     private static long[] readSequences(ByteReader in) {
-        List<Long> sequences = in.readList(ByteReader::readVarint);
+        List<Long> sequences = in.readList(Validation.KEYS_MAX, ByteReader::readVarint);
         return sequences.isEmpty()
                 ? NO_SEQUENCES
                 : sequences.stream().mapToLong(Long::longValue).toArray();

@@ -11,6 +11,9 @@ public final class Validation {
     /** Counted for each key, so that a request of many tiny keys cannot outgrow a frame once it is encoded. */
     private static final int BYTES_PER_KEY = 16;
 
+    /** No list in a valid request is longer. */
+    static final int KEYS_MAX = Limits.REQUEST_BYTES_MAX / BYTES_PER_KEY;
+
     private Validation() {}
 
     public static int check(Request request) {
@@ -53,6 +56,13 @@ public final class Validation {
         int bytes = checkBound(span.start()) + checkBound(span.end());
         require(span.endsAfter(span.start()), "a span must end after its start");
         return bytes;
+    }
+
+    /** Takes the key and value bytes that a read has found so far. */
+    public static void checkReply(long bytes) {
+        if (bytes > Limits.REQUEST_BYTES_MAX) {
+            throw new StillframeException(ErrorCode.TOOLARGE, "the reply would exceed 16 MiB; read fewer keys at once");
+        }
     }
 
     private static int checkGet(Request.Get get) {

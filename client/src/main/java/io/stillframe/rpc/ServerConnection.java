@@ -99,10 +99,12 @@ final class ServerConnection implements Network.Receiver {
         }
     }
 
-    private void onRequest(long id, Request request, int cost) {
+    private void onRequest(long id, Request request, int frameCost) {
+        int cost;
         try {
             RpcServer.requireRole(connection.peerRole(), leastRole(request));
-            Validation.check(request);
+            // Tiny keys take many times more memory than they do in the frame.
+            cost = Math.max(frameCost, Validation.check(request));
         } catch (StillframeException e) {
             respondOrClose(id, new Response.Failure(e.code(), e.getMessage()));
             return;

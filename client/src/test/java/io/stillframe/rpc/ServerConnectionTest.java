@@ -19,8 +19,10 @@ import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -164,6 +166,24 @@ class ServerConnectionTest implements AutoCloseable {
         assertThat(List.of(fill(), fill(), fill())).containsExactly(15, 15, 1);
         held.forEach(reply -> reply.accept(DONE));
         assertThat(fill()).isEqualTo(15);
+    }
+
+    @Example
+    void tinyKeysCountForTheMemoryThatTheyTake() {
+        server.onRequest((_, _) -> {});
+        Wire wire = client(Role.READ);
+        Request tiny = new Request.Get(Collections.nCopies(300_000, Key.of("k")), Request.LATEST);
+
+        assertThat(Stream.generate(() -> wire.refusalOf(tiny)).limit(20)).contains(ErrorCode.OVERLOADED);
+    }
+
+    @Example
+    void moreKeysThanAnyRequestMayHaveAreNotEvenDecoded() {
+        Wire wire = client(Role.READ);
+
+        wire.node.onFrame(Frames.request(1, new Request.Get(Collections.nCopies(2 << 20, Key.EMPTY), 0)));
+
+        assertThat(wire.closed).isTrue();
     }
 
     @Example

@@ -19,6 +19,8 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     private static final long UNSENT_BYTES_MAX = 128 << 20;
 
     private static final int SMALL_REPLY_BYTES = 4 << 10;
+    private static final Reply DROPPED =
+            new Reply.Failure("UNKNOWN the write was applied, but this node's buffers had no room for its reply");
     private static final int CHUNK_BYTES = 64 << 10;
     private static final int FIRST_CHUNK_CAPACITY = 2 << 10;
 
@@ -143,23 +145,27 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         if (operation instanceof Operation.Answer(Reply reply)) {
             complete(slot, reply);
         } else {
-            scheduler.submit(operation, reply -> complete(slot, affordable(operation, slot, reply)));
+            scheduler.submit(operation, reply -> complete(slot, affordable(operation, slot, heldBytes, reply)));
         }
     }
 
     /**
-     * Reads that were started while replies were small may all turn out large. Once memory is short, only a reply that
-     * can leave at once is kept.
+     * Commands that were started while replies were small may all turn out to return large values. Once memory is
+     * short, only a reply that can leave at once is kept.
      */
-    private Reply affordable(Operation operation, ReplyQueue.Slot slot, Reply reply) {
-        if (!(operation instanceof Operation.Read) || Reply.heldBytes(reply) <= SMALL_REPLY_BYTES) {
+    private Reply affordable(Operation operation, ReplyQueue.Slot slot, long requestBytes, Reply reply) {
+        boolean reads = operation instanceof Operation.Read;
+        // A write cannot be made again, so its reply stays unless it holds much more than its request did.
+        long smallBytes = SMALL_REPLY_BYTES + (reads ? 0 : requestBytes);
+        if (operation instanceof Operation.SpanRead || Reply.heldBytes(reply) <= smallBytes) {
             return reply;
         }
         reportHeldBytes();
         boolean leavesAtOnce = replies.isFirst(slot) && unsentBytes == 0;
-        return leavesAtOnce || !gateway.memoryIsShort()
-                ? reply
-                : Refusal.outOfMemory().reply();
+        if (leavesAtOnce || !gateway.memoryIsShort()) {
+            return reply;
+        }
+        return reads ? Refusal.outOfMemory().reply() : DROPPED;
     }
 
     private void complete(ReplyQueue.Slot slot, Reply reply) {

@@ -1,12 +1,11 @@
 package io.stillframe.range;
 
-import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Validation;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.state.Fences;
 import io.stillframe.storage.Cursor;
@@ -106,10 +105,7 @@ final class Reads {
             for (Key key : get.keys()) {
                 versions.add(snapshot.get(key, asOf));
                 bytes += versions.getLast().logicalBytes();
-                if (bytes > Limits.REQUEST_BYTES_MAX) {
-                    return new Response.Failure(
-                            ErrorCode.TOOLARGE, "the reply would exceed 16 MiB; read fewer keys at once");
-                }
+                Validation.checkReply(bytes);
             }
         }
         return new Response.Values(versions);

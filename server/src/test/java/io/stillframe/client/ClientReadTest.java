@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
@@ -84,6 +85,19 @@ class ClientReadTest extends ModelTestBase {
             assertThat(first - second).isBetween(0, 1);
             assertThat(second).isGreaterThanOrEqualTo(stepBefore);
         }
+    }
+
+    @Test
+    void aMultiGetsAnswerIsLimitedWhetherItsKeysRepeatOrLieInManyRanges() {
+        List<Key> five = keys("b", "c", "d", "e", "f");
+        for (Key key : five) {
+            cluster.split(key.toString(), 1);
+            cluster.put(key.toString(), "x".repeat(Limits.VALUE_BYTES_MAX - 1));
+        }
+
+        assertThat(await(client.multiGet(five.subList(0, 4)))).hasSize(4);
+        assertThat(refusalOf(client.multiGet(five))).isEqualTo(ErrorCode.TOOLARGE);
+        assertThat(refusalOf(client.multiGet(keys("b", "b", "b", "b", "b")))).isEqualTo(ErrorCode.TOOLARGE);
     }
 
     @Test

@@ -114,8 +114,12 @@ class ClientRetryTest extends ModelTestBase {
 
     @Test
     void noRefusalClaimsThatAnUnansweredWriteDidNothing() {
-        for (ErrorCode later :
-                List.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.RESTORING, ErrorCode.EXPIRED)) {
+        for (ErrorCode later : List.of(
+                ErrorCode.TOOLARGE,
+                ErrorCode.UNAVAILABLE,
+                ErrorCode.OVERLOADED,
+                ErrorCode.RESTORING,
+                ErrorCode.EXPIRED)) {
             start(1);
             cluster.interceptor = (node, request, reply) -> reply.accept(
                     request instanceof Request.Attempt

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.StepResult;
 import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -98,6 +101,37 @@ class GatewayTest {
             }
             assertThat(refused).isBetween(reads - 10, reads - 1);
             assertThat(client.call("GET", "a")).hasSize(1 + (1 << 20));
+        }
+    }
+
+    @Test
+    void writesThatAllReturnLargeValuesLoseTheirRepliesOnceMemoryIsShort() throws IOException {
+        CompletableFuture<Response.Written> slowWrite = new CompletableFuture<>();
+        int writes = 100;
+        Backend holding = new MemoryBackend() {
+            private int started;
+
+            @Override
+            public synchronized CompletableFuture<Response.Written> write(Write write) {
+                if (++started == writes) {
+                    StepResult previous = new StepResult(StepResult.Status.DONE, new byte[1 << 20]);
+                    slowWrite.complete(new Response.Written(1, true, List.of(previous)));
+                }
+                return slowWrite;
+            }
+        };
+        try (TestGateway server =
+                        new TestGateway(holding, new GatewayLimits(10, 8 << 20, Duration.ofMinutes(1)), null);
+                RawClient client = server.connect()) {
+            for (int i = 0; i < writes; i++) {
+                client.call("PING");
+            }
+            client.send("SET a b GET\r\n".repeat(writes));
+            int lost = 0;
+            for (int i = 0; i < writes; i++) {
+                lost += client.reply().startsWith("-UNKNOWN") ? 1 : 0;
+            }
+            assertThat(lost).isBetween(writes - 10, writes - 1);
         }
     }
 

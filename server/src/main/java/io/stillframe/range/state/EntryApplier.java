@@ -26,14 +26,16 @@ final class EntryApplier {
     private final RangeState state;
     private final Store.Batch batch;
     private final Journal journal;
+    private final ReplyRoom replies;
     private @Nullable RangeState born;
     private long timestamp;
 
-    EntryApplier(ApplyTask task, Store.Batch batch, Journal journal) {
+    EntryApplier(ApplyTask task, Store.Batch batch, Journal journal, ReplyRoom replies) {
         this.task = task;
         this.state = task.state();
         this.batch = batch;
         this.journal = journal;
+        this.replies = replies;
     }
 
     Applied run() {
@@ -99,10 +101,10 @@ final class EntryApplier {
             return Fences.REFUSAL;
         }
         Response outcome = WriteEvaluator.apply(attempt.write(), timestamp, batch);
-        Receipt receipt = Receipt.of(attempt, outcome);
+        Receipt receipt = Receipt.of(attempt, outcome, state.sessions, timestamp);
         state.sessions.add(receipt, timestamp);
         journal.addReceipt(state, receipt);
-        return outcome;
+        return receipt.hasLostItsReply() ? replies.admit(outcome) : outcome;
     }
 
     private boolean isFenced(Write write) {

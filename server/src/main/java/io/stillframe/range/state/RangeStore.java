@@ -55,14 +55,15 @@ public final class RangeStore {
     /** Applies committed entries. No range has two tasks in one call. */
     public List<Applied> apply(List<ApplyTask> tasks) {
         List<Applied> results = new ArrayList<>(tasks.size());
-        commit(batch -> tasks.forEach(task -> results.add(apply(task, batch))));
+        ReplyRoom replies = new ReplyRoom();
+        commit(batch -> tasks.forEach(task -> results.add(apply(task, batch, replies))));
         return results;
     }
 
-    private Applied apply(ApplyTask task, Store.Batch batch) {
+    private Applied apply(ApplyTask task, Store.Batch batch, ReplyRoom replies) {
         RangeState state = task.state();
         RangeShape before = state.shape;
-        Applied result = new EntryApplier(task, batch, journal).run();
+        Applied result = new EntryApplier(task, batch, journal, replies).run();
         if (state.shape == before) {
             journal.addPosition(state);
         } else {

@@ -11,6 +11,12 @@ final class Receipts {
     /** How many at the front have been dropped. They are removed in bulk. */
     private int dropped;
 
+    private long replyBytes;
+
+    long replyBytes() {
+        return replyBytes;
+    }
+
     @Nullable
     Receipt find(long sequence) {
         int index = firstAtOrAfter(sequence);
@@ -20,12 +26,13 @@ final class Receipts {
     void add(Receipt receipt) {
         if (find(receipt.sequence()) == null) {
             receipts.add(firstAtOrAfter(receipt.sequence()), receipt);
+            replyBytes += Receipt.replyBytes(receipt.outcome());
         }
     }
 
     void dropBelow(long sequence) {
         while (dropped < receipts.size() && receipts.get(dropped).sequence() < sequence) {
-            dropped++;
+            replyBytes -= Receipt.replyBytes(receipts.get(dropped++).outcome());
         }
         if (dropped > receipts.size() / 2) {
             receipts.subList(0, dropped).clear();

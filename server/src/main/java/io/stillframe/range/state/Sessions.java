@@ -55,6 +55,12 @@ final class Sessions {
         return null;
     }
 
+    /** The size of the replies that are kept for the attempt's session. */
+    long replyBytes(Request.Attempt attempt, long timestamp) {
+        Session session = live(attempt.session(), timestamp);
+        return session == null ? 0 : session.receipts.replyBytes();
+    }
+
     /** Keeps the receipt of a write applied at this timestamp. */
     void add(Receipt receipt, long timestamp) {
         Session session = live(receipt.session(), timestamp);

@@ -27,32 +27,36 @@ final class WriteEvaluator {
     private static final int INTEGER_BYTES_MAX = 20;
 
     private final Store.Batch batch;
+    private final StoredValues stored;
     private final long timestamp;
     private final Map<Key, Version> changed = new LinkedHashMap<>();
     private long returnedBytes;
 
     private WriteEvaluator(Store.Batch batch, long timestamp) {
         this.batch = batch;
+        this.stored = new StoredValues(batch);
         this.timestamp = timestamp;
     }
 
     static Response apply(Write write, long timestamp, Store.Batch batch) {
-        for (Condition condition : write.conditions()) {
-            if (!holds(condition, batch.latest(condition.key()))) {
-                return new Response.Written(timestamp, false, List.of());
-            }
-        }
-        if (write.steps().size() == 1 && write.steps().getFirst() instanceof Step.Set set && isBlind(set)) {
+        boolean single = write.conditions().isEmpty() && write.steps().size() == 1;
+        if (single && write.steps().getFirst() instanceof Step.Set set && isBlind(set)) {
             batch.put(new Version(set.key(), timestamp, set.value()));
             return new Response.Written(timestamp, true, ONE_STEP_DONE);
         }
-        return new WriteEvaluator(batch, timestamp).applySteps(write);
+        WriteEvaluator evaluator = new WriteEvaluator(batch, timestamp);
+        for (Condition condition : write.conditions()) {
+            if (!evaluator.holds(condition)) {
+                return new Response.Written(timestamp, false, List.of());
+            }
+        }
+        return evaluator.applySteps(write);
     }
 
-    /** A delete and no version at all must look alike here, since GC removes deletes at each node's own pace. */
-    private static boolean holds(Condition condition, Version latest) {
+    private boolean holds(Condition condition) {
         return switch (condition) {
-            case Condition.HasVersion wanted -> wanted.timestamp() == (latest.isLive() ? latest.timestamp() : 0);
+            case Condition.HasVersion wanted ->
+                wanted.timestamp() == stored.outline(wanted.key()).timestamp();
             case Condition.UnchangedSince _ -> throw new IllegalStateException("the leader resolves this condition");
         };
     }
@@ -92,21 +96,27 @@ final class WriteEvaluator {
     }
 
     private StepResult set(Step.Set set) {
-        byte[] previous = isBlind(set) ? null : valueOf(set.key());
+        byte[] previous = set.returnPrevious() ? valueOf(set.key()) : null;
         boolean wanted = switch (set.when()) {
             case ALWAYS -> true;
-            case IF_ABSENT -> previous == null;
-            case IF_PRESENT -> previous != null;
-            case IF_EQUAL -> previous != null && Arrays.equals(previous, set.expected());
+            case IF_ABSENT -> lengthOf(set.key()) == StoredValues.ABSENT;
+            case IF_PRESENT -> lengthOf(set.key()) != StoredValues.ABSENT;
+            case IF_EQUAL -> hasValue(set.key(), set.expected());
         };
         if (wanted) {
             change(set.key(), set.value());
         }
-        return new StepResult(wanted ? Status.DONE : Status.SKIPPED, set.returnPrevious() ? previous : null);
+        return new StepResult(wanted ? Status.DONE : Status.SKIPPED, previous);
+    }
+
+    private boolean hasValue(Key key, byte @Nullable [] expected) {
+        return expected != null && lengthOf(key) == expected.length && Arrays.equals(valueOf(key), expected);
     }
 
     private StepResult increment(Step.Increment increment) {
-        OptionalLong current = parseInteger(valueOf(increment.key()));
+        OptionalLong current = lengthOf(increment.key()) > INTEGER_BYTES_MAX
+                ? OptionalLong.empty()
+                : parseInteger(valueOf(increment.key()));
         if (current.isEmpty()) {
             return new StepResult(Status.NOT_AN_INTEGER, null);
         }
@@ -125,9 +135,6 @@ final class WriteEvaluator {
         if (value == null) {
             return OptionalLong.of(0);
         }
-        if (value.length > INTEGER_BYTES_MAX) {
-            return OptionalLong.empty();
-        }
         String text = new String(value, US_ASCII);
         try {
             long number = Long.parseLong(text);
@@ -139,7 +146,16 @@ final class WriteEvaluator {
 
     private byte @Nullable [] valueOf(Key key) {
         Version version = changed.get(key);
-        return (version == null ? batch.latest(key) : version).value();
+        return version == null ? stored.value(key) : version.value();
+    }
+
+    private int lengthOf(Key key) {
+        Version version = changed.get(key);
+        if (version == null) {
+            return stored.outline(key).length();
+        }
+        byte[] value = version.value();
+        return value == null ? StoredValues.ABSENT : value.length;
     }
 
     private void change(Key key, byte @Nullable [] value) {

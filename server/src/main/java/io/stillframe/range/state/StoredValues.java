@@ -1,0 +1,53 @@
+package io.stillframe.range.state;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
+import io.stillframe.storage.Store;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys as one write finds them. A write may test a large value a million times, and each read of it is a copy. So
+ * its timestamp and length are remembered, which settle all but the steps whose own size or reply pays for the read.
+ */
+final class StoredValues {
+    static final int ABSENT = -1;
+    private static final int LARGE_BYTES = 1 << 10;
+
+    /** A delete and no version at all look alike here, since GC removes deletes at each node's own pace. */
+    record Outline(long timestamp, int length) {}
+
+    private final Store.Batch batch;
+    private final Map<Key, Outline> large = new HashMap<>();
+    private @Nullable Version lastRead;
+
+    StoredValues(Store.Batch batch) {
+        this.batch = batch;
+    }
+
+    Outline outline(Key key) {
+        Outline known = large.isEmpty() ? null : large.get(key);
+        if (known != null) {
+            return known;
+        }
+        Version version = read(key);
+        byte[] value = version.value();
+        Outline outline = value == null ? new Outline(0, ABSENT) : new Outline(version.timestamp(), value.length);
+        if (outline.length() > LARGE_BYTES) {
+            large.put(key, outline);
+        }
+        return outline;
+    }
+
+    byte @Nullable [] value(Key key) {
+        return read(key).value();
+    }
+
+    private Version read(Key key) {
+        if (lastRead == null || !lastRead.key().equals(key)) {
+            lastRead = batch.latest(key);
+        }
+        return lastRead;
+    }
+}
