@@ -39,3 +39,44 @@ Listing the promises showed that the background comparison had not been built. I
   This came from reading the design, before any run failed.
 - On separate machines a backup failed during a full disk, saying so, and the recorder called that a failure. It is
   promised behaviour. The checker now accepts that one reason, and only while a disk is full.
+
+## Does it catch anything?
+
+One build had two planted bugs: leases that last 20 s, and exports that do not wait for a seal. A 60 s run with cuts and
+freezes reported 10 stale reads, and an incremental that lacked 100 versions.
+
+## Thirty minutes on separate machines
+
+Commit 570d0dd, which is before the store's second format. Five nodes with 4 cores each, 3 replicas, 60 s of retention,
+and 10,000 background operations a second on 150,000 keys. The recorder and SeaweedFS had a sixth machine. Traffic went
+through tunnels that use the nodes' cores, and processors varied, so the times are only indicative.
+
+The record has 970,792 requests, 162 incrementals, 77 fulls, 282 splits, 212 merges and 258 lease moves. No answer,
+backup or restore was wrong, and no healthy node gave an error while a minority was faulty.
+
+| Fault | Times | Longest write on other nodes, median and worst |
+|---|---|---|
+| None | | 548 ms at worst |
+| Power cut on one node | 9 | 999, 1,092 ms |
+| Partition; one-way | 5; 2 | 979, 1,069 ms; 484, 938 ms |
+| Pause | 5 | 1,030, 1,246 ms |
+| Machine destroyed | 2 | 990, 991 ms |
+| Slow disk; full disk | 3; 2 | 524, 784 ms; 193, 212 ms |
+| 15% packet loss | 1 | 880 ms |
+| Clock off by 2 to 5 hours, twice across a restart | 3 | 50 ms at worst |
+| Graceful restart | 4 | 111, 329 ms |
+| Power cut on all nodes; partition with no safe majority | 4; 2 | Not judged |
+
+The graceful restart misses its 100 ms. The slow writes that were looked at came seconds after the node was back, not
+as it stopped. A cold JVM taking leases 2 s after it starts is the likely cause; that was not measured.
+
+The checker's last line was FAILED, for a fault of the recorder. The second destroyed machine could not be replaced, and
+the recorder tried its closing steps only through that node. They were run through the other four seconds later, into
+the same record. It now uses any node.
+
+## On one machine
+
+Seven runs of 25 to 330 s passed, with every kind of fault among them, one with 5 replicas and two with TLS. Two more,
+of 300 s, passed on the second store format (385e297). The machine was shared, at a load of 30 to 165 on 32 cores. Apart
+from the first bug above, the longest write was 2.1 s after a kill and 2.3 s after a graceful restart, both in those
+last two runs.
