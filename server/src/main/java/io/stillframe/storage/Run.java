@@ -1,6 +1,5 @@
 package io.stillframe.storage;
 
-import io.stillframe.protocol.Version;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +24,11 @@ record Run(long id, Origin origin, List<Slice> slices, long bytes, long newest) 
         return new Run(id, origin, List.copyOf(slices), bytes, newest);
     }
 
-    /** The key's newest version at or before the target, if this run has one. */
+    /** The only slice that could hold the key's newest version at or before the target, if any could. */
     @Nullable
-    Version find(Cursor target, long hash) {
+    Slice sliceFor(Cursor target) {
         int index = countWhile(slice -> Stretch.isBefore(slice.stretch().start(), target)) - 1;
-        return index < 0 ? null : slices.get(index).find(target, hash);
+        return index >= 0 && slices.get(index).reaches(target) ? slices.get(index) : null;
     }
 
     /** The index of the first slice that reaches beyond the position. */

@@ -14,12 +14,12 @@ final class SortedPieces {
     private static final int ROWS_MIN = 16;
     private static final int ROWS_MAX = 16_384;
 
-    private final Arena arena;
+    private final RowArena arena;
     private volatile Kept kept = new Kept(0, List.of());
 
     private record Kept(int rows, List<int[]> pieces) {}
 
-    SortedPieces(Arena arena) {
+    SortedPieces(RowArena arena) {
         this.arena = arena;
     }
 

@@ -48,8 +48,7 @@ final class StoreBatch implements Store.Batch {
                 return Version.absent(key);
             }
         }
-        Version cached = store.cachedLatest(key);
-        return cached != null ? cached : store.latest(key);
+        return store.latest(key);
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -141,7 +142,10 @@ class StoreModelTest {
             for (int i = 0; i < 10; i++) {
                 Key key = randomKey();
                 assertSameVersion(
-                        subject.store.latest(key), model.get(key, Long.MAX_VALUE), subject.store.gcThreshold());
+                        Objects.requireNonNullElseGet(
+                                i % 2 == 0 ? subject.store.cachedLatest(key) : null, () -> subject.store.latest(key)),
+                        model.get(key, Long.MAX_VALUE),
+                        subject.store.gcThreshold());
             }
             try (Store.Snapshot snapshot = subject.store.snapshot()) {
                 check(snapshot, model);
