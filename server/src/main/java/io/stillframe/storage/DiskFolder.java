@@ -29,10 +29,10 @@ final class DiskFolder implements SegmentFolder {
     private static final int READ_BYTES_MAX = 1 << 20;
 
     private final Path directory;
-    private final LoadingCache<Long, OpenFile> files = Caffeine.newBuilder()
+    private final LoadingCache<Long, FileChannel> channels = Caffeine.newBuilder()
             .maximumSize(OPEN_FILES_MAX)
             .executor(Runnable::run)
-            .<Long, OpenFile>removalListener((_, file, _) -> closeFile(file))
+            .<Long, FileChannel>removalListener((_, channel, _) -> closeChannel(channel))
             .build(this::openForReading);
 
     private interface Action {
@@ -74,14 +74,8 @@ final class DiskFolder implements SegmentFolder {
     }
 
     @Override
-    public boolean isInMemory(long id, int offset, int length) {
-        OpenFile file = files.getIfPresent(id);
-        return file != null && file.isInMemory(offset, length);
-    }
-
-    @Override
     public void delete(long id) {
-        files.invalidate(id);
+        channels.invalidate(id);
         attempt(() -> Files.deleteIfExists(pathOf(id)));
     }
 
@@ -89,8 +83,8 @@ final class DiskFolder implements SegmentFolder {
     public Map<Long, Long> list() {
         Map<Long, Long> lengths = new TreeMap<>();
         attempt(() -> {
-            try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "[0-9]".repeat(12) + SUFFIX)) {
-                for (Path file : paths) {
+            try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[0-9]".repeat(12) + SUFFIX)) {
+                for (Path file : files) {
                     lengths.put(Long.parseLong(file.getFileName().toString().replace(SUFFIX, "")), Files.size(file));
                 }
             }
@@ -100,27 +94,27 @@ final class DiskFolder implements SegmentFolder {
 
     @Override
     public void close() {
-        files.invalidateAll();
+        channels.invalidateAll();
     }
 
     private int readSome(long id, int offset, ByteBuffer into) {
-        OpenFile file = files.get(id);
+        FileChannel channel = channels.get(id);
         try {
-            return file.channel().read(into, offset);
+            return channel.read(into, offset);
         } catch (ClosedByInterruptException e) {
             throw new DiskFailureException(e.toString(), e);
         } catch (ClosedChannelException e) {
             // It was closed to make room for another file, or by another thread's interrupt.
-            files.asMap().remove(id, file);
+            channels.asMap().remove(id, channel);
             return 0;
         } catch (IOException e) {
             throw new DiskFailureException(e.toString(), e);
         }
     }
 
-    private OpenFile openForReading(long id) {
+    private FileChannel openForReading(long id) {
         try {
-            return OpenFile.of(pathOf(id));
+            return FileChannel.open(pathOf(id));
         } catch (NoSuchFileException e) {
             throw new DamagedStoreException(pathOf(id) + " is missing", e);
         } catch (IOException e) {
@@ -132,9 +126,9 @@ final class DiskFolder implements SegmentFolder {
         return directory.resolve(String.format(Locale.ROOT, "%012d%s", id, SUFFIX));
     }
 
-    private static void closeFile(@Nullable OpenFile file) {
-        if (file != null) {
-            attempt(file::close);
+    private static void closeChannel(@Nullable FileChannel channel) {
+        if (channel != null) {
+            attempt(channel::close);
         }
     }
 

@@ -18,7 +18,7 @@ final class MemoryTable {
     private static final int LINK_BYTES = Integer.BYTES;
     private static final int SLOTS_MIN = 16;
 
-    private final RowArena arena = new RowArena();
+    private final Arena arena = new Arena();
     private final SortedPieces pieces = new SortedPieces(arena);
 
     /** Open addressing, at most half full. A slot is the high half of a key's hash, and its newest row's address. */
@@ -40,8 +40,8 @@ final class MemoryTable {
         int slot = slotOf(slots, key, hash);
         int previous = (int) slots.getPlain(slot);
         int address = arena.allocate(LINK_BYTES + Row.bytesOf(version)) + LINK_BYTES;
-        Fields.putInt(arena.data(address), RowArena.offset(address) - LINK_BYTES, previous);
-        Row.write(arena.data(address), RowArena.offset(address), version);
+        Fields.putInt(arena.data(address), Arena.offset(address) - LINK_BYTES, previous);
+        Row.write(arena.data(address), Arena.offset(address), version);
         if (rows == addresses.length) {
             addresses = Arrays.copyOf(addresses, 2 * rows);
         }
@@ -58,8 +58,8 @@ final class MemoryTable {
         int address = (int) index.getAcquire(slotOf(index, key, hash));
         // Another key may have taken the slot since it was seen to be free. All its rows are too new to be returned.
         while (address != NONE
-                && (address > lastAddress || Row.timestamp(arena.data(address), RowArena.offset(address)) > asOf)) {
-            address = Fields.getInt(arena.data(address), RowArena.offset(address) - LINK_BYTES);
+                && (address > lastAddress || Row.timestamp(arena.data(address), Arena.offset(address)) > asOf)) {
+            address = Fields.getInt(arena.data(address), Arena.offset(address) - LINK_BYTES);
         }
         return address;
     }
@@ -78,7 +78,7 @@ final class MemoryTable {
         return RowSorter.sort(arena, Arrays.copyOf(addresses, count));
     }
 
-    RowArena arena() {
+    Arena arena() {
         return arena;
     }
 
@@ -96,7 +96,7 @@ final class MemoryTable {
             int address = (int) entry;
             if (address == NONE
                     || ((entry ^ hash) >>> Integer.SIZE == 0
-                            && Row.hasKey(arena.data(address), RowArena.offset(address), key))) {
+                            && Row.hasKey(arena.data(address), Arena.offset(address), key))) {
                 return slot;
             }
         }

@@ -61,10 +61,7 @@ final class MvccStore implements Store {
 
     @Override
     public @Nullable Version cachedLatest(Key key) {
-        long hash = Row.hash(key);
-        long ticket = cache.ticket(hash);
-        Version version = inMemory(front.layers(), key, hash);
-        return version != null ? version : inPageCache(key, hash, ticket);
+        return inMemory(front.layers(), key, Row.hash(key));
     }
 
     @Override
@@ -146,23 +143,6 @@ final class MvccStore implements Store {
     private @Nullable Version inMemory(Layers layers, Key key, long hash) {
         Version recent = layers.findRecent(key, hash, Long.MAX_VALUE);
         return recent != null ? recent : cache.get(key, hash);
-    }
-
-    /** Handing a read to another thread costs more than a block that the system already holds. */
-    private @Nullable Version inPageCache(Key key, long hash, long ticket) {
-        try (Layers layers = front.pin()) {
-            Version version = layers.findRecent(key, hash, Long.MAX_VALUE);
-            if (version == null) {
-                version = layers.stored().findInMemory(key, hash);
-                if (version != null) {
-                    cache.fill(version, hash, ticket);
-                }
-            }
-            return version;
-        } catch (DamagedStoreException | DiskFailureException _) {
-            // The caller turns to latest(), which meets the same trouble on a thread that can deal with it.
-            return null;
-        }
     }
 
     private static void checkFormat(Engine engine, SegmentFolder folder) {

@@ -43,7 +43,7 @@ record Recent(
         }
         return address == MemoryTable.NONE
                 ? null
-                : Row.version(table.arena().data(address), RowArena.offset(address), key);
+                : Row.version(table.arena().data(address), Arena.offset(address), key);
     }
 
     boolean isCleared(int address) {
@@ -51,7 +51,7 @@ record Recent(
             if (address <= clears.get(i).throughAddress()
                     && Row.isWithin(
                             table.arena().data(address),
-                            RowArena.offset(address),
+                            Arena.offset(address),
                             clears.get(i).span())) {
                 return true;
             }
@@ -85,8 +85,8 @@ record Recent(
         for (int row = 0; row < rows; row += stride) {
             int address = table.address(row);
             byte[] data = table.arena().data(address);
-            if (Row.isWithin(data, RowArena.offset(address), span) && !isCleared(address)) {
-                bytes += Row.bytes(data, RowArena.offset(address));
+            if (Row.isWithin(data, Arena.offset(address), span) && !isCleared(address)) {
+                bytes += Row.bytes(data, Arena.offset(address));
             }
         }
         return bytes * stride;

@@ -16,18 +16,18 @@ final class RowSorter {
     private static final int PLACE_BITS = 28;
     private static final int GOES_ON = DIGIT_BYTES + 1;
 
-    private final RowArena arena;
+    private final Arena arena;
     private final int[] addresses;
     private final long[] numbers;
 
-    private RowSorter(RowArena arena, int[] addresses) {
+    private RowSorter(Arena arena, int[] addresses) {
         this.arena = arena;
         this.addresses = addresses;
         this.numbers = new long[addresses.length];
         Arrays.setAll(numbers, place -> place);
     }
 
-    static int[] sort(RowArena arena, int[] addresses) {
+    static int[] sort(Arena arena, int[] addresses) {
         RowSorter sorter = new RowSorter(arena, addresses);
         if (addresses.length > 1) {
             sorter.sort(0, addresses.length, 0);
@@ -57,11 +57,11 @@ final class RowSorter {
 
     private int commonPrefix(int from, int to, int equalBytes) {
         byte[] first = arena.data(address(from));
-        int firstKey = RowArena.offset(address(from)) + Row.HEADER_BYTES;
-        int common = Row.keyLength(first, RowArena.offset(address(from)));
+        int firstKey = Arena.offset(address(from)) + Row.HEADER_BYTES;
+        int common = Row.keyLength(first, Arena.offset(address(from)));
         for (int i = from + 1; i < to && common > equalBytes; i++) {
             byte[] data = arena.data(address(i));
-            int at = RowArena.offset(address(i));
+            int at = Arena.offset(address(i));
             int key = at + Row.HEADER_BYTES;
             common = Math.min(common, Row.keyLength(data, at));
             int differs = Arrays.mismatch(
@@ -75,7 +75,7 @@ final class RowSorter {
 
     private long digit(int address, int depth) {
         byte[] data = arena.data(address);
-        int at = RowArena.offset(address);
+        int at = Arena.offset(address);
         int left = Row.keyLength(data, at) - depth;
         long digit = 0;
         for (int i = 0; i < DIGIT_BYTES; i++) {

@@ -1,5 +1,6 @@
 package io.stillframe.storage;
 
+import io.stillframe.protocol.Version;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +25,11 @@ record Run(long id, Origin origin, List<Slice> slices, long bytes, long newest) 
         return new Run(id, origin, List.copyOf(slices), bytes, newest);
     }
 
-    /** The only slice that could hold the key's newest version at or before the target, if any could. */
+    /** The key's newest version at or before the target, if this run has one. */
     @Nullable
-    Slice sliceFor(Cursor target) {
+    Version find(Cursor target, long hash) {
         int index = countWhile(slice -> Stretch.isBefore(slice.stretch().start(), target)) - 1;
-        return index >= 0 && slices.get(index).reaches(target) ? slices.get(index) : null;
+        return index < 0 ? null : slices.get(index).find(target, hash);
     }
 
     /** The index of the first slice that reaches beyond the position. */

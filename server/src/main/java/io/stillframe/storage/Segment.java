@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A file of sorted rows that never changes: LZ4 blocks, and then their {@link SegmentIndex}. */
 final class Segment {
-    /** Larger blocks take too long to expand on an event loop. */
-    private static final int QUICK_BLOCK_BYTES_MAX = 32 << 10;
-
     private final Summary summary;
     private final Segments owner;
     private volatile @Nullable SegmentIndex index;
@@ -59,19 +56,6 @@ final class Segment {
         }
         SegmentIndex known = index;
         return known != null ? known : loadIndex();
-    }
-
-    @Nullable
-    SegmentIndex indexInMemory() {
-        return index;
-    }
-
-    /** Whether the position's block is small, and can be read without waiting for the disk. */
-    boolean isInMemory(SegmentIndex blocks, Cursor position) {
-        int block = Math.max(0, blocks.blockOf(position));
-        int offset = blocks.fileOffset(block);
-        return blocks.rowBytes(block) <= QUICK_BLOCK_BYTES_MAX
-                && owner.folder().isInMemory(id(), offset, blocks.fileOffset(block + 1) - offset);
     }
 
     /** The last row at or before the position, if it has this key. */

@@ -9,9 +9,6 @@ interface SegmentFolder extends AutoCloseable {
 
     void read(long id, int offset, byte[] into, int length);
 
-    /** Whether these bytes can be read without waiting for the disk. Never waits itself. */
-    boolean isInMemory(long id, int offset, int length);
-
     void delete(long id);
 
     /** The length of each file, by its number. */

@@ -18,24 +18,12 @@ record Slice(Segment segment, Stretch stretch, long bytes) {
                 : new Slice(segment, common, segment.index().bytesWithin(common));
     }
 
-    /** Whether the bounds allow a version of the key at or before the target, which lies after this slice's start. */
-    boolean reaches(Cursor target) {
-        return target.afterTimestamp() >= segment.oldest()
-                && !stretch.end().key().isBefore(target.key());
-    }
-
-    /** Whether {@link #find} would be quick, and not wait for the disk. */
-    boolean isInMemory(Cursor target, long hash) {
-        SegmentIndex index = segment.indexInMemory();
-        return index != null
-                && (!index.mayHold(hash)
-                        || segment.isInMemory(index, stretch.upTo(target).end()));
-    }
-
-    /** The key's newest version at or before the target, which this slice reaches. */
+    /** The key's newest version at or before the target, which lies after this slice's start. */
     @Nullable
     Version find(Cursor target, long hash) {
-        if (!segment.index().mayHold(hash)) {
+        if (target.afterTimestamp() < segment.oldest()
+                || stretch.end().key().isBefore(target.key())
+                || !segment.index().mayHold(hash)) {
             return null;
         }
         Version last = segment.lastVersion(target.key(), stretch.upTo(target).end());

@@ -14,12 +14,12 @@ final class SortedPieces {
     private static final int ROWS_MIN = 16;
     private static final int ROWS_MAX = 16_384;
 
-    private final RowArena arena;
+    private final Arena arena;
     private volatile Kept kept = new Kept(0, List.of());
 
     private record Kept(int rows, List<int[]> pieces) {}
 
-    SortedPieces(RowArena arena) {
+    SortedPieces(Arena arena) {
         this.arena = arena;
     }
 

@@ -48,7 +48,8 @@ final class StoreBatch implements Store.Batch {
                 return Version.absent(key);
             }
         }
-        return store.latest(key);
+        Version cached = store.cachedLatest(key);
+        return cached != null ? cached : store.latest(key);
     }
 
     @Override

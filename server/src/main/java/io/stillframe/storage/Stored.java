@@ -5,7 +5,6 @@ import io.stillframe.protocol.Version;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /** One state of all that is outside the memory tables. Its files stay for as long as anyone has it pinned. */
 final class Stored {
@@ -32,31 +31,13 @@ final class Stored {
     Version find(Key key, long hash, long asOf) {
         Cursor target = new Cursor(key, asOf);
         for (int i = runs.size() - 1; i >= 0; i--) {
-            Slice slice = runs.get(i).sliceFor(target);
-            Version version = slice == null ? null : slice.find(target, hash);
+            Version version = runs.get(i).find(target, hash);
             if (version != null) {
                 return version;
             }
         }
         byte[] inBase = engine.get(Table.BASE, Rows.of(key));
         return inBase == null ? Version.absent(key) : Rows.fromBase(key, ByteBuffer.wrap(inBase));
-    }
-
-    /** The key's newest version, if it is in a run and can be found without waiting for the disk. */
-    @Nullable
-    Version findInMemory(Key key, long hash) {
-        Cursor target = new Cursor(key, Long.MAX_VALUE);
-        Version version = null;
-        for (int i = runs.size() - 1; i >= 0 && version == null; i--) {
-            Slice slice = runs.get(i).sliceFor(target);
-            if (slice != null) {
-                if (!slice.isInMemory(target, hash)) {
-                    return null;
-                }
-                version = slice.find(target, hash);
-            }
-        }
-        return version;
     }
 
     boolean tryPin() {

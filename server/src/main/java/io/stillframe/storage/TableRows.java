@@ -3,7 +3,7 @@ package io.stillframe.storage;
 /** A sorted list of a memory table's rows, without those that were cleared or that the selection has no use for. */
 final class TableRows extends RowSource {
     private final Recent recent;
-    private final RowArena arena;
+    private final Arena arena;
     private final int[] addresses;
     private final Cursor end;
     private final Selection selection;
@@ -34,7 +34,7 @@ final class TableRows extends RowSource {
     private void search(Cursor position) {
         for (int limit = addresses.length; index < limit; ) {
             int middle = (index + limit) >>> 1;
-            if (Row.isAfter(arena.data(addresses[middle]), RowArena.offset(addresses[middle]), position)) {
+            if (Row.isAfter(arena.data(addresses[middle]), Arena.offset(addresses[middle]), position)) {
                 limit = middle;
             } else {
                 index = middle + 1;
@@ -46,7 +46,7 @@ final class TableRows extends RowSource {
     private void settle() {
         for (; index < addresses.length; index++) {
             int address = addresses[index];
-            land(arena.data(address), RowArena.offset(address));
+            land(arena.data(address), Arena.offset(address));
             if (Row.isAfter(data(), at(), end)) {
                 break;
             }

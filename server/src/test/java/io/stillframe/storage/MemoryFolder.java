@@ -34,12 +34,6 @@ final class MemoryFolder implements SegmentFolder {
         System.arraycopy(files.get(id), offset, into, 0, length);
     }
 
-    /** True for some segments and not for others, so that tests take both paths. */
-    @Override
-    public boolean isInMemory(long id, int offset, int length) {
-        return id % 2 == 0;
-    }
-
     @Override
     public void delete(long id) {
         files.remove(id);

@@ -32,7 +32,7 @@ class RowSorterTest {
         }
         versions.sort(Comparator.comparing(Version::key));
         assertThat(Arrays.stream(table.sorted(table.rows()))
-                        .mapToObj(address -> Row.timestamp(table.arena().data(address), RowArena.offset(address))))
+                        .mapToObj(address -> Row.timestamp(table.arena().data(address), Arena.offset(address))))
                 .isEqualTo(versions.stream().map(Version::timestamp).toList());
     }
 }

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -142,10 +141,7 @@ class StoreModelTest {
             for (int i = 0; i < 10; i++) {
                 Key key = randomKey();
                 assertSameVersion(
-                        Objects.requireNonNullElseGet(
-                                i % 2 == 0 ? subject.store.cachedLatest(key) : null, () -> subject.store.latest(key)),
-                        model.get(key, Long.MAX_VALUE),
-                        subject.store.gcThreshold());
+                        subject.store.latest(key), model.get(key, Long.MAX_VALUE), subject.store.gcThreshold());
             }
             try (Store.Snapshot snapshot = subject.store.snapshot()) {
                 check(snapshot, model);

@@ -6,7 +6,7 @@ import java.util.Arrays;
  * Bytes that never move, in a few large arrays, so that the garbage collector has little to trace. Addresses rise in
  * the order of allocation. One thread allocates; any thread may read at an address that was safely published.
  */
-final class RowArena {
+final class Arena {
     private static final int OFFSET_BITS = 18;
 
     /** Leaves room for an array's header within a power of two. */
