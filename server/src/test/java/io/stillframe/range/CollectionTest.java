@@ -42,7 +42,7 @@ class CollectionTest {
             cluster.put(key, "old");
             cluster.ask(cluster.attempt(Step.delete(Key.of(key))));
         }
-        // GC takes whole buckets of time, so the next write must open another.
+        // GC takes whole runs of history, so the next write must open another.
         cluster.run(Duration.ofMinutes(10).toMillis());
         collectThrough(cluster.put("a", "left"));
 

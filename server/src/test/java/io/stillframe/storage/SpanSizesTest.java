@@ -18,7 +18,7 @@ class SpanSizesTest {
             subject.put(IntStream.range(0, 8000)
                     .mapToObj(number -> new Version(key(number), 1, new byte[250]))
                     .toList());
-            // RocksDB samples its write buffers at random, so only flushed data can be held to close bounds.
+            // Memory tables are only sampled, so only flushed data can be held to close bounds.
             assertThat(subject.store.estimateBytes(Span.ALL)).isPositive();
             assertThat(subject.store.middleKey(Span.ALL)).isBetween(key(1), key(7999));
             subject.store.flush();
