@@ -130,4 +130,19 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- tools/fuzz builds with this. -->
+    <profile>
+      <id>fuzz</id>
+      <dependencies>
+        <dependency>
+          <groupId>com.code-intelligence</groupId>
+          <artifactId>jazzer</artifactId>
+          <version>0.30.0</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

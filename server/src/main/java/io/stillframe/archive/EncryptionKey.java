@@ -36,8 +36,9 @@ public final class EncryptionKey {
     public static EncryptionKey parse(String text, String source) {
         String digits = text.strip();
         if (!digits.matches("[0-9a-fA-F]{64}")) {
-            throw ArchiveException.refused("the key file " + source + " must hold 64 hexadecimal digits and nothing"
-                    + " else, as plain ASCII with no byte order mark. Make one with: openssl rand -hex 32");
+            throw ArchiveException.refused(
+                    "the key file " + source + " must hold 64 hexadecimal digits and nothing"
+                            + " else, as plain ASCII with no byte order mark. Copy it again from the original, or for new backups make one with: stillframe backup new-key FILE");
         }
         return new EncryptionKey(HexFormat.of().parseHex(digits));
     }

@@ -106,8 +106,8 @@ final class Manifests {
         }
         throw ArchiveException.refused(backup + " is encrypted with key " + manifest.keyId()
                 + (key == null
-                        ? ". Give its key file"
-                        : ", not with the given key " + keyId() + ". Give its key file"));
+                        ? ". Give its key file with --key-file"
+                        : ", not with the given key " + keyId() + ". Give its key file with --key-file"));
     }
 
     private static Manifest parse(String json, String name) {

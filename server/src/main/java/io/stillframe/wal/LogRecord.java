@@ -1,6 +1,7 @@
 package io.stillframe.wal;
 
 import io.stillframe.raft.Entry;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 
 /**
@@ -83,7 +84,19 @@ sealed interface LogRecord {
             throw new DamagedLogException("a record does not match its checksum");
         }
         bytes.position(bytes.position() + length);
-        byte type = in.position(Integer.BYTES).limit(length - Integer.BYTES).get();
+        try {
+            LogRecord record = readFields(in.position(Integer.BYTES).limit(length - Integer.BYTES));
+            if (in.hasRemaining()) {
+                throw new DamagedLogException("a record is longer than its fields");
+            }
+            return record;
+        } catch (BufferUnderflowException e) {
+            throw new DamagedLogException("a record is shorter than its fields");
+        }
+    }
+
+    private static LogRecord readFields(ByteBuffer in) throws DamagedLogException {
+        byte type = in.get();
         return switch (type) {
             case APPENDED, CARRIED -> new Stored(in.getLong(), readEntry(in), type == CARRIED);
             case STATE, RESET ->
@@ -101,13 +114,17 @@ sealed interface LogRecord {
         };
     }
 
-    private static Entry readEntry(ByteBuffer in) {
+    private static Entry readEntry(ByteBuffer in) throws DamagedLogException {
         long index = in.getLong();
         long term = in.getLong();
         long timestamp = in.getLong();
-        Entry.Kind kind = Entry.Kind.values()[in.get()];
+        int kind = Byte.toUnsignedInt(in.get());
+        Entry.Kind[] kinds = Entry.Kind.values();
+        if (kind >= kinds.length) {
+            throw new DamagedLogException("a record has an entry of the unknown kind " + kind);
+        }
         byte[] payload = new byte[in.remaining()];
         in.get(payload);
-        return new Entry(index, term, timestamp, kind, payload);
+        return new Entry(index, term, timestamp, kinds[kind], payload);
     }
 }

@@ -46,7 +46,7 @@ class EncryptionTest {
         for (byte[] content : contents) {
             Path file = Files.write(folder.resolve("key"), content);
             assertThatThrownBy(() -> EncryptionKey.read(file))
-                    .hasMessageContainingAll(file.toString(), "openssl rand -hex 32")
+                    .hasMessageContainingAll(file.toString(), "backup new-key")
                     .hasMessageNotContaining("89abcdef");
         }
         assertThatThrownBy(() -> EncryptionKey.read(folder.resolve("absent")))

@@ -127,13 +127,13 @@ class RequestParserTest {
                 .collect(Collectors.joining());
     }
 
-    private static List<String> parse(String input, int pieceBytes) {
+    static List<String> parse(String input, int pieceBytes) {
         List<String> frames = new ArrayList<>();
         feed(input, pieceBytes, frame -> frames.add(describe(frame)));
         return frames;
     }
 
-    private static void feed(String input, int pieceBytes, Consumer<Frame> frames) {
+    static void feed(String input, int pieceBytes, Consumer<Frame> frames) {
         RequestParser parser = new RequestParser(() -> false);
         ByteBuf all = buffer(input);
         while (all.isReadable()) {

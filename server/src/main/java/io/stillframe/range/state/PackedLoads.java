@@ -4,6 +4,7 @@ import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Codec;
 import io.stillframe.protocol.Request;
+import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 
 /** A restore's rows, compressed with LZ4: every replica writes them to its log, and the disk sets the pace. */
@@ -36,6 +37,14 @@ final class PackedLoads {
 
     static Request unpack(ByteReader in) {
         int plainBytes = in.readInt();
-        return Codec.readRequest(new ByteReader(LZ4.safeDecompressor().decompress(in.readBytes(), plainBytes)));
+        byte[] packed = in.readBytes();
+        if (plainBytes / EXPANSION_MAX > packed.length + in.readBytes().length) {
+            throw ByteReader.malformed("a load is larger than its entry allows");
+        }
+        try {
+            return Codec.readRequest(new ByteReader(LZ4.safeDecompressor().decompress(packed, plainBytes)));
+        } catch (LZ4Exception e) {
+            throw ByteReader.malformed("a load does not decompress");
+        }
     }
 }

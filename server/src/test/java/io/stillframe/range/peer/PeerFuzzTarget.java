@@ -1,0 +1,23 @@
+package io.stillframe.range.peer;
+
+import io.stillframe.fuzz.Decoding;
+import io.stillframe.protocol.ByteWriter;
+import io.stillframe.range.state.Command;
+import io.stillframe.range.state.RangeState;
+
+/** What one node sends another: frames, the commands in log entries, and the state that comes with a copy. */
+public final class PeerFuzzTarget {
+    private PeerFuzzTarget() {}
+
+    public static void fuzzerTestOneInput(byte[] input) {
+        Decoding.check(input, PeerCodec::read, PeerFuzzTarget::encode);
+        Decoding.check(input, Command::decode, Command::encode);
+        Decoding.check(input, RangeState::decode, RangeState::encode);
+    }
+
+    private static byte[] encode(PeerFrame frame) {
+        ByteWriter out = new ByteWriter(0);
+        PeerCodec.write(out, frame);
+        return out.toBytes();
+    }
+}

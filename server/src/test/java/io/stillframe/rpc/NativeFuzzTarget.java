@@ -1,0 +1,60 @@
+package io.stillframe.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.fuzz.Decoding;
+import io.stillframe.net.Connection;
+import io.stillframe.net.NettyEnvironment;
+import io.stillframe.net.Network;
+import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.ByteWriter;
+import io.stillframe.protocol.Codec;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Any frame gets one answer from a node and leaves no memory held, and a client reads or refuses any response. */
+public final class NativeFuzzTarget {
+    private static final RpcServer SERVER = new RpcServer(NettyEnvironment.forClient(null), Self.CLIENT)
+            .onRequest((_, reply) -> reply.accept(new Response.Done(1, Span.ALL)));
+    private static final byte[] HELLO =
+            Hello.of(Self.CLIENT, RangeDescriptor.NO_NODE).toFrame();
+
+    /** A caller that may do anything, without a network. */
+    private record Wire(List<byte[]> answers) implements Connection {
+        @Override
+        public boolean send(byte[] frame) {
+            return answers.add(frame);
+        }
+
+        @Override
+        public Role peerRole() {
+            return Role.NODE;
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    private NativeFuzzTarget() {}
+
+    public static void fuzzerTestOneInput(byte[] frame) {
+        assertThat(answersTo(frame)).hasSize(1);
+        assertThat(answersTo(HELLO, frame)).hasSize(2);
+        assertThat(SERVER.requestBudget.heldBytes() + SERVER.callBudget.heldBytes())
+                .isZero();
+        Decoding.check(
+                frame,
+                bytes -> Codec.readResponse(new ByteReader(bytes)),
+                response -> Codec.writeResponse(new ByteWriter(0), response).toBytes());
+    }
+
+    private static List<byte[]> answersTo(byte[]... frames) {
+        Wire wire = new Wire(new ArrayList<>());
+        Network.Receiver node = SERVER.accept(wire);
+        List.of(frames).forEach(node::onFrame);
+        return wire.answers();
+    }
+}
