@@ -157,7 +157,7 @@ final class BackupCommands extends Helpful {
                                             : result.problems().size())
                             .toString());
             if (!result.problems().isEmpty()) {
-                throw new Failure("the collection is not sound:\n  " + String.join("\n  ", result.problems()));
+                throw new Failure("the collection does not verify:\n  " + String.join("\n  ", result.problems()));
             }
         }
     }
@@ -191,6 +191,9 @@ final class BackupCommands extends Helpful {
 
         @Override
         void run() throws IOException {
+            if (Files.exists(file)) {
+                throw new Failure(file + " exists already, and backups may need the key in it. Choose another name.");
+            }
             byte[] key = new byte[KEY_BYTES];
             new SecureRandom().nextBytes(key);
             Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));

@@ -70,9 +70,14 @@ final class Remote implements AutoCloseable {
         }
     }
 
-    /** For a call that a node takes before it serves. */
+    /** For a call that a node takes before it serves. It waits a little for nodes that are still starting. */
     <R> R callAnyNode(Call<R> call) {
-        return Futures.await(caller.callAny(addresses, call, CALL_TIMEOUT));
+        return Futures.await(Futures.retry(
+                loop,
+                RETRY_TIME,
+                RETRY_PAUSE,
+                Futures::isTransient,
+                () -> caller.callAny(addresses, call, CALL_TIMEOUT)));
     }
 
     CompletableFuture<Admin.Description> describe(String address) {

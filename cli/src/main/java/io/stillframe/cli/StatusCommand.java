@@ -1,6 +1,7 @@
 package io.stillframe.cli;
 
 import io.stillframe.meta.Admin;
+import io.stillframe.meta.DiskUse;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Protection;
 import java.util.List;
@@ -51,7 +52,9 @@ final class StatusCommand extends ClusterAction {
                     Text.count(node.requestsPerSecond()),
                     Text.decimal(node.writeP99Micros() / 1000.0) + " ms",
                     node.exports().running() + " + " + node.exports().queued() + " queued",
-                    Text.bytes(node.disk().freeBytes()));
+                    node.disk().equals(DiskUse.UNKNOWN)
+                            ? null
+                            : Text.bytes(node.disk().freeBytes()));
         }
         return table.toString();
     }

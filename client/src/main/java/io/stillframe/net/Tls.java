@@ -49,7 +49,9 @@ public final class Tls {
                     readable(keyFile(directory, nameOf(role))));
         } catch (SSLException | IllegalArgumentException e) {
             throw new StillframeException(
-                    ErrorCode.ERR, "cannot use the certificates in " + directory + ": " + e.getMessage());
+                    ErrorCode.ERR,
+                    "cannot use the certificates in " + directory + ": " + e.getMessage()
+                            + ". Copy the files again, unchanged, from where `stillframe cert create` made them");
         }
     }
 

@@ -127,7 +127,7 @@ final class LeaderLink {
             if (Math.min(nowNanos - entry.sinceNanos, nowNanos - doubtSinceNanos) > LEADERLESS_NANOS_MAX) {
                 entry.answer.completeExceptionally(new StillframeException(
                         ErrorCode.UNAVAILABLE,
-                        "the metadata group has no leader; reads and writes go on. Start a majority of its nodes: "
+                        "the metadata group has no leader; ranges that have a majority still serve. Start a majority of its nodes: "
                                 + String.join(", ", roster.seeds())));
             }
         }

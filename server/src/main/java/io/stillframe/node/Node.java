@@ -169,7 +169,8 @@ public final class Node implements Self {
         CompletableFuture<Admin.Formed> usable = enrolment
                 .thenComposeAsync(Enrolment::init, loop)
                 .thenCompose(formed -> serving.thenCompose(_ -> awaitLeaders()).thenApply(_ -> formed));
-        return Futures.withTimeout(loop, usable, INIT_TIMEOUT, "waiting for the cluster to serve");
+        return Futures.withTimeout(
+                loop, usable, INIT_TIMEOUT, "waiting for the cluster to serve, which needs a majority of its nodes,");
     }
 
     private CompletableFuture<Long> awaitLeaders() {

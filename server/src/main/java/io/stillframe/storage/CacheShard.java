@@ -99,6 +99,7 @@ final class CacheShard {
     }
 
     /** Notes a newer {@link Row}. Only a key that is already here is stored, so a follower copies nothing. */
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Under the lock.
     void update(byte[] data, int at, long hash) {
         long stamp = lock.writeLock();
         try {
@@ -124,6 +125,7 @@ final class CacheShard {
     }
 
     /** Visits every entry, since they have no order to find the spans by. */
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Under the lock.
     void forget(List<Span> spans) {
         long stamp = lock.writeLock();
         try {

@@ -54,8 +54,8 @@ final class FreezePolicy {
     /** Whether a batch that moves time on from {@code before} to {@code now} should go to a new table. */
     boolean shouldFreeze(OpenTable open, long before, long now, boolean backup) {
         long age = now - open.origin().openedAt();
-        boolean large = open.rowBytes() >= Math.max(storeBytes * LARGE_SHARE, LARGE_BYTES_MIN);
-        boolean pause = now - before >= Math.max(PAUSE_NANOS, age * PAUSE_SHARE);
+        boolean large = open.rowBytes() >= Math.max((long) (storeBytes * LARGE_SHARE), LARGE_BYTES_MIN);
+        boolean pause = now - before >= Math.max(PAUSE_NANOS, (long) (age * PAUSE_SHARE));
         return age >= widthNanos() || (large && (backup || pause || age >= LARGE_WIDTH_NANOS));
     }
 }
