@@ -1,0 +1,54 @@
+# What reading the code found
+
+Someone who wrote none of the code read `raft`, `range`, `backup`, `meta`, `node`, `client`, `rpc`, `gateway`, `wal`,
+`storage` and the chain and pruning rules of `archive`. The simulator and the fault test already passed, so the search
+was for what they never do. They use small keys and values, one release, and operators who finish what they start.
+
+The reading found no fault in elections, leases, splits, merges, copies or the log. That is weak evidence: the simulator
+found one in voting during the same hour, in code that had just been read.
+
+## Small requests on large values
+
+Every limit counted the bytes of a request. None counted what a request reads or returns. The first three rows were
+measured on three local nodes with 2 GiB heaps, on a busy machine, with a key that held 4 MiB.
+
+| Request | Before | After | Cause and fix |
+|---|---|---|---|
+| `MGET` of that key 600 times (4 KB) | No answer in 40 s, nor to another connection's `SET` in 25 s | `TOOLARGE` in 0.2 s | The client read the key once, and the gateway encoded 2.4 GB. Keys in many ranges had no total either. `MultiGet` now limits the whole answer to 16 MiB |
+| 2,000 pipelined `SET key v NX GET` | The node ran out of memory | 22 values and 1,978 `UNKNOWN`, in 5.3 s | A batch on the writer is sized by its entries, and kept every returned value, on followers and during replay too. `ReplyRoom` keeps 48 MiB. The gateway, which bounded only the replies of reads, now bounds those of writes |
+| `SF.TXN` with 100,000 `IFVERSION` on that key | No answer in 15 s, nor to another `SET` in 8 s | 1.8 s | Each test copied the value, on the one writer of each replica. `StoredValues` remembers a large value's timestamp and length |
+| 2,000 unsettled writes that each return 15 KiB | In a unit test, the range's state passed 6 MiB; by arithmetic it is 30 MB, too large for the frame that offers a copy | Under 6 MiB | Receipts keep at most 4 MiB of replies for one session |
+| A native request of millions of empty keys | Decoded whole before it was checked, and charged only its frame | Refused at its count | Requests are also charged for each key |
+
+Ending a batch early would have kept every reply. But the loop hands the writer the next batch before the last has
+ended, so a batch cannot stop short. Remembering the values themselves, in the third row, would have let one write hold
+all of a group's data in memory. Both were only reasoned about.
+
+## Others
+
+| Fault | Fix | Test |
+|---|---|---|
+| RocksDB refuses a directory that has column families that it was not asked to open. That counted as damage, so after a change of release every node would have set its data aside | It is refused as another release's store | `RocksFailureTest` |
+| A restore that could not reach its collection retried for ever, and held up every backup although it had fenced nothing | Backups wait only for a fence. The restore checks again if a backup chose its time meanwhile | `RestoreTest` |
+| `TOOLARGE` on a retry said that nothing was written. But watched keys are read before each attempt, and the first attempt can be what made them too large | It is `UNKNOWN` after an unanswered attempt | `ClientRetryTest` |
+| A node said that the data it had set aside "may be deleted". Rebuilding it reads its peers in full, and if one of those then meets damage, the two folders are the only way back to a majority | The message and [the manual](../docs/operations.md) say to keep it, and how to put it back | Tried by hand, with two of three nodes |
+
+## Judged, and left
+
+**A fenced restore of one prefix holds up all new backups.** A backup could take the half-loaded rows as they are, and
+name the restore's span in its manifest, so that a restore to that moment leaves the span out. That changes the format,
+the merge of a chain and every check of exactness. Leaving the span out of the backup is simpler, but wrong: the next
+incremental would miss the rows loaded so far. So backups still wait, and `status` now says so.
+
+**Fences and protections of jobs that end.** No leak was found. A protection is computed from the job's row and
+committed with it, and a restore cannot end except through lifting its fence. `RestoreTest` now cancels jobs at twelve
+moments, cutting the coordinator's power each time; it passed without a change. Two things do linger. A lifted fence
+stays in its range's state for good, at the cost of two keys and three numbers. A backup that cannot write its manifest
+cannot be cancelled, and holds its history until `history.max-hold`.
+
+**Requests of very many keys are slow for everyone.** One `DEL` of 600,000 keys took 5.6 s. During twelve `MSET`s of
+500,000 keys at once, most had no answer in 15 s, and a `SET` afterwards took 6.1 s. No node stopped. Such a request is
+within the limits, and runs on one network loop and one writer.
+
+**The store hashes keys with CRC32C.** Keys that end in their own CRC32C all get one hash, and would make each write
+search the whole memory table. This was only reasoned about. The hash is part of the segments' format, and was kept.
