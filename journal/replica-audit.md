@@ -33,3 +33,10 @@ could make two holders of a range set their data aside in the same minute. The s
 flips a byte of a real file that no client reads. In the simulator the
 comparison always runs, and any difference that it reports fails the seed. Discarding a replica at a random moment is
 one of the simulator's faults: 400 seeds with 1,114 of them passed.
+
+## Its cost when idle
+
+Three nodes with 4,000 small ranges each, on a machine with a load average of 67 to 140, in windows of 20 s. With one
+step a second a node used 7.4% and then 6.0% of a core; with one step in 16 s, 6.8% and 4.9%. That is too much of the 5%
+that an idle node may use, so a step is now charged as a whole page, which makes it one in 4 s by default. That should
+cost about a quarter of a percent (calculated, not measured again).

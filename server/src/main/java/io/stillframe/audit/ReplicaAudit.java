@@ -38,10 +38,7 @@ public final class ReplicaAudit implements AutoCloseable {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration IDLE_PAUSE = Duration.ofSeconds(1);
-    private static final int PAGE_BYTES_MAX = 1 << 20;
-
-    /** A step costs a log entry and some calls even for an empty range, so it is charged at least this much. */
-    private static final int STEP_BYTES_MIN = 256 << 10;
+    private static final int PAGE_BYTES = 1 << 20;
 
     record HashSpan(Span span, long asOf) implements Call<Hash> {}
 
@@ -61,7 +58,7 @@ public final class ReplicaAudit implements AutoCloseable {
         this.ranges = ranges;
         hasher = new SpanHasher(environment, cluster.loop(), ranges.sealedData());
         random = environment.newRandom();
-        cluster.handle(HashSpan.class, Role.NODE, call -> hasher.whole(call.span(), call.asOf(), PAGE_BYTES_MAX));
+        cluster.handle(HashSpan.class, Role.NODE, call -> hasher.whole(call.span(), call.asOf(), PAGE_BYTES));
         cluster.handle(DiscardReplica.class, Role.NODE, call -> {
             ranges.discardData(call.rangeId());
             return completedFuture(new Call.Ok());
@@ -86,8 +83,9 @@ public final class ReplicaAudit implements AutoCloseable {
         });
     }
 
+    /** A step costs a log entry and some calls even for an empty range, so it is charged at least a page. */
     private Duration timeFor(long scannedBytes) {
-        return Duration.ofSeconds(Math.max(scannedBytes, STEP_BYTES_MIN))
+        return Duration.ofSeconds(Math.max(scannedBytes, PAGE_BYTES))
                 .dividedBy(cluster.settings().get(Setting.CHECK_RATE));
     }
 
@@ -104,7 +102,7 @@ public final class ReplicaAudit implements AutoCloseable {
         }
         RangeDescriptor range = route.range();
         next = range.span().end();
-        return hasher.firstPart(range.span().withStart(start), leases.timestamp(), PAGE_BYTES_MAX)
+        return hasher.firstPart(range.span().withStart(start), leases.timestamp(), PAGE_BYTES)
                 .thenCompose(page -> {
                     next = page.span().end();
                     return askVoters(range, page, leases.timestamp())

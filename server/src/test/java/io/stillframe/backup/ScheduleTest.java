@@ -105,6 +105,18 @@ class ScheduleTest extends ClusterFixture {
     }
 
     @Test
+    void aScheduleWhoseFirstBackupIsStuckShowsInStatus() {
+        cluster.call(new CreateSchedule(1, URI, null, "0 0 29 2 *", HOURLY, 0));
+        beginOutage();
+        pass(20);
+
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("missed a backup"));
+        endOutage();
+        cluster.until(Admin.GetStatus::new, status -> status.warnings().isEmpty());
+        assertThat(archive.list()).isNotEmpty();
+    }
+
+    @Test
     void aBrokenChainIsRestartedWithAFullBackup() {
         cluster.call(new CreateSchedule(1, URI, null, "0 0 29 2 *", HOURLY, 0));
         pass(20);

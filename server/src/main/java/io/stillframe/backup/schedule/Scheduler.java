@@ -163,7 +163,10 @@ public final class Scheduler {
         String skipped = "the " + due + " backup due at " + Timestamps.toInstant(dueAt) + " was skipped: ";
         if (earlier != null) {
             String why = skipped + "job " + earlier.id() + " has not ended";
-            put(kind == due ? schedule.withMissed(due, why) : schedule, leader.changes())
+            // A full that began for this same moment stands in for the incremental, and a broken chain keeps its
+            // reason.
+            boolean explained = kind != due && (earlier.startedAt() >= dueAt || schedule.missed() != null);
+            put(explained ? schedule : schedule.withMissed(due, why), leader.changes())
                     .commit();
             return;
         }

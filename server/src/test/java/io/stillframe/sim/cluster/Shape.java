@@ -37,7 +37,7 @@ record Shape(
         settings.put("restore.rate", simulator.pick(List.of("4KiB", "unlimited")));
         settings.put("range.max-size", simulator.pick(List.of("64KiB", "512MiB")));
         settings.put("range.merge-after", simulator.pick(List.of("2s", "5m")));
-        settings.put("replication.check-rate", simulator.pick(List.of("256KiB", "4MiB")));
+        settings.put("replication.check-rate", simulator.pick(List.of("1MiB", "16MiB")));
         return new Shape(
                 nodes,
                 replicas,
