@@ -116,7 +116,7 @@ final class Operations {
     /** A merge that waited for a dead node would keep placement from repairing the range. */
     private boolean canMerge(RangeState right) {
         RangeState left = directory.endingAt(right.span().start());
-        return left == null || (allLive(left.voters()) && canReach(right.id(), left.voters()));
+        return left == null || (allLive(left.range().members()) && canReach(right.id(), left.voters()));
     }
 
     private boolean allLive(List<Integer> nodes) {
@@ -154,7 +154,7 @@ final class Operations {
         if (left == null || right == null) {
             return notYet("the directory does not know both ranges at " + boundary);
         }
-        if (!allLive(left.voters())) {
+        if (!allLive(left.range().members())) {
             return notYet("a merge needs every replica of range " + left.id() + " to be up");
         }
         return stepRelocate(rightId, left.voters())

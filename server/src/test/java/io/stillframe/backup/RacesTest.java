@@ -86,4 +86,35 @@ class RacesTest extends ClusterFixture {
         assertThat(four.call(new Admin.ListRanges()).ranges())
                 .allSatisfy(range -> assertThat(range.replicas()).hasSize(3).doesNotContain(victim.id()));
     }
+
+    @Test
+    void aMergeIntoARangeWithADeadLearnerDoesNotHoldUpRepair() {
+        TestCluster four = anotherCluster("b", 4);
+        four.set("placement.balance", "off");
+        List<Integer> holders = four.call(new Admin.SplitRanges(List.of(key(1))))
+                .ranges()
+                .getFirst()
+                .replicas();
+        TestNode learner = four.nodes.stream()
+                .filter(node -> !holders.contains(node.id()))
+                .findFirst()
+                .orElseThrow();
+        pass(3);
+        String address = four.status().nodes().stream()
+                .filter(node -> node.id() != learner.id())
+                .findFirst()
+                .orElseThrow()
+                .addr();
+
+        learner.cutPower();
+        four.client.call(address, new Admin.MoveLease(key(0), learner.id()), Duration.ofMinutes(10));
+        pass(1);
+        four.client.call(address, new Admin.MergeRanges(key(1)), Duration.ofMinutes(10));
+        assertThat(four.call(new Admin.ListRanges()).ranges().getFirst().learners())
+                .containsExactly(learner.id());
+        pass(30);
+
+        assertThat(four.call(new Admin.ListRanges()).ranges())
+                .allMatch(range -> range.learners().isEmpty());
+    }
 }
