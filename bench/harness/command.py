@@ -1,6 +1,7 @@
 """The frame of a benchmark script: its options, its scratch directory, and how it fails."""
 
 import argparse
+import os
 import signal
 import sys
 import tempfile
@@ -34,6 +35,24 @@ class Options(argparse.ArgumentParser):
             return [choice for choice in choices if choice in text.split(",")]
 
         self.option(name, ",".join(choices), "which to measure", type=parse)
+
+    def placement(self):
+        """The options that place three servers and a load generator. Parse them with parse_placed()."""
+        self.option("--base-port", 7600, "the run takes 40 ports from here", type=int)
+        self.option("--cores", None, "each server's cores, such as 0-2/3-5/6-8 (default: the first nine allowed)")
+        self.option("--client-cores", None, "the load generator's cores (default: the next six)")
+        self.set_defaults(nodes=3, heap="4g", memory="3GiB")
+
+    def parse_placed(self):
+        options = self.parse_args()
+        allowed = [str(core) for core in sorted(os.sched_getaffinity(0))]
+        if len(allowed) < 10 and not (options.cores and options.client_cores):
+            self.error("with fewer than 10 cores, say how to share them with --cores and --client-cores")
+        options.cores = options.cores or "/".join(",".join(allowed[first:first + 3]) for first in (0, 3, 6))
+        options.client_cores = options.client_cores or ",".join(allowed[9:15])
+        if options.cores.count("/") != 2:
+            self.error("--cores needs three lists, such as 0-2/3-5/6-8")
+        return options
 
 
 def note(message):
