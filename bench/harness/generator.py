@@ -22,6 +22,8 @@ JAVA_FLAGS = [
     "-Dorg.slf4j.simpleLogger.defaultLogLevel=error",
     # It logs an error about a temporary directory after each snapshot, also after one that succeeded.
     "-Dorg.slf4j.simpleLogger.log.org.apache.ignite.internal.processors.cache.persistence.snapshot=off",
+    # And about each process that is stopped at the end.
+    "-Dorg.slf4j.simpleLogger.log.org.apache.ignite.spi.discovery=off",
 ]
 
 

@@ -229,7 +229,7 @@ class Valkey(Store):
         for member in MEMBERS:
             self.data(member).mkdir(exist_ok=True)
             flags = ["--bind", "127.0.0.1", "--port", self.port(member), "--dir", self.data(member), "--save", ""]
-            flags += "--appendonly yes --appendfsync always --auto-aof-rewrite-percentage 0".split()
+            flags += "--appendonly yes --appendfsync always --auto-aof-rewrite-percentage 0 --hz 500".split()
             flags += ["--repl-diskless-sync-max-replicas", 2, "--client-output-buffer-limit", "replica 0 0 0"]
             flags += ["--replicaof", "127.0.0.1", self.port(0)] if member > 0 else []
             self.launch(member, self.PREFIX / "bin/valkey-server", *flags)

@@ -72,7 +72,8 @@ final class Generator {
             case STILLFRAME_REDIS -> RedisDriver.factory(addresses);
             case ETCD -> (_, loop, index) -> BulkLoader.wrapIf(load, loop, new EtcdDriver(loop, addresses, index));
             case IGNITE -> (_, loop, _) -> BulkLoader.wrapIf(load, loop, new IgniteDriver(loop, addresses));
-            case VALKEY -> (environment, loop, _) -> new ValkeyDriver(environment, loop, addresses.getFirst());
+            case VALKEY ->
+                (environment, loop, index) -> new ValkeyDriver(environment, loop, addresses.getFirst(), index);
         };
     }
 }

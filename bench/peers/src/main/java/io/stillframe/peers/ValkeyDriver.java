@@ -21,16 +21,21 @@ final class ValkeyDriver implements Driver {
     private final Loop loop;
     private final RedisLink reads;
     private final RedisLink writes;
+    private final RedisLink prompts;
 
     /** Completes when the writes sent since the last WAITAOF are durable. Null if there are none. */
     private @Nullable CompletableFuture<RedisReply> batchDurable;
 
     private CompletableFuture<?> lastWait = CompletableFuture.completedFuture(true);
 
-    ValkeyDriver(NettyEnvironment environment, Loop loop, String primary) {
+    ValkeyDriver(NettyEnvironment environment, Loop loop, String primary, int index) {
         this.loop = loop;
         reads = new RedisLink(environment, loop, List.of(primary), 0);
         writes = new RedisLink(environment, loop, List.of(primary), 0);
+        prompts = new RedisLink(environment, loop, List.of(primary), 0);
+        if (index == 0) {
+            loop.execute(this::promptReplicas);
+        }
     }
 
     @Override
@@ -52,6 +57,15 @@ final class ValkeyDriver implements Driver {
     public void close() {
         reads.close();
         writes.close();
+        prompts.close();
+    }
+
+    /**
+     * A replica tells what it has fsynced only once a second, or when another client starts to wait. So this waits
+     * again and again for a millisecond, for more replicas than there are, until the link is closed.
+     */
+    private void promptReplicas() {
+        prompts.call(RedisReply::number, "WAIT", 3, 1).thenRun(this::promptReplicas);
     }
 
     private CompletableFuture<Long> write(Function<RedisReply, Long> convert, Object... words) {
