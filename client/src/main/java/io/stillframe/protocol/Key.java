@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** Bytes in unsigned order. The array is shared, not copied, so nobody may change it. */
@@ -87,7 +88,7 @@ public final class Key implements Comparable<Key> {
             if (b >= ' ' && b <= '~' && b != '\\') {
                 text.append((char) b);
             } else {
-                text.append("\\x%02x".formatted(b));
+                HexFormat.of().toHexDigits(text.append("\\x"), b);
             }
         }
         return text.toString();
