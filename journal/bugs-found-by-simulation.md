@@ -1,8 +1,8 @@
 # Bugs found by simulation
 
 A seed tells its story only on the commit that it ran on, and the scenarios grew as they ran. So each bug has a test
-that sets it up on purpose, and the seeds below are only a record. The four tests in `RacesTest` were seen to fail with
-their fixes undone.
+that sets it up on purpose, and the seeds below are only a record. The tests in `RacesTest`, and those of the last three
+rows, were seen to fail with their fixes undone.
 
 | Bug | How it showed | Cause and fix | Test |
 |---|---|---|---|
@@ -12,6 +12,9 @@ their fixes undone.
 | A restore failed with "older than the retained history" | 4 of 5,000 (2385) | Its emptiness check reads at a timestamp that nothing protects, and an outage outlasted the retention. It now checks again | `RacesTest` |
 | A backup just after a restore failed with `RESTORING` | 1 in several thousand (14582) | Its timestamp was after the restore, but the replica had not yet applied the lifting of the fence. The export now tries again | `RacesTest` |
 | A backup that was refused ran to completion | 2 in several thousand (20326) | The metadata leader waited for its rows to be durable before a success, but not before a refusal. The next leader never saw the failure. Refusals now wait too | `RacesTest` |
+| A range had no leader for ever after one lost disk | 1 of 1,500 (1000072) | A learner was promoted without hearing of it, and then began a second copy. Being a learner without data, it refused to vote, though the four voters now needed it. That rule is for members whose log is gone, so it now looks at the log | `range.MembershipTest` |
+| A scheduled incremental completed with nothing to restore it from | Seeds 218 and 372, once schedules were simulated | While it ran, a newer full completed, and pruning deleted its parent. No restore point within `--keep` was lost, but `backup verify` failed. Pruning now keeps what a running incremental follows | `ScheduleTest` |
+| A drain never ended | 1 of 3,000 (788), once drains were simulated | A merge waited for its left range to lose a dead learner, and held that range so that repair could not remove it. It would have gone on for an hour. The earlier fix looked only at voters | `RacesTest` |
 
 No seed found a lost or repeated write, a stale read, or an inexact backup or restore.
 
@@ -58,12 +61,21 @@ and accounts for about two of those failures.)
 
 We had guessed that clients would find a stale lease by themselves. They do not: they soon avoid a node that is cut off.
 `Prober` now asks replicas directly, which gave the second figures. The last two rows are real gaps at this number of seeds: passing seeds say little
-about those rules.
+about those rules. Both now have tests of their own: see [planted-bugs.md](planted-bugs.md).
 
 Line coverage showed another gap: with so little data, no copy ever had a second part. The simulated store now ends
 pages early. Trimming the range journal needs megabytes, so it has a test of its own.
 
+## A disk rolled back in place
+
+Adding this fault showed a limit, first by reasoning and then in a scripted run. Nodes 1 and 2 commit a write while node
+3 is cut off. Node 2's disk goes back to a snapshot, node 1 is cut off, and node 3 returns. Node 3 knows no better, so it
+vouches for node 2, and the two elect a leader without the write. Node 2 cannot tell this from a restart. The only cure
+we saw is to wait for every peer at every start, which would keep a range down while any one node is. So the limit is
+in `docs/guarantees.md`, and the simulator rolls a disk back in place only when every peer durably remembers more.
+
 ## Cost
 
 After warm-up, on a busy shared machine, a cluster seed took 0.22 to 0.33 CPU-seconds for about 25 simulated seconds. A
-Raft seed took 0.017, and a log seed 0.008.
+Raft seed took 0.017, and a log seed 0.008. With the second store, the comparison of replicas, schedules, drains and
+overload, 3,000 cluster seeds took 0.43 each, on far more crowded cores. We did not measure which of those matters most.

@@ -49,6 +49,8 @@ class SimulationTest {
                         "full jobs: complete",
                         "incremental jobs: complete",
                         "restore jobs: complete",
+                        "drains begun",
+                        "scheduled backups: FULL",
                         "old disks noticed");
     }
 

@@ -1,0 +1,52 @@
+# Planted bugs
+
+Passing tests mean little unless they fail when a rule is broken. `bench/planted-bugs` applies each patch in
+`bench/bugs/` to a scratch copy, and runs the tests that the patch names. It first checks that they pass without it, and
+does not count a compile error as a catch. All 22 bugs are caught. A star marks a test that was written for this.
+
+| Patch | The bug | Caught by |
+|---|---|---|
+| `acknowledge-before-fsync` | A follower acknowledges before its fsync | `SimulationTest`, Raft seeds |
+| `node-does-not-wait-for-fsync` | A whole node does not wait for its fsync | `SimulationTest`, cluster seeds |
+| `log-skips-fsync` | The log never syncs | `SimulationTest`, log seeds |
+| `commit-by-counting-copies` | An earlier term's entry is committed by counting | `SimulationTest`, Raft seeds |
+| `export-unsealed` | A replica exports without a seal | `SealTest.aFollowerThatIsNotSealedRefusesToExport`, and two more |
+| `resume-by-range-id` | A resumed job skips each range that has a checkpoint | `BackupFaultTest.aBackupKeepsItsCheckpointsWhenTheCoordinatorAndThenEveryNodeLosesPower`, and one more |
+| `export-ends-with-its-range` | An export misses the right half of a split | `BackupTest.backupsStayExactWhileRangesSplitAndMergeAndAreWritten` |
+| `empty-page-ends-export` | An empty page is taken for the end | `BackupTest.aLongRunOfDeletesDoesNotEndABackupEarly` |
+| `export-holds-its-range` | A queued export holds up a split, and the writes behind it | `IncidentTest.writesASplitAndALeaseMoveCompleteWhileEverySlotIsBlocked` |
+| `gc-ignores-protection` | GC passes a protection | `ProtectionTest.aFullThatOutlastsTheRetentionIsExactAndCanBeFollowed`, and three more |
+| `incremental-protects-its-end` | An incremental does not protect its start | `ProtectionTest.aSlowIncrementalProtectsItsStart` |
+| `merge-loses-timestamp-floor` | A merge is not stamped above the freeze | `SealTest.aMergedRangeWritesAboveItsRightHalfEvenIfItsLeadersClockIsBehind` \* |
+| `merge-before-all-know-of-freeze` | A merge does not wait for every replica | `SealTest.aMergeIsGivenUpAndTheRangeThawedIfAReplicaMissesTheFreeze` |
+| `frozen-range-seals` | A frozen range's later entries count as a seal | `SealTest.aFrozenReplicaThatMissedTheMergeIsNotSealedByALaterElection` \* |
+| `lease-revived` | A lease comes back after a partition | `LeaseTest.aLeaseIsNotRevivedWhenAPartitionHeals` \* |
+| `split-forgets-receipts` | A retry is applied again after a split | `RetryTest.aRetryIsNotAppliedAgainAfterASplitAMergeACopyOrARestart` |
+| `merge-forgets-receipts` | A retry is applied again after a merge | `RetryTest.aWriteToTheRightHalfIsNotAppliedAgainAfterAMerge` \* |
+| `read-from-removed-replica` | A read does not check its ownership again | `SealTest.aReadThatWaitedWhileItsReplicaLostItsKeysIsRedirected` \* |
+| `old-disk-goes-unnoticed` | A node carries on with an old disk | `LeaseTest.aNodeOnAnOldDiskNoticesAndDoesNotVote` |
+| `hollow-voter-abstains` | A [real bug](bugs-found-by-simulation.md), put back | `range.MembershipTest` \* |
+| `pruning-orphans-incremental` | Another | `ScheduleTest.pruningSparesTheBackupThatASlowIncrementalFollows` \* |
+| `merge-waits-for-dead-learner` | Another | `RacesTest.aMergeIntoARangeWithADeadLearnerDoesNotHoldUpRepair` \* |
+
+No export or checkpoint holds a range id, so "resuming by range id" cannot be planted to the letter. Two patches plant
+its effects instead: a range that was begun counts as done, and work ends where its range now ends.
+
+## Tests that looked sufficient and were not
+
+In each case the older test ran with the bug planted, and passed.
+
+- **The timestamp floor.** `aMergedRangeWritesAboveWhatItsRightHalfExported` passes without the floor. Every frame
+  carries its sender's clock, so the left leader is past the freeze anyway. The new test strips clocks from frames.
+- **The revived lease.** The test with a paused leader passes when leases ignore epochs. The new one lets heartbeats
+  through before Raft messages, so the old leader gets promises before it hears of the new term.
+- **A merge's receipts.** The retry test wrote before the split, so the left half had the receipt too.
+- **The two bugs that had survived 400 cluster seeds.** `MergeFailoverTest` catches neither. An older test catches the
+  early merge. The frozen seal needs a merge that commits while two right-hand replicas live on and elect a leader; the
+  new test holds one node's writer and drops the left range's messages to another.
+
+## What this does not show
+
+Only the named tests were run for each bug, so others may catch it too. `--seeds` counts how many cluster seeds notice a
+bug, but we had no cores to run it over all the patches. The counts in [bugs-found-by-simulation.md](bugs-found-by-simulation.md)
+are from earlier plantings.
