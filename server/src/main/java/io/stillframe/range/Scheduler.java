@@ -19,7 +19,7 @@ final class Scheduler {
      * Leaders send no more often than this. Each frame costs every replica a wake-up, an fsync and a reply, so pacing
      * the source saves them all. Answers are never held back, and nor is a write that follows a quiet moment.
      */
-    private static final long FLUSH_GAP_NANOS = Long.getLong("sf.gap", 500) * 1000;
+    private static final long FLUSH_GAP_NANOS = 500_000;
 
     /** How long the log has been writing without finishing anything. */
     final Stopwatch syncing;
