@@ -29,7 +29,7 @@ with.
 | 95% | 553 ms | 4,260 ms, 18 MB/s, and traffic fell behind | 348 ms, 22 MB/s |
 
 Adaptive is the default. It stayed near the figure without a backup in all three rows, and fixed did so in one. That
-is weak evidence, and wants repeating on a quiet machine.
+was weak evidence, so we repeated it on a quiet machine, below.
 
 At 95% the floor was missed. The throttle allowed 31 MB/s, but the cores were saturated and export threads run at low
 priority. We think that they did not get the CPU, but did not profile it. The floor bounds the throttle, and not the
@@ -41,6 +41,26 @@ At 50% load and a fixed rate, one run each with a load average of 82 to 91: from
 followers 214 ms and 42 MB/s. An earlier run from followers gave 293 ms, so this decides nothing. On three nodes with
 even leases every node exports a third either way. Followers stay the default by reasoning: they take work off a node
 that leads a hot range.
+
+## Both again, on a quiet machine
+
+Commit 1c7933f, `bench/throttles`, the same cluster, three runs with peaks of 367,000, 588,000 and 571,000 operations a
+second. Each cell is the worst five-second write p99 in ms, for each run in turn.
+
+| Load | No backup | Fixed at 200 MiB/s | Adaptive | Adaptive, from leaders |
+|---|---|---|---|---|
+| 50% | 10, 10, 14 | 40, 101, 191 | 11, 21, 11 | 11, 13, 15 |
+| 80% | 8, 34, 680 | 52, 639, 47 | 13, 586, 22 | 15, 47, 22 |
+| 95% | 11, 1,892, 18 | 113, 2,638, 82 | 12, 3,015, 22 | 13, 2,490, 18 |
+| MB/s saved by a node | | 37 to 56 | 10 to 19 | 7 to 19 |
+
+A fixed throttle at the default ceiling broke the 50 ms promise in seven cells of nine, and the adaptive one in two.
+Both of those were in the second run, when the host was withholding CPU and the cluster could not hold 95% even without
+a backup. The phases run one after another, so a backlog from the fixed phase also spills into the next. The 680 ms
+without a backup is unexplained. Leaders and followers cannot be told apart on three nodes.
+
+The last row counts only checkpointed bytes of live keys, and each phase cancels its last job, so it is well below what
+was scanned. Adaptive stays the default. Its price is speed: under this traffic it saves about a third as fast.
 
 ## Overwritten versions
 
