@@ -1,5 +1,8 @@
 # Storage layout
 
+This is the first store, which kept everything in RocksDB. [The store's speed](store-speed.md) tells what replaced its
+`log` and `head`, and why.
+
 ## The problem
 
 Incrementals and GC must cost what changed. The starting layout (F: `base`, a `log` in time buckets, and `head`) does

@@ -6,6 +6,7 @@ import io.stillframe.protocol.Version;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +47,7 @@ final class CacheShard {
 
     private long tail = ALIGNMENT;
 
-    /** Written under the lock. */
-    private volatile long changes;
+    private final AtomicLong changes = new AtomicLong();
 
     CacheShard(int bytes) {
         sets = Math.max(1, bytes / (RING_BYTES_PER_SET + SET_LONGS * Long.BYTES));
@@ -80,7 +80,7 @@ final class CacheShard {
 
     /** A number that differs after any change to the key. Changes to the shard's other keys move it too. */
     long ticket() {
-        return changes;
+        return changes.get();
     }
 
     /** Adds a version that was read after the ticket was taken, unless it may have been overtaken since. */
@@ -90,7 +90,7 @@ final class CacheShard {
             return;
         }
         try {
-            if (changes == ticket && find(version.key(), hash) == NOT_FOUND) {
+            if (changes.get() == ticket && find(version.key(), hash) == NOT_FOUND) {
                 append(oldestSlot(hash), version, hash);
             }
         } finally {
@@ -103,7 +103,7 @@ final class CacheShard {
     void update(byte[] data, int at, long hash) {
         long stamp = lock.writeLock();
         try {
-            changes = changes + 1;
+            changes.incrementAndGet();
             if (tail == oldest) {
                 return;
             }
@@ -129,7 +129,7 @@ final class CacheShard {
     void forget(List<Span> spans) {
         long stamp = lock.writeLock();
         try {
-            changes = changes + 1;
+            changes.incrementAndGet();
             for (int slot = 0; slot < index.length; slot++) {
                 if (position(slot) >= oldest && isWithinAny(slot, spans)) {
                     index[slot] = 0;

@@ -11,6 +11,7 @@ final class Segment {
     private final Summary summary;
     private final Segments owner;
     private volatile @Nullable SegmentIndex index;
+    private volatile @Nullable KeyFilter filter;
 
     /** Only a hint for eviction, so races do no harm. */
     private boolean used;
@@ -58,6 +59,11 @@ final class Segment {
         return known != null ? known : loadIndex();
     }
 
+    KeyFilter filter() {
+        KeyFilter known = filter;
+        return known != null ? known : index().filter();
+    }
+
     /** The last row at or before the position, if it has this key. */
     @Nullable
     Version lastVersion(Key key, Cursor position) {
@@ -91,8 +97,9 @@ final class Segment {
         return summary.fileBytes() - summary.indexOffset();
     }
 
-    void setIndex(@Nullable SegmentIndex held) {
-        index = held;
+    void hold(@Nullable SegmentIndex heldIndex, @Nullable KeyFilter heldFilter) {
+        index = heldIndex;
+        filter = heldFilter;
     }
 
     /** Whether the index was used since the last call. */

@@ -7,7 +7,7 @@ import io.stillframe.runtime.Invariants;
  *
  * <pre>
  * header   format, the number of blocks, the number of words in the filter
- * filter   a Bloom filter of the keys, in which all of a key's bits share one word
+ * filter   a KeyFilter
  * entries  one for each block, and one more for the end
  * firsts   each block's first row, cut off after its key
  * </pre>
@@ -26,13 +26,6 @@ final class SegmentIndex {
     private static final int NEWEST = 24;
     private static final int ENTRY_BYTES = 32;
 
-    /** A read may try dozens of filters, so each must seldom be wrong: about once in 200. */
-    private static final int KEYS_PER_WORD = 4;
-
-    private static final int BITS_PER_KEY = 6;
-    private static final int BIT_NUMBER_BITS = 6;
-    private static final long REMIX = 0xbf58476d1ce4e5b9L;
-
     private final byte[] bytes;
     private final int blocks;
     private final int words;
@@ -48,9 +41,8 @@ final class SegmentIndex {
         firstsAt = entriesAt + (blocks + 1) * ENTRY_BYTES;
     }
 
-    boolean mayHold(long hash) {
-        long bits = bitsOf(hash);
-        return (Fields.getLong(bytes, wordOf(hash, words)) & bits) == bits;
+    KeyFilter filter() {
+        return new KeyFilter(bytes, HEADER_BYTES, words);
     }
 
     /** The last block that starts at or before the position, or -1. */
@@ -105,19 +97,6 @@ final class SegmentIndex {
         return Fields.getInt(bytes, entriesAt + block * ENTRY_BYTES + offset);
     }
 
-    private static int wordOf(long hash, int words) {
-        return HEADER_BYTES + (int) (((hash >>> Integer.SIZE) * words) >>> Integer.SIZE) * Long.BYTES;
-    }
-
-    private static long bitsOf(long hash) {
-        long mixed = (hash ^ (hash >>> 29)) * REMIX;
-        long bits = 0;
-        for (int i = 1; i <= BITS_PER_KEY; i++) {
-            bits |= 1L << (mixed >>> (Long.SIZE - i * BIT_NUMBER_BITS));
-        }
-        return bits;
-    }
-
     /** Collects a segment's keys and blocks as they are written. */
     static final class Builder {
         private final Bytes hashes = new Bytes();
@@ -145,16 +124,15 @@ final class SegmentIndex {
 
         byte[] build() {
             int blocks = addEntry() / ENTRY_BYTES;
-            int words = Math.ceilDiv(hashes.size() / Long.BYTES, KEYS_PER_WORD);
+            int words = KeyFilter.wordsFor(hashes.size() / Long.BYTES);
             int entriesAt = HEADER_BYTES + words * Long.BYTES;
             byte[] index = new byte[entriesAt + entries.size() + firsts.size()];
             Fields.putInt(index, 0, FORMAT);
             Fields.putInt(index, BLOCKS_OFFSET, blocks);
             Fields.putInt(index, WORDS_OFFSET, words);
+            KeyFilter filter = new KeyFilter(index, HEADER_BYTES, words);
             for (int at = 0; at < hashes.size(); at += Long.BYTES) {
-                long hash = Fields.getLong(hashes.array(), at);
-                int word = wordOf(hash, words);
-                Fields.putLong(index, word, Fields.getLong(index, word) | bitsOf(hash));
+                filter.add(Fields.getLong(hashes.array(), at));
             }
             System.arraycopy(entries.array(), 0, index, entriesAt, entries.size());
             System.arraycopy(firsts.array(), 0, index, entriesAt + entries.size(), firsts.size());

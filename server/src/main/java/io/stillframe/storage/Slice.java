@@ -23,7 +23,7 @@ record Slice(Segment segment, Stretch stretch, long bytes) {
     Version find(Cursor target, long hash) {
         if (target.afterTimestamp() < segment.oldest()
                 || stretch.end().key().isBefore(target.key())
-                || !segment.index().mayHold(hash)) {
+                || !segment.filter().mayHold(hash)) {
             return null;
         }
         Version last = segment.lastVersion(target.key(), stretch.upTo(target).end());

@@ -34,13 +34,20 @@ final class TableRows extends RowSource {
     private void search(Cursor position) {
         for (int limit = addresses.length; index < limit; ) {
             int middle = (index + limit) >>> 1;
-            if (Row.isAfter(arena.data(addresses[middle]), Arena.offset(addresses[middle]), position)) {
+            if (isAfter(addresses[middle], position)) {
                 limit = middle;
             } else {
                 index = middle + 1;
             }
         }
         settle();
+    }
+
+    /** A key's cleared rows sort before its others, though they may be the newer, so they count as before. */
+    private boolean isAfter(int address, Cursor position) {
+        byte[] data = arena.data(address);
+        int at = Arena.offset(address);
+        return Row.isAfter(data, at, position) && !(recent.isCleared(address) && Row.hasKey(data, at, position.key()));
     }
 
     private void settle() {

@@ -15,6 +15,9 @@ final class Upkeep {
 
     private static final int SAMPLING_STRIDE = 32;
 
+    /** A step of a fold is much the smaller, and what a fold takes needs no merging. */
+    private static final int FOLD_STEPS_PER_MERGE_STEP = 16;
+
     private final Catalog catalog;
     private final StoreSizes sizes;
     private final FreezePolicy policy;
@@ -26,6 +29,7 @@ final class Upkeep {
     private final Deque<Merge> merges = new ArrayDeque<>();
 
     private @Nullable Fold fold;
+    private long foldSteps;
 
     Upkeep(Catalog catalog, StoreSizes sizes, FreezePolicy policy, GcThreshold threshold, Consumer<Stored> publish) {
         this.catalog = catalog;
@@ -43,7 +47,7 @@ final class Upkeep {
     /** Returns whether there was anything to do. */
     boolean step() {
         boolean folded = foldStep();
-        boolean merged = mergeStep();
+        boolean merged = (!folded || ++foldSteps % FOLD_STEPS_PER_MERGE_STEP == 0) && mergeStep();
         // Merges and folds leave segments sparse on their way, so repacking waits until they are done.
         return folded || merged || commit(Merge.repack(catalog));
     }

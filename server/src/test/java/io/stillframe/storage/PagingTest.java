@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.TestStore.Kind;
 import java.util.ArrayList;
@@ -38,6 +39,27 @@ class PagingTest {
 
                 assertThat(pages).hasSizeGreaterThan(10).allMatch(page -> page.scannedBytes() > 0);
                 assertThat(TestStore.versions(pages)).containsExactly(survivor);
+            }
+        }
+    }
+
+    @Test
+    void aKeyRefilledWithOlderVersionsAfterAClearIsPagedInOrder() {
+        try (TestStore subject = new TestStore(Kind.MEMORY)) {
+            subject.put(LongStream.rangeClosed(11, 20)
+                    .mapToObj(i -> new Version(key(0), i, new byte[1]))
+                    .toList());
+            List<Version> refill = LongStream.rangeClosed(1, 3)
+                    .mapToObj(i -> new Version(key(0), i, new byte[1]))
+                    .toList();
+            Store.Batch batch = subject.store.batch();
+            batch.clear(Span.ALL);
+            refill.forEach(batch::put);
+            batch.commit();
+            try (Store.Snapshot snapshot = subject.store.snapshot()) {
+                Page page = snapshot.read(
+                        new Cursor(key(0), 2), Key.EMPTY, Selection.changes(0, 30), TestStore.EXPORT_PAGE);
+                assertThat(page.versions()).containsExactly(refill.getLast());
             }
         }
     }

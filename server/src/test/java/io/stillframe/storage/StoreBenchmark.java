@@ -26,7 +26,7 @@ public final class StoreBenchmark {
     private static final int VALUE_BYTES = Integer.getInteger("valueBytes", 256);
     private static final int ROW_BYTES = 24 + VALUE_BYTES;
     private static final long WRITE_GAP_NANOS = 10_000;
-    private static final int READS = Math.min(1_000_000, (1 << 30) / ROW_BYTES);
+    private static final int READS = Math.min(200_000, (1 << 30) / ROW_BYTES);
     private static final int BATCH_ROWS_MAX = Math.max(1, (512 << 10) / ROW_BYTES);
 
     private final ManualRuntime runtime = new ManualRuntime();
