@@ -77,3 +77,6 @@ in noise. It was reverted, and is worth another try with two network threads.
 - **A memory table's rows, sorted by key and arrival, are in timestamp order.** Not after a clear, since a replica comes
   back with old timestamps. A page that resumed within such a key repeated versions. The model test found it; 600
   simulator seeds had not.
+- **The cache keeps hot keys.** When XXH64 replaced CRC32C as the keys' hash, a test lost its hot key: a full set evicted
+  its oldest entry however often that was read, and CRC32C had spread the test's keys too evenly to fill one. The
+  figures above were measured with CRC32C.

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One part of the {@link LatestCache}. Entries are appended to a ring of bytes, overwriting the oldest, and found
- * through an array of longs, so the garbage collector has nothing to trace. An entry read near the end of its life is
- * appended again. Lookups take no lock: they copy, and then check that nothing changed meanwhile.
+ * through an array of longs, so the garbage collector has nothing to trace. An entry read near the end of its life, in
+ * the ring or in its set, is appended again. Lookups take no lock: they copy, and then check that nothing changed meanwhile.
  */
 final class CacheShard {
     /** The index is made of sets, each eight slots, the size of a cache line. */
@@ -68,7 +68,7 @@ final class CacheShard {
             long position = position(slot);
             Version version = copyOut(key, offset(position), stamp);
             if (version != null) {
-                if (tail - position > ring.length - ring.length / 4) {
+                if (tail - position > ring.length - ring.length / 4 || oldestSlot(hash) == slot) {
                     renew(slot, version, hash, stamp);
                 }
                 return version;

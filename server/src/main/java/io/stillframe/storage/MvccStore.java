@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 final class MvccStore implements Store {
     private static final Logger LOG = LoggerFactory.getLogger(MvccStore.class);
     private static final byte[] FORMAT_ROW = Rows.bookkeeping("format");
-    private static final byte[] FORMAT = {2};
+    private static final byte[] FORMAT = {3};
 
     private final Engine engine;
     private final SegmentFolder folder;

@@ -4,6 +4,8 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import java.util.Arrays;
+import net.jpountz.xxhash.XXHash64;
+import net.jpountz.xxhash.XXHashFactory;
 
 /**
  * One version as bytes, the same in memory tables and in segments, so that it moves between them without decoding: the
@@ -14,7 +16,9 @@ final class Row {
 
     private static final int VALUE_LENGTH_OFFSET = 2;
     private static final int TIMESTAMP_OFFSET = 6;
-    private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+
+    /** In Java, since a native call costs more than hashing a short key. */
+    private static final XXHash64 XXH64 = XXHashFactory.safeInstance().hash64();
 
     private Row() {}
 
@@ -91,7 +95,7 @@ final class Row {
     }
 
     private static long hash(byte[] bytes, int start, int length) {
-        return Integer.toUnsignedLong(Fields.checksum(bytes, start, length)) * GOLDEN_RATIO;
+        return XXH64.hash(bytes, start, length, 0);
     }
 
     private static int keyEnd(byte[] data, int at) {
