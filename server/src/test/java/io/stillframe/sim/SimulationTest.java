@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -56,10 +58,10 @@ class SimulationTest {
 
     /** Runs the first seeds, each of which checks its scenario's invariants, and returns what happened in them. */
     private static Set<String> eventsOf(Scenario scenario, int seeds) {
-        Set<String> events = new TreeSet<>();
-        for (long seed = 1; seed <= seeds; seed++) {
-            events.addAll(scenario.run(seed).counts().keySet());
-        }
-        return events;
+        return LongStream.rangeClosed(1, seeds)
+                .parallel()
+                .boxed()
+                .flatMap(seed -> scenario.run(seed).counts().keySet().stream())
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 }

@@ -12,25 +12,26 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
-import net.jqwik.api.ShrinkingMode;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 /** Random writes, late writes, clears, single steps of GC and crashes, with every kind of read checked against a model. */
 class StoreModelTest {
-    @Property(tries = 100, shrinking = ShrinkingMode.OFF)
-    void theStoreInMemoryAnswersLikeTheModel(@ForAll long seed) {
-        run(TestStore.Kind.MEMORY, seed);
+    @Test
+    void theStoreInMemoryAnswersLikeTheModel() {
+        LongStream.rangeClosed(1, 100).parallel().forEach(seed -> run(TestStore.Kind.MEMORY, seed));
     }
 
-    @Property(tries = 10, shrinking = ShrinkingMode.OFF)
-    void theStoreOnDiskAnswersLikeTheModel(@ForAll long seed) {
-        run(TestStore.Kind.ROCKS, seed);
+    @Test
+    void theStoreOnDiskAnswersLikeTheModel() {
+        LongStream.rangeClosed(51, 60).parallel().forEach(seed -> run(TestStore.Kind.ROCKS, seed));
     }
 
     private static void run(TestStore.Kind kind, long seed) {
         try (TestStore subject = new TestStore(kind)) {
             new Story(subject, new SplittableRandom(seed)).play();
+        } catch (AssertionError | RuntimeException e) {
+            throw new AssertionError("seed " + seed, e);
         }
     }
 

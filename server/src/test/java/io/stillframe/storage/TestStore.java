@@ -11,7 +11,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -41,9 +43,13 @@ final class TestStore implements AutoCloseable {
 
     static List<Page> pages(Store.Snapshot snapshot, Span span, Selection selection, PageLimits limits) {
         List<Page> pages = new ArrayList<>();
+        Set<Cursor> visited = new HashSet<>();
         for (Cursor cursor = Cursor.at(span.start());
                 cursor != null;
                 cursor = pages.getLast().resume()) {
+            if (!visited.add(cursor)) {
+                throw new AssertionError("paging has come back to " + cursor);
+            }
             pages.add(snapshot.read(cursor, span.end(), selection, limits));
         }
         return pages;
