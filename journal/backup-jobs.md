@@ -56,7 +56,7 @@ Each JVM was told that it had 3 cores, but was not pinned.
 A backup's profile is flat: RocksDB and zstd, then the file system. A restore spends 58% of its CPU in RocksDB's
 compaction, flushes and the store's writer, so a faster one needs a bulk path in the store.
 
-`bench/three-days` passed on its first run: 4 encrypted fulls of 20 to 50 s against a retention of 10 s, and 28
+The first three-day script ([since replaced](unattended-run.md)) passed on its first run: 4 encrypted fulls of 20 to 50 s against a retention of 10 s, and 28
 incrementals, to SeaweedFS. The collection held 29, 59 and 60 MB at the ends of the days. All ten restores matched the
 clients' record of 82,076 writes.
 

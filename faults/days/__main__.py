@@ -1,0 +1,89 @@
+"""Leaves a backup schedule alone for three compressed days, and then restores ten random moments.
+
+A day is a minute and an hour five seconds. Encrypted fulls and incrementals go to SeaweedFS, an S3 server, under
+traffic, and each full outlasts the retention. Meanwhile ranges split and merge, nodes are killed, and the way to the S3
+server is cut for a while. Every backup and restore must equal the clients' own record, and disk use must level off.
+"""
+
+import argparse
+import contextlib
+import random
+import shutil
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+from faults import record
+from faults.checker.findings import Promise
+from faults.checker.verdict import Verdict
+from faults.days import run, s3
+from faults.days.cluster import LocalCluster
+from faults.days.collection import Collection
+
+ROOT = Path(__file__).resolve().parent.parent.parent
+NODES = 3
+
+
+def live_and_restore(options, folder):
+    """Returns each day's disk use."""
+    events = record.Writer(folder, "run")
+    with contextlib.ExitStack() as stack:
+        def closing(thing):
+            return stack.enter_context(contextlib.closing(thing))
+
+        server = closing(s3.SeaweedFs(options.weed, folder / "s3", options.base_port + 90))
+        proxy = closing(s3.Proxy(options.base_port + 99, server.port))
+        cluster = closing(LocalCluster(options.stillframe, folder / "cluster", options.base_port, NODES)).start()
+        server.await_bucket()
+        cluster.cli.offline("backup", "new-key", folder / "key")
+        collection = Collection(cluster.cli, s3.collection_at(server.port), folder / "key", events)
+        days = run.Days(folder, cluster, server, proxy, collection, events)
+        days.prepare(s3.collection_at(proxy.port))
+        use = days.live(options.days)
+        last = days.end_schedule()
+        cluster.close()
+        first = max(int(backup["as_of"]) for backup in collection.list()) - run.DAY_SECONDS * 10**9
+        for _ in range(options.restores):
+            days.restore(random.randint(min(first, last), last), options.base_port + 40)
+    return use
+
+
+def has_levelled_off(use):
+    """The first day fills the collection. After it, the last day may add only a small part of what it wrote."""
+    (collection_before, stores_before), (collection, stores) = use[-2:]
+    return (collection - collection_before < run.BYTES_PER_DAY / 4
+            and stores - stores_before < NODES * run.BYTES_PER_DAY / 4)
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(prog="python3 -m faults.days", description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--days", type=int, default=3, help="three or more")
+    parser.add_argument("--restores", type=int, default=10, help="random moments of the last day")
+    parser.add_argument("--base-port", type=int, default=7800, help="the run takes 100 ports from here")
+    parser.add_argument("--weed", default=ROOT / ".tools/seaweedfs/bin/weed", help="see tools/install-test-tools")
+    parser.add_argument("--stillframe", default=ROOT / "bin/stillframe", help="the command to test")
+    options = parser.parse_args()
+    if options.days < 3 or options.restores < 1:
+        parser.error("it takes three days to see disk use level off, and at least one restore")
+    return options
+
+
+def main():
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # So that the nodes are stopped.
+    options = parse_options()
+    s3.use_test_credentials()
+    folder = Path(tempfile.mkdtemp(prefix="stillframe-days-"))
+    print(f"The record and the nodes' logs are in {folder}, which is kept if the run fails.", flush=True)
+    use = live_and_restore(options, folder)
+    verdict = Verdict(record.read(folder))
+    verdict.findings.expect(Promise.RECOVERY, has_levelled_off(use), lambda: f"disk use did not level off: {use}")
+    print(verdict.report())
+    if not verdict.passed():
+        sys.exit(1)
+    shutil.rmtree(folder)
+
+
+if __name__ == "__main__":
+    main()

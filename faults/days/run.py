@@ -1,0 +1,174 @@
+"""The days themselves, and the restores after them."""
+
+import collections
+import concurrent.futures
+import contextlib
+import random
+import shutil
+import threading
+import time
+
+from faults import resp
+from faults.command_line import Failed, persist
+from faults.days.cluster import LocalCluster
+from faults.record import CLIENT_PREFIXES
+from faults.recorder import keyspace
+from faults.recorder.clients import Client
+from faults.recorder.jobs import PATIENCE_SECONDS, await_job
+from faults.recorder.reshaper import Reshaper
+from faults.recorder.session import Session
+
+DAY_SECONDS = 60
+FULL_CRON, INCREMENTAL_CRON = "0 * * * * *", "*/5 * * * * *"
+RETENTION_SECONDS = 10
+KEEP_SECONDS = 70
+OUTAGE_SECONDS = 2 * RETENTION_SECONDS
+
+# The workload overwrites all its data about once a day, so a disk that is not being freed grows visibly.
+KEYS = 150_000
+WRITES_PER_SECOND = 2500
+BYTES_PER_DAY = DAY_SECONDS * WRITES_PER_SECOND * 280
+EXPORT_RATE = "1MiB"
+CLIENTS_PER_NODE = 3
+CLIENT_PAUSE_SECONDS = 0.03
+
+
+def require(holds, message):
+    if not holds:
+        raise Failed(message)
+
+
+def _seconds_to_evening():
+    """A day ends just before the next full. While one runs and old ones go, the collection swings by a whole full."""
+    return (-5 - time.time()) % DAY_SECONDS
+
+
+class Days:
+    def __init__(self, folder, cluster, server, proxy, collection, record):
+        self._folder = folder
+        self._cluster = cluster
+        self._cli = cluster.cli
+        self._server = server
+        self._proxy = proxy
+        self._collection = collection
+        self._record = record
+        self._workload_record = folder / "workload-record"
+        self._stop = threading.Event()
+        self._stop_file = folder / "stop"
+        self._store_bytes = []
+
+    def prepare(self, uri):
+        self._cli("workload", "load", "--keys", KEYS, "--ranges", 12, timeout=600)
+        self._cli("range", "split", *keyspace.BOUNDARIES[::2])
+        self._cli("config", "set", "history.retention", f"{RETENTION_SECONDS}s")
+        self._cli("config", "set", "export.rate", EXPORT_RATE)
+        time.sleep(_seconds_to_evening())
+        self._cli("schedule", "create", uri, *self._collection.words[1:], "--full", FULL_CRON,
+                  "--incremental", INCREMENTAL_CRON, "--keep", f"{KEEP_SECONDS}s")
+        time.sleep(5)
+        # The checker needs every version that clients write, so they start after the first backup's timestamp.
+        persist(lambda: require(any(int(job["as_of"] or 0) for job in self._jobs()), "no backup has begun"), 30)
+
+    def live(self, days):
+        """Returns the bytes on each day: in the collection at its end, and in the stores at their smallest."""
+        timestamps = collections.deque(["1"], maxlen=20_000)
+        reshaper = Reshaper(self._cli, self._record)
+        with concurrent.futures.ThreadPoolExecutor(max_workers=32) as pool:
+            tasks = [pool.submit(Client(Session(node, None, self._record), timestamps).run_busy, self._stop,
+                                 CLIENT_PAUSE_SECONDS) for node in CLIENTS_PER_NODE * self._cluster.redis_addresses]
+            tasks += [pool.submit(self._repeat, task) for task in
+                      (reshaper.reshape, self._collection.record_new_backups, self._measure_stores)]
+            tasks.append(pool.submit(self._run_workload, days * DAY_SECONDS))
+            began = time.monotonic() + _seconds_to_evening() - DAY_SECONDS
+            try:
+                use = [self._live_through(day, days, began + day * DAY_SECONDS) for day in range(1, days + 1)]
+            finally:
+                self._stop.set()
+                self._stop_file.touch()
+        for task in tasks:
+            task.result()
+        return use
+
+    def end_schedule(self):
+        """One more backup must follow the last write, since it settles the writes whose outcome was unknown."""
+        [now] = resp.ask(self._cluster.redis_addresses[0], None, [("SF.NOW",)])
+        persist(lambda: require(int(self._collection.list()[-1]["as_of"]) >= int(now), "backups have stopped"),
+                PATIENCE_SECONDS)
+        self._cli("schedule", "drop", 1)
+        for job in self._jobs():
+            if job["state"] != "complete":
+                await_job(self._cli, job["job"])
+        self._collection.record_new_backups()
+        jobs = self._jobs()
+        fulls = [job["elapsed_seconds"] for job in jobs if job["kind"] == "full"]
+        print(f"{len(jobs) - len(fulls)} incrementals, and fulls of {fulls} s", flush=True)
+        require(min(fulls) > RETENTION_SECONDS, "a full backup did not outlast the retention")
+        require({job["id"] for job in jobs} == self._collection.recorded, "a backup was deleted too soon")
+        require(len(self._collection.list()) < len(jobs), "no backup was deleted")
+        persist(lambda: self._collection.require_no_leftovers(self._server.sizes()), 30)
+        self._cli.offline("backup", "verify", *self._collection.words)
+        return int(now)
+
+    def restore(self, moment, base_port):
+        """Restores into a new cluster. Both kinds of client have kept a record, and it must equal both."""
+        target = LocalCluster(self._cli.program, self._folder / f"restored-{moment}", base_port, random.randint(3, 4))
+        with contextlib.closing(target):
+            target.start().cli("restore", *self._collection.words, "--as-of", moment, timeout=PATIENCE_SECONDS)
+            target.cli("workload", "check", "--record", self._workload_record, "--restored", "--as-of", moment)
+            for prefix in CLIENT_PREFIXES:
+                scan = ("SF.SCAN", prefix, keyspace.prefix_end(prefix), "LIMIT", "5000")
+                [(_, _, rows)] = resp.ask(target.redis_addresses[0], None, [scan])
+                self._record.add("restore", prefix=prefix, as_of=moment, complete=True, rows=[row[:2] for row in rows])
+        shutil.rmtree(self._folder / f"restored-{moment}")
+        print(f"Restored {moment} into {len(target.nodes)} nodes.", flush=True)
+
+    def _live_through(self, day, days, ends_at):
+        self._store_bytes = []
+        time.sleep(random.uniform(4, 12))
+        self._crash(coordinator=day % 2 == 1)
+        # An outage leaves the collection short at the end of its day, so the two days that are compared have none.
+        if day % 3 == 1 and day <= days - 2:
+            self._cut_destination()
+        time.sleep(max(0, ends_at - time.monotonic()))
+        in_collection = sum(persist(self._server.sizes, 30).values())
+        print(f"Day {day}: collection {in_collection / 1e6:.0f} MB, stores {min(self._store_bytes) / 1e6:.0f} to "
+              f"{max(self._store_bytes) / 1e6:.0f} MB, logs {self._cluster.bytes_in('log') / 1e6:.0f} MB", flush=True)
+        return in_collection, min(self._store_bytes)
+
+    def _crash(self, coordinator):
+        nodes = self._cluster.nodes
+        victim_id = self._cli("status")["meta_leader"] if coordinator else random.choice(nodes)["id"]
+        victim = next(node for node in nodes if node["id"] == victim_id)
+        start = time.monotonic()
+        self._cluster.kill(victim)
+        time.sleep(3)
+        self._cluster.start()
+        self._record.add("fault", kind="kill-coordinator" if coordinator else "kill", start=start, end=time.monotonic(),
+                         nodes=[self._cluster.redis_addresses[nodes.index(victim)]], tolerated=True)
+
+    def _cut_destination(self):
+        start = time.monotonic()
+        cutting = threading.Thread(target=self._proxy.cut, args=[OUTAGE_SECONDS])
+        cutting.start()
+        time.sleep(0.8 * OUTAGE_SECONDS)
+        warnings = self._cli("status")["warnings"]
+        cutting.join()
+        self._record.add("fault", kind="destination outage", start=start, end=time.monotonic(), nodes=[],
+                         tolerated=True)
+        require(any("missed a backup" in warning for warning in warnings), f"status hid the outage: {warnings}")
+
+    def _run_workload(self, seconds):
+        report = self._cli("workload", "run", "--keys", KEYS, "--rate", WRITES_PER_SECOND, "--mix", "put=1",
+                           "--duration", f"{seconds}s", "--warm-up", "0s", "--record", self._workload_record,
+                           "--until-file", self._stop_file, timeout=seconds + PATIENCE_SECONDS)
+        self._record.add("note", what="workload writes", count=report["operations"])
+
+    def _measure_stores(self):
+        self._store_bytes.append(self._cluster.bytes_in("store"))
+
+    def _jobs(self):
+        return self._cli("job", "list")["jobs"]
+
+    def _repeat(self, task):
+        while not self._stop.wait(1):
+            task()
