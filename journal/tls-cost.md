@@ -1,0 +1,14 @@
+# What TLS costs
+
+Two local clusters, one plain and one started with `--tls`, took turns: three nodes with `--heap 2g --memory 1GiB --cores 0-1/2-3/4-5`, 200,000 keys in 12 ranges, and `workload run` in a closed loop on two more cores (78% reads, 256-byte values). CPU time came from `/proc`, over ten seconds after a warm-up of at least eight.
+
+The machine had 32 cores and a load average above 300 from other work, so **these figures do not settle the cost**.
+
+| Round | Operations/s, plain | TLS | Nodes' CPU an operation, plain | TLS | Client's CPU an operation, plain | TLS |
+|---|---|---|---|---|---|---|
+| 1 | 166,438 | 95,288 | 20.1 µs | 28.0 µs | 6.1 µs | 11.7 µs |
+| 2 | 247,245 | 130,577 | 14.4 µs | 19.6 µs | 5.1 µs | 10.1 µs |
+| 3 | 197,962 | 21,282 | 14.3 µs | 43.4 µs | 5.3 µs | 20.3 µs |
+| 4 | 229,002 | 223,013 | 11.8 µs | 12.9 µs | 5.4 µs | 5.7 µs |
+
+No run had an error or a wrong answer. TLS cost more in every round: from 9% to 200% more CPU on the nodes. Round 4 is the only one in which both clusters ran at about the same rate, and there it cost 9% on the nodes and 6% on the client. The other rounds may show slower compilation of the cipher code, or smaller batches on starved cores, or a real cost that round 4 happened to escape; that was not looked into. Repeat this on a quiet machine before choosing a native TLS library over the JDK's.
