@@ -43,7 +43,8 @@ def run_local(options):
     try:
         cluster.start(options.replicas)
         faults = nemesis.Nemesis(cluster, kinds, events)
-        recorder.Recorder(cluster.cli, str(options.dir / "backups"), events, options).run(faults.run)
+        recording = recorder.Recorder(cluster.cli, str(options.dir / "backups"), events, options)
+        recording.run(faults.run, cluster.await_health)
     finally:
         cluster.stop()
     passed = run_check(options)

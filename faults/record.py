@@ -9,7 +9,8 @@ backup    `start`, `id`, `kind` (full, history or incremental), `after`, `as_of`
 restore   `prefix`, `as_of`, `complete`, and `rows`: the [key, value] that a scan found, during the job or after it.
 fault     `kind`, `nodes` (their Redis addresses), `start`, `end`, and `tolerated`: other nodes must give no errors.
 note      `what`: something that was done, to be counted.
-failure   `time`, `what`, `detail`: something that had to work and did not.
+failure   `time`, `what`, `detail`: something that had to work and did not. If it was a job, `job` is its `job show`.
+retention `seconds`: the cluster's `history.retention`.
 """
 
 import json

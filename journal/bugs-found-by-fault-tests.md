@@ -40,6 +40,20 @@ Listing the promises showed that the background comparison had not been built. I
 - On separate machines a backup failed during a full disk, saying so, and the recorder called that a failure. It is
   promised behaviour. The checker now accepts that one reason, and only while a disk is full.
 
+A later review of every such change, by someone who had written none of them, found five that accepted too much. Each is
+now strict again.
+
+| Change | What it let through | Now |
+|---|---|---|
+| The full disk, above | Any failure with those words, even of a restore or of a backup that held no extra history | Only a failed backup whose history was older than the retention |
+| The closing restores skip moments that are refused | A refusal of any moment; and the `{tag}` keys might never be restored | The moment must lie within a restore that the recorder ran; the prefixes take turns |
+| The closing steps use any node | A first node that died after the last fault | A local run ends by checking that every node serves |
+| A node's new id was no longer noted | A node that set sound data aside after a plain kill | That fails the run; it had only been counted |
+| The simulator's watch on voters moved to `Prober` | It stopped at healing, though repairs go on after it | It runs to the end |
+
+`TOOOLD` had always been accepted, and now needs a moment older than the retention. One leniency remains: during faults
+the simulator accepts a job's refusal by its words, without checking that a restore ran or that history had expired.
+
 ## Does it catch anything?
 
 One build had two planted bugs: leases that last 20 s, and exports that do not wait for a seal. A 60 s run with cuts and

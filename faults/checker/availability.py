@@ -26,14 +26,23 @@ def check(operations, faults, findings):
     return [_impact("no fault", 0, [item for item in operations if item not in disturbed]), *impacts]
 
 
-def check_failures(failures, faults, findings):
-    """A job must fail, saying so, if it holds history on a disk that is nearly full. Nothing else may fail."""
+def check_failures(failures, faults, retention_seconds, findings):
+    """A backup may fail, saying so, if it holds history past the retention while a disk is full. Nothing else may."""
     def is_due(failure):
-        return "was nearly full" in failure["detail"] and any(
-            fault["kind"] == "full-disk" and fault["start"] <= failure["time"] <= fault["end"] for fault in faults)
+        job = failure.get("job")
+        return (job and job["kind"] in ("full", "incremental") and job["state"] == "failed"
+                and "was nearly full" in job["error"] and _held_seconds(job) >= retention_seconds
+                and any(fault["kind"] == "full-disk" and fault["start"] <= failure["time"] <= fault["end"]
+                        for fault in faults))
 
     wrong = [f"{failure['what']}: {failure['detail']}" for failure in failures if not is_due(failure)]
     findings.expect(Promise.RECOVERY, not wrong, lambda: "\n    ".join(wrong))
+
+
+def _held_seconds(job):
+    """The age of the oldest history that a job needed at its end. Before it has a window, it needs all there is."""
+    oldest = int(job["from"]) or int(job["as_of"])
+    return (int(job["started_at"]) - oldest) / 1e9 + job["elapsed_seconds"]
 
 
 def _impact(kind, start, operations):

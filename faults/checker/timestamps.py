@@ -30,6 +30,18 @@ def check(operations, backups, ledger, findings):
         findings.expect(Promise.NOW, timestamp >= last, lambda: f"{source} is at {timestamp}, before a write at {last}")
 
 
+def check_expiry(operations, retention_seconds, findings):
+    """Only a moment older than the retention may be refused. A later SF.NOW shows how old it was at most."""
+    nows = [now for now in operations if now.timestamp and not now.changes]
+    for read in operations:
+        if "ASOF" in read.command and (read.error or "").startswith("TOOOLD"):
+            later = bisect.bisect_right(nows, read.end, key=lambda now: now.start)
+            if later < len(nows):
+                age_seconds = (nows[later].timestamp - int(read.command[read.command.index("ASOF") + 1])) / 1e9
+                findings.expect(Promise.AS_OF, age_seconds >= retention_seconds,
+                                lambda: f"{read}, though that was at most {age_seconds:.1f} s ago")
+
+
 def _check_connections(operations, ledger, findings):
     connections = collections.defaultdict(list)
     for operation in operations:

@@ -1,6 +1,7 @@
 """Runs every check on a record, and reports."""
 
 import collections
+import math
 import statistics
 
 from faults.checker import attribution, availability, backups, operations, real_time, timestamps
@@ -28,7 +29,9 @@ class Verdict:
         for restore in by_type["restore"]:
             backups.check_restore(restore, ledger, findings)
         self.impacts = availability.check(self._requests, by_type["fault"], findings)
-        availability.check_failures(by_type["failure"], by_type["fault"], findings)
+        retention_seconds = min((event["seconds"] for event in by_type["retention"]), default=math.inf)
+        availability.check_failures(by_type["failure"], by_type["fault"], retention_seconds, findings)
+        timestamps.check_expiry(self._requests, retention_seconds, findings)
 
     def passed(self):
         """A promise that the record never put to the test is not shown to hold."""

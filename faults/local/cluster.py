@@ -78,7 +78,11 @@ class Cluster:
         return persist(lambda: self.cli("status"), HEAL_SECONDS)
 
     def id_of(self, node):
-        return max(item["id"] for item in self.status()["nodes"] if item["addr"] == node.address)
+        return self.ids_of([node])[0]
+
+    def ids_of(self, nodes):
+        listed = self.status()["nodes"]
+        return [max(item["id"] for item in listed if item["addr"] == node.address) for node in nodes]
 
     def await_new_id(self, node, old_id):
         def require_new_id():

@@ -15,6 +15,8 @@ FAULTS = ["kill", "kill-coordinator", "kill-all", "freeze", "restart", "storm", 
 ISOLATED_FAULTS = ["cut", "cut-one-way", "cut-one-link", "cut-all", "full-disk"]
 # These leave no majority, so clients may get errors. Wrong answers are never excused.
 OUTAGES = {"kill-all", "cut-all", "storm"}
+# Only the victim of one of these may give up its data, and join again under a new id.
+DATA_LOSSES = {"empty-disk", "copied-disk", "rolled-back-disk", "damaged-log", "damaged-table"}
 
 
 class Nemesis:
@@ -28,6 +30,8 @@ class Nemesis:
             if stop.wait(random.uniform(1, 3)):
                 return
             victims = self._victims(kind)
+            sound = [node for node in self._cluster.nodes if node not in victims or kind not in DATA_LOSSES]
+            ids = self._cluster.ids_of(sound)
             start = time.monotonic()
             print(f"{time.strftime('%X')} {start:.1f} {kind}: {[node.folder.name for node in victims]}", flush=True)
             try:
@@ -36,6 +40,8 @@ class Nemesis:
             finally:
                 self._record.add("fault", kind=kind, nodes=[node.redis_address for node in victims], start=start,
                                  end=time.monotonic(), tolerated=kind not in OUTAGES)
+            if self._cluster.ids_of(sound) != ids:
+                raise Failed(f"one of the nodes {ids} gave up sound data after {kind}")
 
     def _victims(self, kind):
         nodes = self._cluster.nodes
@@ -113,11 +119,7 @@ class Nemesis:
         self._cluster.await_new_id(node, old_id)
 
     def torn_tail(self, victims):
-        old_id = self._cluster.id_of(*victims)
         self.kill(victims, disks.tear_log_tail)
-        self._cluster.await_health()
-        if self._cluster.id_of(*victims) != old_id:
-            raise Failed(f"node {old_id} gave up its data over a torn write")
 
     def damaged_log(self, victims):
         self._damage(*victims, disks.damage_log)

@@ -8,6 +8,12 @@ from faults.command_line import Failed, persist
 PATIENCE_SECONDS = 180
 
 
+class JobFailed(Failed):
+    def __init__(self, job):
+        super().__init__(f"a job did not complete: {job}")
+        self.job = job
+
+
 def await_job(cli, job, meanwhile=lambda: None):
     deadline = time.monotonic() + PATIENCE_SECONDS
     while True:
@@ -15,6 +21,6 @@ def await_job(cli, job, meanwhile=lambda: None):
         if shown["state"] == "complete":
             return shown
         if shown["state"] in ("failed", "cancelled") or time.monotonic() > deadline:
-            raise Failed(f"a job did not complete: {shown}")
+            raise JobFailed(shown)
         meanwhile()
         time.sleep(1)

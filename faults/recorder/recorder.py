@@ -1,6 +1,7 @@
 """One run of the recorder: prepare, keep the cluster busy for a time, then settle every open question."""
 
 import collections
+import itertools
 import random
 import threading
 import time
@@ -12,7 +13,7 @@ from faults.recorder import keyspace
 from faults.recorder.background import Background
 from faults.recorder.backups import Backups, collection
 from faults.recorder.clients import Client
-from faults.recorder.jobs import PATIENCE_SECONDS
+from faults.recorder.jobs import PATIENCE_SECONDS, JobFailed
 from faults.recorder.reshaper import Reshaper
 from faults.recorder.restores import Restores
 from faults.recorder.session import Session
@@ -28,7 +29,7 @@ def add_options(parser):
     parser.add_argument("--background-keys", type=int, default=20_000, help="keys of `stillframe workload`")
     parser.add_argument("--background-rate", type=int, default=2000, help="its operations a second; 0 for none")
     parser.add_argument("--export-rate", default="1MiB", help="slow enough that faults strike during backups")
-    parser.add_argument("--retention", default="60s", help="short, so that GC runs; longer than any outage")
+    parser.add_argument("--retention", type=int, default=60, help="seconds: few, so that GC runs; more than an outage")
     parser.add_argument("--restores", type=int, default=3, help="random moments to restore at the end")
 
 
@@ -47,8 +48,8 @@ class Recorder:
         self._fulls = Backups(cli, collection(backup_uri, "fulls"), record)
         self._restores = Restores(cli, self._nodes, self._tls, self._chain.uri, record)
 
-    def run(self, inject_faults=None):
-        """`inject_faults(stop)` runs beside the clients, and leaves the cluster whole."""
+    def run(self, inject_faults=None, check_cluster=lambda: None):
+        """`inject_faults(stop)` runs beside the clients, and leaves the cluster whole. `check_cluster()` runs last."""
         first_as_of = self._prepare()
         print("Clients are running.", flush=True)
         threads = [self._start(*task) for task in self._tasks(first_as_of)]
@@ -64,12 +65,14 @@ class Recorder:
                 if thread.is_alive():
                     self._guard(self._chain.take, "incremental")
         self._guard(self._settle, first_as_of)
+        self._guard(check_cluster)
 
     def _prepare(self):
         if self._options.background_rate:
             self._background.load()
         self._cli("range", "split", *keyspace.BOUNDARIES[::2])
-        self._cli("config", "set", "history.retention", self._options.retention)
+        self._cli("config", "set", "history.retention", f"{self._options.retention}s")
+        self._record.add("retention", seconds=self._options.retention)
         self._cli("config", "set", "export.page-size", "16KiB")
         self._timestamps += self._insist([("SF.PUT", key, keyspace.unique()) for key in keyspace.RESTORED])
         as_of = self._chain.take("full")
@@ -99,8 +102,8 @@ class Recorder:
         self._chain.verify()
         self._fulls.verify()
         self._restores.restore(CLIENT_PREFIXES[0], last_as_of)
-        for _ in range(self._options.restores):
-            self._restores.restore_some_moment(random.choice(CLIENT_PREFIXES), first_as_of, last_as_of)
+        for prefix in itertools.islice(itertools.cycle(CLIENT_PREFIXES[::-1]), self._options.restores):
+            self._restores.restore_some_moment(prefix, first_as_of, last_as_of)
 
     def _client(self, node):
         return Client(Session(node, self._tls, self._record), self._timestamps)
@@ -130,4 +133,5 @@ class Recorder:
         except Exception as failure:
             detail = str(failure) if isinstance(failure, Failed) else traceback.format_exc()
             print(f"{task.__qualname__} failed: {detail}", flush=True)
-            self._record.add("failure", time=time.monotonic(), what=task.__qualname__, detail=detail)
+            job = failure.job if isinstance(failure, JobFailed) else None
+            self._record.add("failure", time=time.monotonic(), what=task.__qualname__, detail=detail, job=job)

@@ -24,12 +24,18 @@ class Restores:
         self._tls = tls
         self._uri = uri
         self._record = record
+        self._busy_periods = []  # Timestamps from before and after each restore.
 
     def restore_some_moment(self, prefix, earliest, latest):
         """A moment at which an earlier restore was running is rightly refused, so it tries others."""
         for _ in range(MOMENTS_TRIED):
-            with contextlib.suppress(_DuringRestore):
-                return self.restore(prefix, random.randint(earliest, latest))
+            as_of = random.randint(earliest, latest)
+            try:
+                return self.restore(prefix, as_of)
+            except _DuringRestore as refusal:
+                if not any(before <= as_of <= after for before, after in self._busy_periods):
+                    raise Failed(f"no restore was running at {as_of}, but: {refusal}") from None
+                self._record.add("note", what="moment refused as being during a restore")
         raise Failed("every moment was refused as being during a restore")
 
     def restore(self, prefix, as_of):
@@ -50,8 +56,13 @@ class Restores:
                     raise _DuringRestore(refusal) from None
                 raise
 
+        before = self._now()
         await_job(self._cli, persist(start, PATIENCE_SECONDS), peek)
+        self._busy_periods.append((before, self._now()))
         persist(lambda: look(complete=True), PATIENCE_SECONDS)
+
+    def _now(self):
+        return int(persist(lambda: self._ask([("SF.NOW",)]), PATIENCE_SECONDS)[0])
 
     def _erase(self, prefix):
         # With a condition, a delete that went unanswered cannot come late and remove a restored key.

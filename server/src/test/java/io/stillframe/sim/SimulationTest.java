@@ -15,7 +15,7 @@ class SimulationTest {
     @ParameterizedTest
     @EnumSource
     void aSeedAlwaysGivesTheSameRun(Scenario scenario) {
-        for (long seed = 1; seed <= 2; seed++) {
+        for (long seed = 1; seed <= 3; seed++) {
             long hash = scenario.run(seed).traceHash();
             assertThat(scenario.run(seed).traceHash()).isEqualTo(hash);
             assertThat(scenario.run(seed + 1).traceHash()).isNotEqualTo(hash);

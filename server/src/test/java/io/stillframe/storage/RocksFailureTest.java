@@ -152,7 +152,9 @@ class RocksFailureTest {
             }
         }
         try (Stream<Path> files = Files.walk(temporary)) {
-            assertThat(files.filter(file -> file.getFileName().toString().startsWith("librocksdb")))
+            // LZ4 unpacks its own small library for each process, and a killed one leaves it behind.
+            assertThat(files.filter(Files::isRegularFile)
+                            .filter(file -> !file.getFileName().toString().startsWith("liblz4")))
                     .hasSize(1);
         }
     }

@@ -55,7 +55,7 @@ public final class ClusterScenario {
         simulator.after(FAULTY_PERIOD.toNanos(), () -> {
             nemesis.heal();
             reshaper.stop();
-            prober.stop();
+            prober.stopReading();
             users.forEach(User::stop);
             healed = true;
         });

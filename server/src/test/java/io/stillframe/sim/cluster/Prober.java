@@ -26,9 +26,7 @@ final class Prober {
     private final List<Host> hosts;
 
     /** Reads wake idle replicas, which could hide one that would never wake by itself. */
-    private final boolean reads;
-
-    private boolean stopped;
+    private boolean reads;
 
     Prober(World world, List<Host> hosts) {
         this.world = world;
@@ -38,14 +36,12 @@ final class Prober {
         probe();
     }
 
-    void stop() {
-        stopped = true;
+    /** Leases and voters are watched to the end, since repairs and drains go on after the faults. */
+    void stopReading() {
+        reads = false;
     }
 
     private void probe() {
-        if (stopped) {
-            return;
-        }
         List<Span> leased = new ArrayList<>();
         for (Host host : hosts) {
             Ranges ranges = host.ranges();
