@@ -18,6 +18,7 @@ final class Locator {
     /** Many clients refresh at once when a node fails, so each must cost the directory little. */
     private static final int ROUTES_PER_REFRESH = 4;
 
+    private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration PAUSE = Duration.ofMillis(50);
 
     private final Loop loop;
@@ -50,9 +51,10 @@ final class Locator {
         }
     }
 
-    /** Fetches every route from this key on. It stops at a failure, and leaves the rest to be found when needed. */
+    /** Fetches every route from this key on. It stops at a lasting failure, and leaves the rest until needed. */
     CompletableFuture<Void> fetchFrom(Key key) {
-        return nodes.ask(new Locate(key, ROUTES_PER_CALL))
+        Locate call = new Locate(key, ROUTES_PER_CALL);
+        return Futures.retry(loop, PAGE_TIMEOUT, PAUSE, Futures::isTransient, () -> nodes.ask(call))
                 .handle((reply, failure) -> {
                     take(reply, failure);
                     return failure != null || reply.routes().isEmpty()

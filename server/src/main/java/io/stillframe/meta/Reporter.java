@@ -27,6 +27,11 @@ final class Reporter {
     /** However many nodes have news, the leader then gets about 2,000 reports a second at most. */
     private static final long REST_NANOS_PER_NODE = 500_000;
 
+    /** An idle node with thousands of replicas lists them only for every few reports. */
+    private static final long IDLE_LIST_NANOS_PER_REPLICA = 1_000_000;
+
+    private static final long IDLE_LIST_NANOS_MAX = Duration.ofSeconds(4).toNanos();
+
     private final AgentConfig config;
     private final LeaderLink link;
     private final RangeGauges gauges;
@@ -38,6 +43,8 @@ final class Reporter {
     private boolean reporting;
     private long lastReportNanos;
     private long restNanos;
+    private long nextListNanos;
+    private long digest;
     private long term;
 
     Reporter(
@@ -78,20 +85,22 @@ final class Reporter {
         if (!urgent && sinceNanos < PERIOD_NANOS && !config.roster().takeMissedAddress()) {
             return;
         }
+        boolean list = urgent || gauges.load() > 0 || nowNanos - nextListNanos >= 0;
         reporting = true;
         urgent = false;
         lastReportNanos = nowNanos;
         CompletableFuture<Void> ended = nextReport;
         nextReport = new CompletableFuture<>();
-        Futures.on(config.loop(), config.ranges().replicas())
-                .thenCompose(this::report)
-                .whenComplete((_, failure) -> {
-                    reporting = false;
-                    if (failure != null) {
-                        failed(failure);
-                    }
-                    ended.complete(null);
-                });
+        CompletableFuture<?> sent = list
+                ? Futures.on(config.loop(), config.ranges().replicas()).thenCompose(this::report)
+                : send(List.of());
+        sent.whenComplete((_, failure) -> {
+            reporting = false;
+            if (failure != null) {
+                failed(failure);
+            }
+            ended.complete(null);
+        });
     }
 
     private CompletableFuture<Void> report(List<ReplicaStatus> replicas) {
@@ -101,7 +110,13 @@ final class Reporter {
                         replicas.size() * REST_NANOS_PER_REPLICA,
                         config.roster().size() * REST_NANOS_PER_NODE));
         gauges.update(replicas, config.roster().settings());
-        List<Internal.RangeReport> changed = gauges.news(RANGES_PER_REPORT);
+        nextListNanos = lastReportNanos + Math.min(IDLE_LIST_NANOS_MAX, replicas.size() * IDLE_LIST_NANOS_PER_REPLICA);
+        digest = Retirer.digest(replicas);
+        return send(gauges.news(RANGES_PER_REPORT))
+                .thenAccept(news -> retirer.check(replicas, news.expectedReplicas()));
+    }
+
+    private CompletableFuture<Internal.News> send(List<Internal.RangeReport> changed) {
         Internal.Report report = new Internal.Report(
                 config.self().id(),
                 config.self().address(),
@@ -109,9 +124,9 @@ final class Reporter {
                 config.ranges().now(),
                 config.roster().membersVersion(),
                 figures.apply(gauges.load()),
-                Retirer.digest(replicas),
+                digest,
                 changed);
-        return link.call(report, TIMEOUT).thenAccept(news -> {
+        return link.call(report, TIMEOUT).thenApply(news -> {
             if (news.term() != term) {
                 term = news.term();
                 gauges.reportAllAgain();
@@ -122,7 +137,7 @@ final class Reporter {
                 hurry();
             }
             onNews.accept(news);
-            retirer.check(replicas, news.expectedReplicas());
+            return news;
         });
     }
 
