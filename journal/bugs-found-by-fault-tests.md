@@ -54,6 +54,9 @@ now strict again.
 `TOOOLD` had always been accepted, and now needs a moment older than the retention. One leniency remains: during faults
 the simulator accepts a job's refusal by its words, without checking that a restore ran or that history had expired.
 
+`StoreModelTest` went from random seeds to fixed ones after it had found a bug. With that bug put back, 4 of its 100
+seeds fail, and without it 500 fresh ones pass.
+
 ## Does it catch anything?
 
 One build had two planted bugs: leases that last 20 s, and exports that do not wait for a seal. A 60 s run with cuts and
@@ -94,3 +97,8 @@ Seven runs of 25 to 330 s passed, with every kind of fault among them, one with 
 of 300 s, passed on the second store format (385e297). The machine was shared, at a load of 30 to 165 on 32 cores. Apart
 from the first bug above, the longest write was 2.1 s after a kill and 2.3 s after a graceful restart, both in those
 last two runs.
+
+A run of 300 s at a15c347 **failed**, at a load of about 300. After every node was killed they took 40 s to serve again,
+so the next incremental came 67 s after the last had ended, and was rightly refused: the retention was 60 s. Without the
+chain the checker reported thousands of violations, none before the chain's end. All 58 counters still ended at the sum
+of their increments. The rest of that record cannot be judged. A run of 270 s at cc9da8a, with six other faults, passed.

@@ -61,6 +61,7 @@ class Days:
         self._cli("workload", "load", "--keys", KEYS, "--ranges", 12, timeout=600)
         self._cli("range", "split", *keyspace.BOUNDARIES[::2])
         self._cli("config", "set", "history.retention", f"{RETENTION_SECONDS}s")
+        self._record.add("retention", seconds=RETENTION_SECONDS)
         self._cli("config", "set", "export.rate", EXPORT_RATE)
         time.sleep(_seconds_to_evening())
         self._cli("schedule", "create", uri, *self._collection.words[1:], "--full", FULL_CRON,
