@@ -18,7 +18,7 @@ suggests the host's CPU quota; that was not confirmed. Nothing in the product wa
 |---|---|---|
 | New ranges stayed on three nodes | [Spreading](spreading-ranges.md) | 50,000 to 190,000 keys a second on 12 machines |
 | Late answers set off a storm of probes | [Pacing](leader-searches.md) | Read from the code. The overloaded run was not repeated on machines |
-| An idle node listed all its replicas every second, about half of its CPU | With thousands of replicas, every few seconds | From 6.6% and 6.8% of a core to 3.3% and 3.6%, one run each |
+| An idle node listed all its replicas every second, about half of its CPU | With thousands of replicas, every few seconds | From 6.6% and 6.8% of a core in one run, to between 3.3% and 5.0% in two |
 
 ## What is still open
 
