@@ -1,8 +1,8 @@
 # The large runs that were not made
 
 **Plan.** Rehearse on 12 machines, fix what broke, then run Larkspur and the 1,000 nodes side by side on 247 machines.
-The rehearsal ran. The request for the large cluster was refused for lack of machines, and so were requests for 27, 26
-and 10 over the next half hour. It would have been wiser to spend the first slot on a larger run.
+The rehearsal ran. The request for the large cluster was refused for lack of machines, and so were requests for 27, 26,
+10 and 4 over the next 40 minutes. It would have been wiser to spend the first slot on a larger run.
 
 ## What limits a node on virtual machines
 
