@@ -66,6 +66,13 @@ about those rules. Both now have tests of their own: see [planted-bugs.md](plant
 Line coverage showed another gap: with so little data, no copy ever had a second part. The simulated store now ends
 pages early. Trimming the range journal needs megabytes, so it has a test of its own.
 
+## A learner that had become a voter
+
+Cluster seed 506640, at e16f26d, left a range with two voters. A move removed a learner that it did not want, with no
+floor on the voters, since removing a learner needs none. But its directory was out of date: the learner had been
+promoted, and had taken another voter's place. The earlier fix for stale removals had covered only voters. Every removal
+now carries the floor, and the leader applies it if the node is a voter by then (`MembershipTest`).
+
 ## A disk rolled back in place
 
 Adding this fault showed a limit, first by reasoning and then in a scripted run. Nodes 1 and 2 commit a write while node

@@ -172,7 +172,8 @@ final class Operations {
         int votersMin = Math.max(target.size(), cluster.settings().get(Setting.REPLICATION_FACTOR));
         RangeChange next;
         if (!strayLearners.isEmpty()) {
-            next = new RangeChange.RemoveReplica(strayLearners.getFirst(), 0);
+            // It may have become a voter, and taken another's place, since the directory last heard of it.
+            next = new RangeChange.RemoveReplica(strayLearners.getFirst(), votersMin);
         } else if (!learners.isEmpty()) {
             return notYet("node " + learners.getFirst() + " is still receiving range " + rangeId);
         } else if (state.voters().size() > votersMin) {

@@ -21,7 +21,7 @@ public sealed interface RangeChange {
     /**
      * Removes a voter or a learner other than the leader, unless that would leave no live majority.
      *
-     * @param votersMin the fewest voters to leave; the caller may not know of a removal that has just happened
+     * @param votersMin the fewest voters to leave if the node is one; the caller may not know of recent changes
      */
     record RemoveReplica(int node, int votersMin) implements RangeChange {}
 }

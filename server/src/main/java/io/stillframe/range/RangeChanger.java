@@ -156,7 +156,7 @@ final class RangeChanger implements Waiter {
         Membership rest = replica.raft.members().without(target);
         if (target == node.self) {
             fail(UNAVAILABLE, "node %d leads range %d; move the lease first".formatted(target, replica.id));
-        } else if (rest.voters().size() < votersMin) {
+        } else if (replica.raft.members().isVoter(target) && rest.voters().size() < votersMin) {
             fail(UNAVAILABLE, "without node %d, range %d would have too few voters".formatted(target, replica.id));
         } else if (rest.voters().stream().filter(leadership::isCaughtUp).count() < rest.majority()) {
             failSoon("without node %d, range %d would have no live majority".formatted(target, replica.id));

@@ -24,6 +24,19 @@ class MembershipTest {
     }
 
     @Test
+    void theFloorOnVotersLetsALearnerGoButNotOneThatHasTakenAVotersPlace() {
+        cluster.cutOff(5);
+        cluster.change("k", new RangeChange.AddReplica(5));
+        cluster.change("k", new RangeChange.RemoveReplica(5, 5));
+        assertThat(cluster.descriptor("k").learners()).isEmpty();
+
+        cluster.addVoter("k", 4);
+        cluster.change("k", new RangeChange.RemoveReplica(2, 3));
+        assertThatThrownBy(() -> cluster.change("k", new RangeChange.RemoveReplica(4, 3)))
+                .hasMessageContaining("too few voters");
+    }
+
+    @Test
     void aVoterThatMissedItsPromotionAndIsBeingCopiedAgainStillVotes() {
         cluster.put("k", "v");
         cluster.lose((to, message) -> to == 4 && changesMembers(message));
