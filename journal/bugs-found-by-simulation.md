@@ -81,9 +81,9 @@ vouches for node 2, and the two elect a leader without the write. Node 2 cannot 
 we saw is to wait for every peer at every start, which would keep a range down while any one node is. So the limit is
 in `docs/guarantees.md`, and the simulator rolls a disk back in place only when every peer durably remembers more.
 
-## Open: an old copy whose witness crashed
+## An old copy whose witness crashed
 
-Cluster seed 710374, at e0c4b6e, loses committed entries. **It is not fixed, and the seed still fails.** Node 1 leads,
+Cluster seed 710374, at e0c4b6e, lost committed entries; it was one of 14,000. Node 1 leads,
 and commits entries 8 to 12 on node 2's acknowledgement while node 3 is behind. It is killed a tenth of a second later,
 before its note of node 2's position is on disk. Node 2 then comes back on an older copy of its directory. Both peers
 vouch for it, since neither remembers more, and nodes 2 and 3 elect a leader before node 1's refusal matters. In this
@@ -92,10 +92,10 @@ seed the clients had already timed out, but the same writes could have been ackn
 We had assumed that asking every peer made a copy safe. It does so only if a peer's memory is durable before it counts
 an acknowledgement, and that would put a second fsync into every write.
 
-The fix that we would build uses the peers' logs, which are durable: node 1 still had the entries. A replica on a copied
-directory stays in doubt until it has caught up with a leader, also across restarts. Meanwhile it votes only in an
-election that needs every voter, which any candidate tries after losing a few ordinary ones. That keeps a whole cluster
-movable to new disks. It changes the vote request, and has not been built.
+The fix uses the peers' logs, which are durable: node 1 still had the entries. A replica on a copied directory stays in
+doubt until it has caught up with a leader, also across restarts, and says so in its votes. A candidate needs a majority
+of sure votes, or else every voter's. Never voting while in doubt would be simpler, but a whole cluster could then not
+be moved to new disks. `LeaseTest` has the story, and lost an acknowledged write before the fix.
 
 ## Cost
 

@@ -12,6 +12,7 @@ final class Campaign {
 
     private final Membership members;
     private final Set<Integer> votes = new HashSet<>();
+    private final Set<Integer> sureVotes = new HashSet<>();
 
     Campaign(long term, Ballot ballot, Membership members) {
         this.term = term;
@@ -19,11 +20,18 @@ final class Campaign {
         this.members = members;
     }
 
-    /** Counts a reply, and returns whether the round is won. */
+    /**
+     * Counts a reply, and returns whether the round is won. A vote from a log in doubt proves nothing by itself, so it
+     * helps only if everyone agrees: then so does whoever else has the entries that it lost.
+     */
     boolean count(int voter, VoteReply reply) {
         if (reply.granted() && reply.term() == term && reply.ballot() == ballot && members.isVoter(voter)) {
             votes.add(voter);
+            if (!reply.logInDoubt()) {
+                sureVotes.add(voter);
+            }
         }
-        return votes.size() >= members.majority();
+        return sureVotes.size() >= members.majority()
+                || votes.size() == members.voters().size();
     }
 }

@@ -45,6 +45,7 @@ public final class Raft {
     private @Nullable Campaign campaign;
     private long standAtNanos;
     private int lostElections;
+    private boolean logInDoubt;
 
     /** The newest entry that is not plain data. Followers hear at once that it is committed, and save that. */
     private long urgentIndex;
@@ -88,6 +89,15 @@ public final class Raft {
     public void leadFirstTerm() {
         check(log.term() == FIRST_TERM, "only a new group is led without an election");
         lead();
+    }
+
+    /** Says that the log may be an old copy. That lasts until it has caught up with a leader, or is elected. */
+    public void doubtLog() {
+        logInDoubt = true;
+    }
+
+    public boolean isLogInDoubt() {
+        return logInDoubt;
     }
 
     /** Gives a leader that is about to appear time to do so. */
@@ -197,6 +207,10 @@ public final class Raft {
         }
         long match = Math.max(commit, previous + append.entries().size());
         commitThrough(Math.min(append.commit(), match));
+        if (logInDoubt && commit >= append.commit() && log.termAt(commit) == append.term()) {
+            // Not before the entries are on disk, since the host may then record that this disk is sound.
+            host.whenDurable(() -> logInDoubt = false);
+        }
         return new Appended(log.term(), epoch, match, commit, host.appliedIndex());
     }
 
@@ -247,7 +261,7 @@ public final class Raft {
             follow(NO_NODE);
             standAtNanos = host.nanoTime() + ELECTION_NANOS + electionTimeout();
         }
-        host.sendWhenDurable(from, reply);
+        host.sendWhenDurable(from, new VoteReply(reply.term(), reply.ballot(), reply.granted(), logInDoubt));
         host.wake();
     }
 
@@ -321,7 +335,7 @@ public final class Raft {
         host.whenDurable(() -> {
             if (campaign == round) {
                 sendToVoters(request);
-                onVoteReply(host.self(), new VoteReply(term, ballot, true));
+                onVoteReply(host.self(), new VoteReply(term, ballot, true, logInDoubt));
             }
         });
         host.wake();
@@ -334,6 +348,7 @@ public final class Raft {
 
     private void lead() {
         campaign = null;
+        logInDoubt = false;
         lostElections = 0;
         leader = host.self();
         leadership = new Leadership(this, log, host, promises);

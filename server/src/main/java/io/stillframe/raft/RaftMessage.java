@@ -27,8 +27,16 @@ public sealed interface RaftMessage {
 
     record VoteRequest(long term, Ballot ballot, long lastIndex, long lastTerm) implements RaftMessage {}
 
-    /** A granted pre-vote carries the term asked for; any other reply carries the voter's own. */
-    record VoteReply(long term, Ballot ballot, boolean granted) implements RaftMessage {}
+    /**
+     * A granted pre-vote carries the term asked for; any other reply carries the voter's own.
+     *
+     * @param logInDoubt whether the voter's log may lack entries that it once acknowledged
+     */
+    record VoteReply(long term, Ballot ballot, boolean granted, boolean logInDoubt) implements RaftMessage {
+        public VoteReply(long term, Ballot ballot, boolean granted) {
+            this(term, ballot, granted, false);
+        }
+    }
 
     /** The leader has given up its lease for good, and asks the receiver to stand at once. */
     record TakeOver(long term) implements RaftMessage {}

@@ -58,6 +58,9 @@ final class Lifecycle implements Replica.Events, Applier.Listener {
     private Replica open(RangeState state) {
         Replica replica = new Replica(node, this, state);
         node.replicas.add(replica);
+        if (node.diskInDoubt) {
+            replica.raft.doubtLog();
+        }
         replica.raft.members().all().forEach(replica::track);
         Vouching.update(node, replica);
         replica.wake();

@@ -4,7 +4,8 @@ import io.stillframe.raft.Membership;
 
 /**
  * Keeps a restarted replica out of its group until enough of the group has confirmed that this node's disk is not
- * older than they remember: a majority, or everyone if the data directory is a copy.
+ * older than they remember: a majority, or everyone if the data directory is a copy. A peer that crashed may have
+ * forgotten, so a copy also stays in doubt until each of its logs has caught up.
  */
 final class Vouching {
     private Vouching() {}
@@ -29,7 +30,7 @@ final class Vouching {
         }
         boolean all = true;
         for (Replica replica : node.replicas.all()) {
-            all &= update(node, replica);
+            all &= update(node, replica) && !replica.raft.isLogInDoubt();
         }
         if (all) {
             node.fullyVouchedFor = true;

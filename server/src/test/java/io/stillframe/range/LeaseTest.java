@@ -102,6 +102,29 @@ class LeaseTest {
     }
 
     @Test
+    void anOldCopyElectsNobodyWhileItsOnlyWitnessHasForgottenAndIsAway() {
+        TestNode node = cluster.node(2);
+        cluster.run(3000);
+        cluster.cutOff(3);
+        SimFolder oldLog = node.logFolder.copy();
+        MemoryDisk oldStore = node.storeDisk.copy();
+        cluster.put("k", "on nodes 1 and 2 only");
+        node.losePower();
+        cluster.restart(1);
+        node.logFolder = oldLog;
+        node.storeDisk = oldStore;
+        node.start(List.of(), true);
+        cluster.heal();
+        cluster.run(500);
+        cluster.cutOff(1);
+        cluster.run(8000);
+        cluster.heal();
+
+        assertThat(node.staleEvidence).isNull();
+        assertThat(cluster.get("k")).isEqualTo("on nodes 1 and 2 only");
+    }
+
+    @Test
     void aNodeOnAnOldDiskNoticesAndDoesNotVote() {
         TestNode node = cluster.node(2);
         SimFolder oldLog = node.logFolder.copy();

@@ -43,7 +43,10 @@ final class RaftCodec {
                 out.writeVarint(request.lastIndex()).writeVarint(request.lastTerm());
             }
             case VoteReply reply ->
-                out.writeByte(6).writeByte(reply.ballot().ordinal()).writeBoolean(reply.granted());
+                out.writeByte(6)
+                        .writeByte(reply.ballot().ordinal())
+                        .writeBoolean(reply.granted())
+                        .writeBoolean(reply.logInDoubt());
             case TakeOver _ -> out.writeByte(7);
             case LeaderCheck _ -> out.writeByte(8);
             case Resigned _ -> out.writeByte(9);
@@ -59,7 +62,7 @@ final class RaftCodec {
             case 3 -> new Rejected(term, in.readLong(), in.readVarint(), in.readVarint());
             case 4 -> new NeedsCopy(term, in.readLong());
             case 5 -> new VoteRequest(term, in.readEnum(BALLOTS), in.readVarint(), in.readVarint());
-            case 6 -> new VoteReply(term, in.readEnum(BALLOTS), in.readBoolean());
+            case 6 -> new VoteReply(term, in.readEnum(BALLOTS), in.readBoolean(), in.readBoolean());
             case 7 -> new TakeOver(term);
             case 8 -> new LeaderCheck(term);
             case 9 -> new Resigned(term);
