@@ -75,8 +75,22 @@ The first three-day script ([since replaced](unattended-run.md)) passed on its f
 incrementals, to SeaweedFS. The collection held 29, 59 and 60 MB at the ends of the days. All ten restores matched the
 clients' record of 82,076 writes.
 
-## Still open
+## Millions of checkpoints
 
-Checkpoints are JSON rows in the metadata group, one piece for each range or file. At 200 GB that is tens of
-thousands of pieces. At 40 TB it would be millions (calculated, not run). Moving finished pieces out to the destination
-in batches would bound that.
+Checkpoints are JSON rows in the metadata group, one piece for each range or file. A 40 TB backup that compresses by
+half has 2.5 million. A throwaway program built that many rows as the leader holds them (14,000 ranges, 240 lanes,
+24-byte keys), under ZGC: they took 2,014 MiB of heap.
+
+| Option | Why not, or why |
+|---|---|
+| Larger files (reasoned) | A lane checkpoints every four seconds, so 240 lanes make 1.3 million rows in six hours whatever the size |
+| A binary row (reasoned) | A few times smaller, but still in every metadata snapshot |
+| Summaries | Chosen. Each 2 MiB of rows becomes one row with their joined extents and totals. A backup's pieces go to a sorted list in its collection, and publishing merges the lists |
+
+The same program then held 52 MiB, and published the 181 MB catalog in 12 s with a 384 MiB heap. The catalog is still
+built in memory, and deleting a backup still lists its folder whole (calculated: 80 bytes a file). No cluster has run a
+job of that size; `SummaryTest` reaches summaries with long keys.
+
+Summaries have a table of their own. Had they been checkpoints without a place, a coordinator of the first release
+would have published them as empty stretches. Now it does not see them, and repeats their work. A later coordinator
+notices the overlap and drops the summaries. That path was reasoned through, and has no test.

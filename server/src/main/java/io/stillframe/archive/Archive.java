@@ -76,13 +76,22 @@ public final class Archive implements AutoCloseable {
         return files.create(backupId, "data", random);
     }
 
+    /** Stores a list of some of an unfinished backup's pieces, so that the caller need not keep them. */
+    public Section storeList(String backupId, List<Piece> pieces, RandomGenerator random) {
+        return new PieceLists(files, backupId).store(pieces, random);
+    }
+
+    public Manifest publish(BackupSpec spec, List<Piece> pieces, RandomGenerator random) {
+        return publish(spec, List.of(), pieces, random);
+    }
+
     /**
-     * Completes a backup, if its pieces, given in key order, cover the keyspace exactly once. It may be repeated, or
+     * Completes a backup, if the listed pieces and the others cover the keyspace exactly once. It may be repeated, or
      * raced by another caller: the first manifest stays, and is returned to all.
      */
-    public Manifest publish(BackupSpec spec, Iterable<Piece> pieces, RandomGenerator random) {
+    public Manifest publish(BackupSpec spec, List<Section> lists, List<Piece> unlisted, RandomGenerator random) {
         CatalogWriter catalog = new CatalogWriter(spec, files.create(spec.id(), "catalog", random));
-        pieces.forEach(catalog::add);
+        new PieceLists(files, spec.id()).merge(lists, unlisted, catalog::add);
         Manifest published = manifests.publish(catalog.finish(manifests.keyId()));
         if (!published.clusterId().equals(spec.clusterId()) || published.asOf() != spec.asOf()) {
             throw ArchiveException.refused("the collection already has a different backup with the id " + spec.id());

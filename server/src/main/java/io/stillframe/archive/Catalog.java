@@ -27,7 +27,7 @@ final class Catalog {
     Catalog(DataFiles files, Manifest backup, Span span) {
         this.backup = backup;
         this.span = span;
-        entries = files.read(owned(backup.catalog()), span.withEnd(Key.EMPTY), 0);
+        entries = files.read(owned(backup.catalog(), backup.id()), span.withEnd(Key.EMPTY), 0);
     }
 
     static Version entryOf(Piece piece) {
@@ -50,25 +50,25 @@ final class Catalog {
         if (!entries.hasNext()) {
             throw ArchiveException.damaged(backup.catalog().file(), "it ends before the keyspace does");
         }
-        Piece piece = decode(entries.next());
+        Piece piece = pieceOf(entries.next(), backup.id(), backup.catalog().file());
         finished = piece.endsOpen() || !span.endsAfter(piece.end().key());
         return piece;
     }
 
-    private Piece decode(Version entry) {
+    static Piece pieceOf(Version entry, String backupId, String file) {
         try {
             ByteReader in = new ByteReader(entry.value() == null ? new byte[0] : entry.value());
             Cursor start = new Cursor(in.readKey(), in.readLong());
             Cursor end = entry.key().equals(LAST) ? Positions.EDGE : Positions.justAfter(entry);
-            return new Piece(start, end, in.readBoolean() ? owned(Section.readFrom(in)) : null);
+            return new Piece(start, end, in.readBoolean() ? owned(Section.readFrom(in), backupId) : null);
         } catch (StillframeException e) {
-            throw ArchiveException.damaged(backup.catalog().file(), "an entry is malformed");
+            throw ArchiveException.damaged(file, "an entry is malformed");
         }
     }
 
-    private Section owned(Section section) {
-        if (!Layout.belongsTo(backup.id(), section.file())) {
-            throw ArchiveException.damaged("backup " + backup.id(), "it names a file outside its folder");
+    private static Section owned(Section section, String backupId) {
+        if (!Layout.belongsTo(backupId, section.file())) {
+            throw ArchiveException.damaged("backup " + backupId, "it names a file outside its folder");
         }
         return section;
     }

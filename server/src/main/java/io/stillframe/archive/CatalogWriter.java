@@ -2,9 +2,7 @@ package io.stillframe.archive;
 
 import static io.stillframe.runtime.Invariants.check;
 
-import java.util.HashSet;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a backup's pieces, given in order, into its catalog and its manifest. */
@@ -13,7 +11,7 @@ final class CatalogWriter {
     private final DataFileWriter catalog;
     private final Tiling tiling;
     private @Nullable Piece emptyStretch;
-    private final Set<String> files = new HashSet<>();
+    private long files;
     private long versions;
     private long logicalBytes;
     private long storedBytes;
@@ -35,7 +33,8 @@ final class CatalogWriter {
         check(Layout.belongsTo(spec.id(), section.file()), "a backup holds only its own files");
         endEmptyStretch();
         catalog.add(Catalog.entryOf(piece));
-        files.add(section.file());
+        // A backup has all of a file's sections or none, so the first ones count the files.
+        files += section.offset() == 0 ? 1 : 0;
         versions += section.versions();
         logicalBytes += section.logicalBytes();
         storedBytes += section.storedBytes();
@@ -55,7 +54,7 @@ final class CatalogWriter {
                 spec.from(),
                 spec.asOf(),
                 spec.restoresRunning(),
-                files.size(),
+                files,
                 versions,
                 logicalBytes,
                 storedBytes + stored.storedBytes(),

@@ -1,10 +1,10 @@
 package io.stillframe.archive;
 
 import io.stillframe.protocol.Span;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Deletes what no restore needs. Stopping at any point leaves every listed backup restorable. */
 final class Pruner {
@@ -37,23 +37,24 @@ final class Pruner {
         // Newest first, so that no remaining incremental is ever without the backups it follows.
         for (Manifest backup : expired) {
             destination.delete(List.of(Layout.manifestOf(backup.id())));
-            destination.delete(namesIn(backup.id()));
+            new Listing(destination, Layout.folderOf(backup.id())).deleteRest();
         }
         return expired.stream().map(Manifest::id).toList();
     }
 
     int removeLeftovers(String id) {
-        Set<String> leftovers = new HashSet<>(namesIn(id));
-        destination.list(Layout.MANIFESTS).stream()
+        Listing folder = new Listing(destination, Layout.folderOf(id));
+        List<String> drafts = destination.list(Layout.MANIFESTS).stream()
                 .map(name -> Layout.MANIFESTS + "/" + name)
                 .filter(name -> Layout.isManifestDraft(id, name))
-                .forEach(leftovers::add);
+                .toList();
         Manifest backup = manifests.find(id);
         if (backup != null) {
-            namesNeededBy(backup).forEach(leftovers::remove);
+            forEachFileOf(backup, folder::keep);
         }
-        destination.delete(leftovers.stream().sorted().toList());
-        return leftovers.size();
+        int deleted = folder.deleteRest();
+        destination.delete(drafts);
+        return deleted + drafts.size();
     }
 
     List<String> unfinished() {
@@ -66,30 +67,22 @@ final class Pruner {
 
     /** Older backups are the only way back if the one that replaces them has lost a file. */
     private void requireAllFiles(Manifest backup) {
-        Set<String> present = new HashSet<>(namesIn(backup.id()));
-        for (String name : namesNeededBy(backup)) {
-            if (!present.contains(name)) {
+        Listing folder = new Listing(destination, Layout.folderOf(backup.id()));
+        forEachFileOf(backup, name -> {
+            if (!folder.contains(name)) {
                 throw ArchiveException.refused("nothing was pruned, because " + name + " is missing");
             }
-        }
+        });
     }
 
-    private List<String> namesNeededBy(Manifest backup) {
+    private void forEachFileOf(Manifest backup, Consumer<String> action) {
         manifests.requireKey(backup);
-        List<String> names = new ArrayList<>(List.of(backup.catalog().file()));
         Catalog catalog = new Catalog(files, backup, Span.ALL);
+        action.accept(backup.catalog().file());
         for (Piece piece = catalog.next(); piece != null; piece = catalog.next()) {
             if (piece.section() != null) {
-                names.add(piece.section().file());
+                action.accept(piece.section().file());
             }
         }
-        return names;
-    }
-
-    private List<String> namesIn(String id) {
-        String folder = Layout.folderOf(id);
-        return destination.list(folder).stream()
-                .map(name -> folder + "/" + name)
-                .toList();
     }
 }

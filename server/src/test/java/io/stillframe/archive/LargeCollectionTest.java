@@ -29,7 +29,7 @@ class LargeCollectionTest {
     @Test
     void withHalfAMillionFilesListingAndFindingAKeyTakeAFewReads() {
         int count = 500_000;
-        Iterable<Piece> pieces = IntStream.range(0, count)
+        List<Piece> pieces = IntStream.range(0, count)
                 .mapToObj(index -> {
                     Section absent =
                             new Section("data/full-1/" + index + ".data", 99, 0, 99, 50, "0".repeat(64), 1, 1_000);

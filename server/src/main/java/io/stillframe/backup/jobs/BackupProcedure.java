@@ -5,9 +5,9 @@ import io.stillframe.archive.ArchiveException;
 import io.stillframe.archive.BackupSpec;
 import io.stillframe.archive.Kind;
 import io.stillframe.archive.Piece;
+import io.stillframe.archive.Section;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.export.DestinationCheck;
-import io.stillframe.backup.work.Extent;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Trouble;
@@ -16,8 +16,8 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
 import io.stillframe.storage.Selection;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
@@ -111,19 +111,16 @@ final class BackupProcedure implements Procedure {
                 plan.from(),
                 plan.asOf(),
                 times.restoresDuring(selection(job).from(), plan.asOf()));
-        List<Output> outputs = List.copyOf(store.checkpoints(job.id()));
+        List<Section> lists = store.summaries(job.id()).stream()
+                .map(Summary::list)
+                .map(Objects::requireNonNull)
+                .toList();
+        List<Piece> unlisted = Output.piecesOf(store.checkpointRows(job.id()).values());
         SplittableRandom random = new SplittableRandom(term.random().nextLong());
         return term.archives().run(job.order().collection(), archive -> {
             DestinationCheck.requireMark(archive, job.name());
-            archive.publish(spec, inKeyOrder(outputs), random);
+            archive.publish(spec, lists, unlisted, random);
         });
-    }
-
-    private static List<Piece> inKeyOrder(List<Output> outputs) {
-        return outputs.stream()
-                .flatMap(output -> output.pieces().stream())
-                .sorted(Comparator.comparing(Piece::start, Extent.ORDER))
-                .toList();
     }
 
     private static Kind kind(Job job) {

@@ -34,6 +34,7 @@ public final class Coordinator {
     private final JobStore store;
     private final Protections protections;
     private final ReadTimes times;
+    private final Summariser summariser;
     private final Procedure backups;
     private final Procedure restores;
     private final Procedure fingerprints;
@@ -46,6 +47,7 @@ public final class Coordinator {
         this.store = new JobStore(term);
         this.protections = new Protections(term);
         this.times = new ReadTimes(store);
+        this.summariser = new Summariser(term, store);
         this.backups = new BackupProcedure(term, store, times);
         this.restores = new RestoreProcedure(term, times);
         this.fingerprints = new FingerprintProcedure(term, store, times);
@@ -180,6 +182,7 @@ public final class Coordinator {
 
     private void watch() {
         runs.values().forEach(run -> run.progress().sample());
+        store.unfinished().forEach(summariser::summariseIfDue);
         for (Job job : store.unfinished()) {
             String objection = protections.objection(job);
             if (objection != null && job.phase().isSteerable()) {

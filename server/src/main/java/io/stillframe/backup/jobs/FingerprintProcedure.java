@@ -35,9 +35,6 @@ final class FingerprintProcedure implements Procedure {
     }
 
     private Fingerprint sum(Job job) {
-        return store.checkpoints(job.id()).stream()
-                .map(Output::fingerprint)
-                .map(Objects::requireNonNull)
-                .reduce(Fingerprint.EMPTY, Fingerprint::plus);
+        return Objects.requireNonNull(Output.sum(store.checkpoints(job.id())).fingerprint());
     }
 }

@@ -1,5 +1,6 @@
 package io.stillframe.backup.jobs;
 
+import io.stillframe.backup.work.ExtentSet;
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Totals;
 import io.stillframe.meta.Changes;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of jobs and of their checkpoints. The version of their layout is in the tables' names. */
@@ -23,6 +25,7 @@ final class JobStore {
     private final Term term;
     private final Table<Job> jobs;
     private final Table<Output> checkpoints;
+    private final Table<Summary> summaries;
     private final Counter ids;
     private final Map<Long, Totals> totalsByJob = new HashMap<>();
 
@@ -30,7 +33,9 @@ final class JobStore {
         this.term = term;
         this.jobs = term.leader().table("jobs.1", Job.class);
         this.checkpoints = term.leader().table("checkpoints.1", Output.class);
+        this.summaries = term.leader().table("summaries.1", Summary.class);
         this.ids = new Counter(term.leader(), "job-ids.1");
+        unfinished().forEach(job -> dropSummariesIfRedone(job.id()));
     }
 
     /** Oldest first. */
@@ -76,18 +81,31 @@ final class JobStore {
     /** Records work whose results are already durable. */
     void checkpoint(long job, Output output) {
         totalsByJob.put(job, totals(job).plus(output.totals()));
-        NavigableMap<String, Output> rows = checkpointRows(job);
-        long serial = rows.isEmpty()
-                ? 0
-                : Long.parseLong(rows.lastKey().substring(prefix(job).length())) + 1;
         term.leader()
                 .changes()
-                .put(checkpoints, prefix(job) + Term.rowKey(serial), output)
+                .put(checkpoints, nextKey(checkpoints, job), output)
                 .commit();
     }
 
-    Collection<Output> checkpoints(long job) {
-        return checkpointRows(job).values();
+    /** All of the job's finished work. The part that has been summarised does not say where it is stored. */
+    List<Output> checkpoints(long job) {
+        return Stream.concat(summaries(job).stream().map(Summary::sum), checkpointRows(job).values().stream())
+                .toList();
+    }
+
+    /** The checkpoints that are not in a summary, oldest first. */
+    NavigableMap<String, Output> checkpointRows(long job) {
+        return checkpoints.rows(prefix(job));
+    }
+
+    Collection<Summary> summaries(long job) {
+        return summaries.rows(prefix(job)).values();
+    }
+
+    void replaceCheckpoints(long job, Collection<String> keys, Summary summary) {
+        Changes changes = term.leader().changes().put(summaries, nextKey(summaries, job), summary);
+        keys.forEach(key -> changes.delete(checkpoints, key));
+        changes.commit();
     }
 
     /** The sum of an unfinished job's checkpoints. */
@@ -99,18 +117,40 @@ final class JobStore {
     /** Deletes some of an ended job's checkpoints. False if none were left. */
     boolean deleteCheckpoints(long job) {
         totalsByJob.remove(job);
+        return deleteSome(checkpoints, job, DELETES_PER_COMMIT) || deleteSome(summaries, job, DELETES_PER_COMMIT);
+    }
+
+    /**
+     * During an upgrade, a coordinator of the first release may have had the job. It does not see summaries, and so does
+     * their work again. The other checkpoints are right by themselves.
+     */
+    private void dropSummariesIfRedone(long job) {
+        ExtentSet summarised = new ExtentSet();
+        summaries(job).forEach(summary -> summary.sum().extents().forEach(summarised::add));
+        if (checkpointRows(job).values().stream()
+                .flatMap(output -> output.extents().stream())
+                .anyMatch(summarised::overlaps)) {
+            deleteSome(summaries, job, Integer.MAX_VALUE);
+        }
+    }
+
+    private boolean deleteSome(Table<?> table, long job, int most) {
         List<String> keys =
-                checkpointRows(job).keySet().stream().limit(DELETES_PER_COMMIT).toList();
+                table.rows(prefix(job)).keySet().stream().limit(most).toList();
         if (!keys.isEmpty()) {
             Changes changes = term.leader().changes();
-            keys.forEach(key -> changes.delete(checkpoints, key));
+            keys.forEach(key -> changes.delete(table, key));
             changes.commit();
         }
         return !keys.isEmpty();
     }
 
-    private NavigableMap<String, Output> checkpointRows(long job) {
-        return checkpoints.rows(prefix(job));
+    private static String nextKey(Table<?> table, long job) {
+        NavigableMap<String, ?> rows = table.rows(prefix(job));
+        long serial = rows.isEmpty()
+                ? 0
+                : Long.parseLong(rows.lastKey().substring(prefix(job).length())) + 1;
+        return prefix(job) + Term.rowKey(serial);
     }
 
     /** Keeps clusters that share a collection from ever using one name. */

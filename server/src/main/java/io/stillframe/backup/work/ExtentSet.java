@@ -14,13 +14,17 @@ import java.util.TreeMap;
 public final class ExtentSet {
     private final NavigableMap<Cursor, Extent> byStart = new TreeMap<>(Extent.ORDER);
 
+    public boolean overlaps(Extent extent) {
+        Map.Entry<Cursor, Extent> before = byStart.floorEntry(extent.start());
+        Cursor after = byStart.higherKey(extent.start());
+        return (before != null && before.getValue().endsAfter(extent.start()))
+                || (after != null && extent.endsAfter(after));
+    }
+
     public void add(Extent extent) {
+        Invariants.check(!overlaps(extent), "no work is handed out twice");
         Map.Entry<Cursor, Extent> before = byStart.floorEntry(extent.start());
         Map.Entry<Cursor, Extent> after = byStart.higherEntry(extent.start());
-        Invariants.check(
-                (before == null || !before.getValue().endsAfter(extent.start()))
-                        && (after == null || !extent.endsAfter(after.getKey())),
-                "no work is handed out twice");
         Extent joined = extent;
         if (before != null && before.getValue().isFollowedBy(extent)) {
             joined = joined.withStart(before.getKey());

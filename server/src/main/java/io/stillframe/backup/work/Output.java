@@ -2,7 +2,10 @@ package io.stillframe.backup.work;
 
 import io.stillframe.archive.Fingerprint;
 import io.stillframe.archive.Piece;
+import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,22 @@ public record Output(
                 .map(extent -> new Piece(extent.start(), extent.end(), null))
                 .toList();
         return new Output(pieces, totals, fingerprint);
+    }
+
+    /** All the outputs as one, with adjacent extents joined, and without the places where they are stored. */
+    public static Output sum(Collection<Output> outputs) {
+        ExtentSet extents = new ExtentSet();
+        outputs.forEach(output -> output.extents().forEach(extents::add));
+        Totals totals = outputs.stream().map(Output::totals).reduce(Totals.NONE, Totals::plus);
+        Optional<Fingerprint> fingerprint = outputs.stream()
+                .map(Output::fingerprint)
+                .filter(Objects::nonNull)
+                .reduce(Fingerprint::plus);
+        return of(extents.toList(), totals, fingerprint.orElse(null));
+    }
+
+    public static List<Piece> piecesOf(Collection<Output> outputs) {
+        return outputs.stream().flatMap(output -> output.pieces().stream()).toList();
     }
 
     public List<Extent> extents() {
