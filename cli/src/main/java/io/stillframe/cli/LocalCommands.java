@@ -56,7 +56,7 @@ final class LocalCommands extends Helpful {
                 names = "--memory",
                 paramLabel = "SIZE",
                 converter = Arguments.Size.class,
-                description = "Each node's memory for the store, outside the heap. Default: 256MiB.")
+                description = "Each node's memory for the store. Default: 256MiB.")
         @Nullable
         Long memoryBytes;
 

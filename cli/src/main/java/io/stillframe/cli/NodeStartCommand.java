@@ -49,7 +49,8 @@ final class NodeStartCommand extends Action {
             names = "--memory",
             paramLabel = "SIZE",
             converter = Arguments.Size.class,
-            description = "Memory for the store's caches and buffers, outside the Java heap, such as 4GiB.")
+            description =
+                    "Memory for the store's caches and buffers, such as 4GiB. Up to half of it is in the Java heap.")
     long memoryBytes;
 
     private record Listening(long pid, String addr, String dir) {}

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param zone the failure domain, or empty for none
  * @param insecure whether to allow addresses other than loopback without TLS
  * @param certsDir where the TLS certificates are, or null for no TLS
- * @param memoryBytes memory outside the Java heap for the store's caches and write buffers; 0 picks a default
+ * @param memoryBytes memory for the store's caches and write buffers; 0 picks a default
  */
 public record NodeOptions(
         Path dir,

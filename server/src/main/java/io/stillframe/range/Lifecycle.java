@@ -229,9 +229,16 @@ final class Lifecycle implements Replica.Events, Applier.Listener {
 
     /** Safe only once the tombstone is on disk: from then on this node neither votes nor acknowledges there. */
     private void dropLog(long rangeId) {
+        if (node.replicas.get(rangeId) != null) {
+            return;
+        }
         RaftLog log = node.wal.log(rangeId);
-        if (node.replicas.get(rangeId) == null && log.lastIndex() > 0) {
+        if (log.lastIndex() > 0) {
             log.reset(0, 0, 0);
+        }
+        // A range that only moved away may come back, and must then remember its vote.
+        if (tombstone(rangeId) == RangeStore.MERGED_AWAY) {
+            node.wal.forget(rangeId);
         }
     }
 }

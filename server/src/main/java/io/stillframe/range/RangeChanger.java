@@ -27,13 +27,15 @@ final class RangeChanger implements Waiter {
     private static final long CATCH_UP_NANOS = Duration.ofMillis(500).toNanos();
 
     private final NodeContext node;
+    private final Lifecycle lifecycle;
     private final RangeChange change;
     private final CompletableFuture<List<Route>> result;
     private final long startNanos;
     private boolean proposed;
 
-    RangeChanger(NodeContext node, RangeChange change, CompletableFuture<List<Route>> result) {
+    RangeChanger(NodeContext node, Lifecycle lifecycle, RangeChange change, CompletableFuture<List<Route>> result) {
         this.node = node;
+        this.lifecycle = lifecycle;
         this.change = change;
         this.result = result;
         this.startNanos = node.loop.nanoTime();
@@ -108,7 +110,8 @@ final class RangeChanger implements Waiter {
             fail(NOT_HERE, "range %d does not hold %s".formatted(replica.id, key));
         } else if (!key.group().equals(key)) {
             fail(ERR, "a split at %s would divide its group; split at %s".formatted(key, key.group()));
-        } else if (node.wal.log(split.rightId()).term() > 0) {
+        } else if (lifecycle.tombstone(split.rightId()) > 0
+                || node.wal.log(split.rightId()).term() > 0) {
             fail(UNAVAILABLE, "range id %d is already in use".formatted(split.rightId()));
         } else {
             replica.proposeChange(new Command.Split(key, split.rightId(), split.pinned()));

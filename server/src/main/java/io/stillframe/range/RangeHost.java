@@ -145,7 +145,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
                 String reason = "node %d has no replica of range %d".formatted(node.self, rangeId);
                 result.completeExceptionally(new StillframeException(ErrorCode.NOT_HERE, reason));
             } else {
-                replica.await(new RangeChanger(node, change, result), RangeChanger.PATIENCE);
+                replica.await(new RangeChanger(node, lifecycle, change, result), RangeChanger.PATIENCE);
             }
         });
         return result;

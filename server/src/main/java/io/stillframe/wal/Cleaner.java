@@ -1,7 +1,5 @@
 package io.stillframe.wal;
 
-import static java.util.Objects.requireNonNull;
-
 import io.stillframe.raft.Entry;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,7 +65,10 @@ final class Cleaner {
     }
 
     private void carryForward(Entry entry, EntryReader.Address address) {
-        requireNonNull(logs.get(address.rangeId())).carryForward(entry, address.location());
+        RangeLog log = logs.get(address.rangeId());
+        if (log != null) { // It may have been forgotten while the entry was being read.
+            log.carryForward(entry, address.location());
+        }
     }
 
     private void drop(long segmentEnd) {

@@ -2,6 +2,7 @@ package io.stillframe.wal;
 
 import io.stillframe.raft.RaftLog;
 import io.stillframe.runtime.Environment;
+import io.stillframe.runtime.Invariants;
 import io.stillframe.runtime.Loop;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -49,6 +50,12 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     @Override
     public RaftLog log(long rangeId) {
         return logs.computeIfAbsent(rangeId, id -> newLog(new LogIndex(id)));
+    }
+
+    @Override
+    public void forget(long rangeId) {
+        RangeLog log = logs.remove(rangeId);
+        Invariants.check(log == null || log.lastIndex() == 0, "only an empty log is forgotten");
     }
 
     @Override

@@ -26,7 +26,13 @@ public interface Wal extends AutoCloseable {
     /** The log of a range; the same object each time. Asking for one writes nothing. */
     RaftLog log(long rangeId);
 
-    /** The ranges whose logs were ever written. */
+    /**
+     * Frees all that is kept of an empty log, for a range that will never be here again. Its term and vote may be lost,
+     * and the log's object must not be used any more.
+     */
+    void forget(long rangeId);
+
+    /** The ranges whose logs were written, and not forgotten. */
     Set<Long> rangeIds();
 
     /**

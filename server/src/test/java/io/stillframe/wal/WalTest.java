@@ -56,6 +56,26 @@ class WalTest {
     }
 
     @Test
+    void aForgottenLogLeavesNothingBehindWheneverTheNodeRestarts() throws IOException {
+        open(folder.mount(), SMALL);
+        for (long range = 10; range < 200; range++) {
+            for (int i = 0; i < range % 7 * 30; i++) {
+                append(range, 100);
+            }
+            wal.log(range).reset(0, 0, 0);
+            wal.forget(range);
+            assertThat(wal.rangeIds()).doesNotContain(range);
+            append(1, 100);
+            wal.log(1).releaseThrough(wal.log(1).lastIndex());
+            reopen();
+            assertThat(wal.log(range).lastIndex()).isZero();
+            wal.rangeIds().stream().filter(id -> id != 1).forEach(wal::forget);
+        }
+        reopen();
+        assertThat(wal.rangeIds()).contains(1L).allMatch(id -> id == 1 || id > 180);
+    }
+
+    @Test
     void unreleasedEntriesOutliveTheBudgetWithoutBeingCopiedForever() throws IOException {
         open(folder.mount(), SMALL);
         for (int i = 0; i < 1000; i++) {
