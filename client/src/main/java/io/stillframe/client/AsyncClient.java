@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -50,10 +51,15 @@ public final class AsyncClient implements AutoCloseable {
 
     /** A client inside a node. It says which cluster it belongs to, so nodes of any other refuse it. */
     public AsyncClient(Environment environment, Loop loop, ClientOptions options, Self self) {
+        this(environment, loop, options, self, new AtomicLong());
+    }
+
+    /** One of several clients that each stamp their writes above every timestamp that any of them has seen. */
+    public AsyncClient(Environment environment, Loop loop, ClientOptions options, Self self, AtomicLong highestSeen) {
         this.loop = loop;
         addresses = options.addresses();
         caller = new RpcCaller(environment, loop, self);
-        dispatcher = new Dispatcher(loop, caller, environment.newRandom().nextLong(), options);
+        dispatcher = new Dispatcher(loop, caller, environment.newRandom().nextLong(), options, highestSeen);
         clock = new SnapshotClock(dispatcher);
     }
 

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Takes each operation to its range's leader, or to whatever it must wait for, until it ends or its time is up. */
 final class Dispatcher {
@@ -35,16 +36,17 @@ final class Dispatcher {
     final Session session;
     final Duration timeout;
 
+    final AtomicLong highestSeen;
     private final ByteBudget budget;
     private final Map<Long, Operation<?>> oldestFirst = new LinkedHashMap<>();
     private final Queue<Operation<?>> woken = new ArrayDeque<>();
     private long lastSerial;
-    private long highestSeen;
     private boolean dispatching;
     private boolean sweeping;
     private volatile boolean closed;
 
-    Dispatcher(Loop loop, RpcCaller caller, long sessionId, ClientOptions options) {
+    Dispatcher(Loop loop, RpcCaller caller, long sessionId, ClientOptions options, AtomicLong highestSeen) {
+        this.highestSeen = highestSeen;
         this.loop = loop;
         nodes = new Nodes(loop, caller, options.addresses());
         locator = new Locator(loop, nodes, routes);
@@ -89,11 +91,13 @@ final class Dispatcher {
 
     /** The highest timestamp in any result so far. Every later write is stamped above it. */
     long highestSeen() {
-        return highestSeen;
+        return highestSeen.get();
     }
 
     void observe(long timestamp) {
-        highestSeen = Math.max(highestSeen, timestamp);
+        if (timestamp > highestSeen.get()) {
+            highestSeen.accumulateAndGet(timestamp, Math::max);
+        }
     }
 
     void observe(Response response) {

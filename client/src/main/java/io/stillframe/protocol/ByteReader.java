@@ -12,7 +12,16 @@ public final class ByteReader {
     private final ByteBuffer buffer;
 
     public ByteReader(byte[] bytes) {
-        buffer = ByteBuffer.wrap(bytes);
+        this(ByteBuffer.wrap(bytes));
+    }
+
+    private ByteReader(ByteBuffer buffer) {
+        this.buffer = buffer;
+    }
+
+    /** A reader at the same position, for looking ahead. */
+    public ByteReader copy() {
+        return new ByteReader(buffer.duplicate());
     }
 
     public static StillframeException malformed(String what) {

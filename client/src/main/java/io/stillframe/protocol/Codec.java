@@ -3,6 +3,7 @@ package io.stillframe.protocol;
 import static io.stillframe.protocol.ByteReader.malformed;
 
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The binary form of data requests and their parts. Logs and stored state use it too, so a tag never changes its
@@ -72,6 +73,15 @@ public final class Codec {
             case LOAD -> new Request.Load(in.readVarint(), in.readList(Validation.KEYS_MAX, ByteReader::readVersion));
             case UNFENCE -> new Request.Unfence(in.readVarint(), in.readSpan(), in.readLong());
             default -> throw malformed("unknown kind of request");
+        };
+    }
+
+    /** Whether a get or a write names more than {@link Limits#ORDINARY_KEYS_MAX} keys. It reads no more than that many. */
+    public static boolean isLargeRequest(ByteReader in) {
+        return switch (in.readByte()) {
+            case GET -> in.readInt() > Limits.ORDINARY_KEYS_MAX;
+            case ATTEMPT -> isLargeAttempt(in);
+            default -> false;
         };
     }
 
@@ -189,6 +199,29 @@ public final class Codec {
                 in.readLong(),
                 readSequences(in),
                 readWrite(in));
+    }
+
+    private static boolean isLargeAttempt(ByteReader in) {
+        in.readLong();
+        in.readVarint();
+        in.readVarint();
+        in.readLong();
+        in.readLong();
+        return skipUnlessMany(in, ByteReader::readVarint)
+                || skipUnlessMany(in, Codec::readCondition)
+                || in.readInt() > Limits.ORDINARY_KEYS_MAX;
+    }
+
+    /** Returns whether the list is too long to skip. */
+    private static boolean skipUnlessMany(ByteReader in, Consumer<ByteReader> skipItem) {
+        int count = in.readInt();
+        if (count > Limits.ORDINARY_KEYS_MAX) {
+            return true;
+        }
+        for (int i = 0; i < count; i++) {
+            skipItem.accept(in);
+        }
+        return false;
     }
 
     private static long[] readSequences(ByteReader in) {

@@ -8,6 +8,9 @@ public final class Limits {
     public static final int VALUE_BYTES_MAX = 4 << 20;
     public static final int REQUEST_BYTES_MAX = 16 << 20;
 
+    /** A request that names more keys than this is large: it is handled away from the threads that others share. */
+    public static final int ORDINARY_KEYS_MAX = 4096;
+
     /** Room for the largest request together with the headers that replication adds. */
     public static final int FRAME_BYTES_MAX = 24 << 20;
 

@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -34,6 +35,9 @@ public final class RpcServer implements AutoCloseable {
     /** Apart from the requests' budget, so that an overloaded cluster can still be run. */
     final ByteBudget callBudget = new ByteBudget(CALL_BYTES_IN_FLIGHT_MAX);
 
+    /** Decodes large requests, and encodes their answers. */
+    final Executor largeRequests;
+
     private final Network network;
     private final Map<String, CallHandler> callHandlers = new ConcurrentHashMap<>();
     private volatile BiConsumer<Request, Consumer<Response>> requestHandler =
@@ -46,6 +50,7 @@ public final class RpcServer implements AutoCloseable {
     public RpcServer(Environment environment, Self self) {
         this.network = environment.network();
         this.self = self;
+        largeRequests = environment.newWorkers("large-request", 1);
     }
 
     /** The handler gets only valid requests that the caller's role allows, and answers each exactly once. */

@@ -14,6 +14,7 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Validation;
 import io.stillframe.runtime.ByteBudget;
 import io.stillframe.runtime.Futures;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +39,7 @@ final class ServerConnection implements Network.Receiver {
     private final RpcServer server;
     private final Connection connection;
     private final ByteBudget budget = new ByteBudget(BYTES_IN_FLIGHT_MAX);
-    private Phase phase = Phase.GREETING;
+    private volatile Phase phase = Phase.GREETING;
 
     ServerConnection(RpcServer server, Connection connection) {
         this.server = server;
@@ -93,13 +94,36 @@ final class ServerConnection implements Network.Receiver {
         ByteReader in = new ByteReader(frame);
         int cost = frame.length + BYTES_PER_REQUEST;
         switch (FrameKind.read(in)) {
-            case REQUEST -> onRequest(in.readVarint(), Codec.readRequest(in), cost);
+            case REQUEST -> {
+                long id = in.readVarint();
+                if (frame.length > Limits.ORDINARY_KEYS_MAX && Codec.isLargeRequest(in.copy())) {
+                    onLargeRequest(id, in, cost);
+                } else {
+                    onRequest(id, Codec.readRequest(in), cost, Runnable::run);
+                }
+            }
             case CALL -> onCall(in.readVarint(), in.readString(), in.readBytes(), cost);
             default -> throw ByteReader.malformed("a frame is neither a request nor a call");
         }
     }
 
-    private void onRequest(long id, Request request, int frameCost) {
+    /** Later requests may overtake it. A write that had to follow it is refused for that, and its client retries. */
+    private void onLargeRequest(long id, ByteReader in, int cost) {
+        if (!admit(server.requestBudget, cost)) {
+            respondOrClose(id, OVERLOADED);
+            return;
+        }
+        server.largeRequests.execute(() -> {
+            release(server.requestBudget, cost);
+            try {
+                onRequest(id, Codec.readRequest(in), cost, server.largeRequests);
+            } catch (StillframeException e) {
+                refuse(e.getMessage());
+            }
+        });
+    }
+
+    private void onRequest(long id, Request request, int frameCost, Executor responder) {
         int cost;
         try {
             RpcServer.requireRole(connection.peerRole(), leastRole(request));
@@ -113,10 +137,12 @@ final class ServerConnection implements Network.Receiver {
             respondOrClose(id, OVERLOADED);
             return;
         }
-        server.serve(request, response -> {
-            release(server.requestBudget, cost);
-            respond(id, response);
-        });
+        server.serve(
+                request,
+                response -> responder.execute(() -> {
+                    release(server.requestBudget, cost);
+                    respond(id, response);
+                }));
     }
 
     private void onCall(long id, String name, byte[] json, int cost) {

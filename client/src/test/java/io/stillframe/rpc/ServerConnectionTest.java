@@ -21,6 +21,7 @@ import io.stillframe.protocol.Write;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import net.jqwik.api.Arbitrary;
@@ -57,9 +58,15 @@ class ServerConnectionTest implements AutoCloseable {
             return this;
         }
 
+        /** Returns once the node has taken the frame in, which for a large request another thread does. */
+        void deliver(byte[] frame) {
+            node.onFrame(frame);
+            CompletableFuture.runAsync(() -> {}, server.largeRequests).join();
+        }
+
         /** The code of the request's immediate refusal, or null if it has none. */
         ErrorCode refusalOf(Request request) {
-            node.onFrame(Frames.request(1, request));
+            deliver(Frames.request(1, request));
             if (answers.isEmpty()) {
                 return null;
             }
@@ -102,7 +109,7 @@ class ServerConnectionTest implements AutoCloseable {
         byte[] frame = Frames.request(1, request);
         frame[Math.floorMod(at, frame.length)] = value;
 
-        wire.node.onFrame(frame);
+        wire.deliver(frame);
 
         assertThat(wire.answers).hasSize(1);
         assertThat(server.requestBudget.heldBytes()).isZero();
@@ -111,7 +118,7 @@ class ServerConnectionTest implements AutoCloseable {
     @Property
     void noiseInPlaceOfAHelloGetsOneAnswerAndNeverThrows(@ForAll byte[] noise) {
         Wire wire = new Wire(Role.READ);
-        wire.node.onFrame(noise);
+        wire.deliver(noise);
 
         assertThat(wire.answers).hasSize(1);
     }
@@ -181,7 +188,7 @@ class ServerConnectionTest implements AutoCloseable {
     void moreKeysThanAnyRequestMayHaveAreNotEvenDecoded() {
         Wire wire = client(Role.READ);
 
-        wire.node.onFrame(Frames.request(1, new Request.Get(Collections.nCopies(2 << 20, Key.EMPTY), 0)));
+        wire.deliver(Frames.request(1, new Request.Get(Collections.nCopies(2 << 20, Key.EMPTY), 0)));
 
         assertThat(wire.closed).isTrue();
     }

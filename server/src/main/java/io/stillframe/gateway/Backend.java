@@ -8,6 +8,7 @@ import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The store, as one network loop sees it. Calls are made on that loop, and complete on it. */
 interface Backend {
@@ -20,6 +21,14 @@ interface Backend {
     CompletableFuture<Response.Written> write(Write write);
 
     CompletableFuture<Long> now();
+
+    /**
+     * Does work that would hold up this loop's other connections on another loop, with that loop's backend. It is not
+     * ordered with calls that are under way here.
+     */
+    default <T> CompletableFuture<T> aside(Function<Backend, CompletableFuture<T>> work) {
+        return work.apply(this);
+    }
 
     /** Gets ready for the first request, in the background. */
     default void warmUp() {}

@@ -1,17 +1,45 @@
 package io.stillframe.gateway;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.stillframe.client.AsyncClient;
+import io.stillframe.client.ClientOptions;
 import io.stillframe.client.ScanPage;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import io.stillframe.rpc.Self;
+import io.stillframe.runtime.Environment;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** The cluster, through the Java client. */
-record ClientBackend(AsyncClient client) implements Backend {
+/**
+ * The cluster, through the Java client.
+ *
+ * @param large the backend for commands of very many keys, unless this is that one
+ */
+record ClientBackend(
+        AsyncClient client, Loop loop, @Nullable ClientBackend large) implements Backend {
+    static ClientBackend open(Environment environment, Loop loop, Loop largeLoop, ClientOptions cluster, Self self) {
+        AtomicLong highestSeen = new AtomicLong();
+        ClientBackend large =
+                new ClientBackend(new AsyncClient(environment, largeLoop, cluster, self, highestSeen), largeLoop, null);
+        return new ClientBackend(new AsyncClient(environment, loop, cluster, self, highestSeen), loop, large);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> aside(Function<Backend, CompletableFuture<T>> work) {
+        ClientBackend other = requireNonNullElse(large, this);
+        return Futures.on(loop, CompletableFuture.completedFuture(other).thenComposeAsync(work, other.loop));
+    }
+
     @Override
     public CompletableFuture<List<Version>> get(List<Key> keys, long asOf) {
         return keys.size() == 1
@@ -42,5 +70,8 @@ record ClientBackend(AsyncClient client) implements Backend {
     @Override
     public void close() {
         client.close();
+        if (large != null) {
+            large.close();
+        }
     }
 }

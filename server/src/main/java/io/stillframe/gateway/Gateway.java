@@ -8,7 +8,6 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.util.concurrent.ImmediateEventExecutor;
-import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.net.Addresses;
 import io.stillframe.net.NettyEnvironment;
@@ -69,12 +68,13 @@ public final class Gateway implements AutoCloseable {
      */
     public static Gateway start(
             NettyEnvironment environment, String address, @Nullable Tls tls, ClientOptions cluster, Self self) {
+        Loop largeLoop = environment.newLoop("large-command");
         return new Gateway(
                 environment,
                 address,
                 tls,
                 GatewayLimits.defaults(),
-                loop -> new ClientBackend(new AsyncClient(environment, loop, cluster, self)));
+                loop -> ClientBackend.open(environment, loop, largeLoop, cluster, self));
     }
 
     /** Call it once the node serves. Cold clients that all look up routes at once delay the first requests. */

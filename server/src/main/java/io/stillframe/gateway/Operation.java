@@ -90,8 +90,8 @@ sealed interface Operation {
         }
     }
 
-    /** Reads a span, so it keeps its place among the commands on any key in there. */
-    record SpanRead(Span span, Function<Backend, CompletableFuture<Reply>> action) implements Operation {
+    /** Uses a span, so it keeps its place among the commands on any key in there. */
+    record OnSpan(Span span, Function<Backend, CompletableFuture<Reply>> action) implements Operation {
         @Override
         public List<Key> keys() {
             return List.of();

@@ -157,7 +157,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         boolean reads = operation instanceof Operation.Read;
         // A write cannot be made again, so its reply stays unless it holds much more than its request did.
         long smallBytes = SMALL_REPLY_BYTES + (reads ? 0 : requestBytes);
-        if (operation instanceof Operation.SpanRead || Reply.heldBytes(reply) <= smallBytes) {
+        if (operation instanceof Operation.OnSpan || Reply.heldBytes(reply) <= smallBytes) {
             return reply;
         }
         reportHeldBytes();

@@ -48,7 +48,7 @@ final class ScanCommand {
     }
 
     private Operation readPage(Span span, long asOf, int limit, Glob match) {
-        return new Operation.SpanRead(
+        return new Operation.OnSpan(
                 span,
                 backend -> backend.scan(span, asOf, limit).thenApply(page -> {
                     List<Reply> keys = page.rows().stream()

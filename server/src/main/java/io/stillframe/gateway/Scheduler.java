@@ -1,6 +1,7 @@
 package io.stillframe.gateway;
 
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Span;
 import io.stillframe.runtime.Futures;
 import java.util.ArrayDeque;
@@ -26,15 +27,15 @@ final class Scheduler {
     private final Backend backend;
     private final Map<Key, Lane> lanes = new HashMap<>();
 
-    /** The spans being read. */
+    /** The spans in use. */
     private final List<Span> spans = new ArrayList<>();
 
-    /** An operation that meets a span read, or a span read that meets any other, and all that came after it. */
+    /** An operation that meets one on a span, or one on a span that meets any other, and all that came after it. */
     private final ArrayDeque<Task> held = new ArrayDeque<>(1);
 
     private final ArrayDeque<Task> ready = new ArrayDeque<>(1);
 
-    /** The key that last held up a span read. While it is in use, the other lanes need not be searched again. */
+    /** The key that last held up an operation on a span. While it is in use, the other lanes need not be searched again. */
     private @Nullable Key blocker;
 
     private boolean starting;
@@ -44,9 +45,14 @@ final class Scheduler {
     }
 
     void submit(Operation operation, Consumer<Reply> onReply) {
-        held.add(new Task(operation, onReply));
+        held.add(new Task(operation.keys().size() > Limits.ORDINARY_KEYS_MAX ? alone(operation) : operation, onReply));
         releaseHeld();
         startReady();
+    }
+
+    /** A command of very many keys takes no lanes. It counts as one on every key, and runs on another loop. */
+    private static Operation alone(Operation large) {
+        return new Operation.OnSpan(Span.ALL, backend -> backend.aside(large::run));
     }
 
     private void releaseHeld() {
@@ -56,8 +62,8 @@ final class Scheduler {
     }
 
     private boolean mayAdmit(Operation operation) {
-        if (operation instanceof Operation.SpanRead read) {
-            Span span = read.span();
+        if (operation instanceof Operation.OnSpan wide) {
+            Span span = wide.span();
             return spans.size() < SPANS_MAX && spans.stream().noneMatch(span::overlaps) && !hasLaneIn(span);
         }
         return spans.isEmpty()
@@ -76,8 +82,8 @@ final class Scheduler {
         if (task.canShareRead() && joinWaitingRead(keys.getFirst(), task)) {
             return;
         }
-        if (task.operation instanceof Operation.SpanRead read) {
-            spans.add(read.span());
+        if (task.operation instanceof Operation.OnSpan wide) {
+            spans.add(wide.span());
         }
         for (Key key : keys) {
             Lane lane = lanes.computeIfAbsent(key, Lane::new);
@@ -148,8 +154,8 @@ final class Scheduler {
                 grantNext(lane);
             }
         }
-        if (task.operation instanceof Operation.SpanRead read) {
-            spans.remove(read.span());
+        if (task.operation instanceof Operation.OnSpan wide) {
+            spans.remove(wide.span());
         }
         task.deliver(reply);
         releaseHeld();

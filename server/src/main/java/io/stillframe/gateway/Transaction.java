@@ -13,13 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What {@code WATCH} and {@code MULTI} gather, until {@code EXEC} turns it into one atomic write. */
 final class Transaction {
-    /** Stands for the version of a watched key that has not been read, or could not be. */
-    private static final long UNREAD = -1;
-
-    private final Map<Key, Long> watchedVersions = new LinkedHashMap<>();
+    private final List<Watch> watches = new ArrayList<>();
     private final List<Step> steps = new ArrayList<>();
     private final List<Queued> queued = new ArrayList<>();
     private long heldBytes;
@@ -28,6 +26,17 @@ final class Transaction {
 
     /** A command that takes its reply from the results of its own steps. */
     private record Queued(int stepCount, Function<List<StepResult>, Reply> reply) {}
+
+    private static final class Watch {
+        final List<Key> keys;
+
+        /** Null until the keys have been read, and for good if they could not be. */
+        long @Nullable [] timestamps;
+
+        Watch(List<Key> keys) {
+            this.keys = keys;
+        }
+    }
 
     boolean isOpen() {
         return open;
@@ -53,17 +62,10 @@ final class Transaction {
     }
 
     Operation watch(List<Key> keys) {
-        List<Key> added = new ArrayList<>();
-        for (Key key : keys) {
-            if (watchedVersions.putIfAbsent(key, UNREAD) == null) {
-                added.add(key);
-            }
-        }
-        if (added.isEmpty()) {
-            return Operation.Answer.OK;
-        }
-        return new Operation.Read(added, Request.LATEST, versions -> {
-            versions.forEach(version -> watchedVersions.put(version.key(), version.timestamp()));
+        Watch watch = new Watch(keys);
+        watches.add(watch);
+        return new Operation.Read(keys, Request.LATEST, versions -> {
+            watch.timestamps = versions.stream().mapToLong(Version::timestamp).toArray();
             return Reply.OK;
         });
     }
@@ -79,7 +81,7 @@ final class Transaction {
                 add(
                         read.keys().stream().<Step>map(Step.Read::new).toList(),
                         results -> read.reply().apply(asVersions(read.keys(), results)));
-            case Operation.Commit _, Operation.Deferred _, Operation.SpanRead _ ->
+            case Operation.Commit _, Operation.Deferred _, Operation.OnSpan _ ->
                 throw new IllegalArgumentException("cannot be part of a transaction: " + operation);
         }
     }
@@ -90,9 +92,9 @@ final class Transaction {
                     new Reply.Failure("EXECABORT Transaction discarded because of previous errors."));
         }
         List<Key> keys = new ArrayList<>(steps.stream().map(Step::key).toList());
-        if (!watchedVersions.isEmpty()) {
+        if (!watches.isEmpty()) {
             // A pipelined WATCH may still be reading. Taking a turn on its keys waits for it.
-            keys.addAll(watchedVersions.keySet());
+            watches.forEach(watch -> keys.addAll(watch.keys));
             return new Operation.Deferred(keys, this::writeIfUnchanged);
         }
         if (steps.isEmpty()) {
@@ -110,12 +112,18 @@ final class Transaction {
     }
 
     private CompletableFuture<Reply> writeIfUnchanged(Backend backend) {
-        if (watchedVersions.containsValue(UNREAD)) {
-            return CompletableFuture.completedFuture(Reply.NIL_ARRAY);
+        Map<Key, Condition> earliest = new LinkedHashMap<>();
+        for (Watch watch : watches) {
+            long[] timestamps = watch.timestamps;
+            if (timestamps == null) {
+                return CompletableFuture.completedFuture(Reply.NIL_ARRAY);
+            }
+            for (int i = 0; i < timestamps.length; i++) {
+                Key key = watch.keys.get(i);
+                earliest.putIfAbsent(key, new Condition.UnchangedSince(key, timestamps[i]));
+            }
         }
-        List<Condition> conditions = new ArrayList<>();
-        watchedVersions.forEach((key, timestamp) -> conditions.add(new Condition.UnchangedSince(key, timestamp)));
-        return backend.write(new Write(conditions, steps, true))
+        return backend.write(new Write(List.copyOf(earliest.values()), steps, true))
                 .thenApply(written -> written.applied() ? replies(written.results()) : Reply.NIL_ARRAY);
     }
 

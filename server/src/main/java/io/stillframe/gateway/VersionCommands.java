@@ -78,11 +78,11 @@ final class VersionCommands {
     }
 
     static Operation now() {
-        return new Operation.SpanRead(Span.ALL, backend -> backend.now().thenApply(Reply::timestamp));
+        return new Operation.OnSpan(Span.ALL, backend -> backend.now().thenApply(Reply::timestamp));
     }
 
     private static Operation scanPage(Span span, long asOf, int limit) {
-        return new Operation.SpanRead(
+        return new Operation.OnSpan(
                 span, backend -> backend.scan(span, asOf, limit).thenApply(VersionCommands::pageReply));
     }
 

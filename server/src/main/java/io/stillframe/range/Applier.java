@@ -4,12 +4,14 @@ import io.stillframe.raft.Entry;
 import io.stillframe.range.state.Applied;
 import io.stillframe.range.state.ApplyTask;
 import io.stillframe.range.state.Command;
+import io.stillframe.range.state.LargeWrite;
 import io.stillframe.range.state.RangeState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Hands committed entries to the store's writer in bounded batches, taking the ranges in turn. */
@@ -34,12 +36,14 @@ final class Applier {
     private final Listener listener;
     private final Deque<Replica> ready = new ArrayDeque<>();
     private final Stopwatch backlog;
+    private final Executor largeWrites;
     private int batchesInFlight;
 
     Applier(NodeContext node, Listener listener) {
         this.node = node;
         this.listener = listener;
         this.backlog = new Stopwatch(node.loop);
+        this.largeWrites = node.config.environment().newWorkers("large-write", 1);
     }
 
     void enqueue(Replica replica) {
@@ -85,11 +89,15 @@ final class Applier {
             }
         }
         if (!tasks.isEmpty()) {
-            batchesInFlight++;
-            node.health.writerBusy.start();
-            node.onWriter(() -> node.rangeStore.apply(tasks), results -> onApplied(replicas, tasks, results));
-            replicas.forEach(this::enqueue);
+            handToWriter(replicas, tasks);
         }
+    }
+
+    private void handToWriter(List<Replica> replicas, List<ApplyTask> tasks) {
+        batchesInFlight++;
+        node.health.writerBusy.start();
+        node.onWriter(() -> node.rangeStore.apply(tasks), results -> onApplied(replicas, tasks, results));
+        replicas.forEach(this::enqueue);
     }
 
     private @Nullable ApplyTask nextTask(Replica replica) {
@@ -106,12 +114,32 @@ final class Applier {
             RangeState right = claimRight(replica, merge);
             return right == null ? null : new ApplyTask(replica.state(), List.of(first), right);
         }
-        // A change to the range goes alone, so that the loop hears of each one.
+        if (LargeWrite.isIn(first)) {
+            applyLargeWrite(replica, first);
+            return null;
+        }
         int count = 1;
-        while (!changesRange(first) && count < entries.size() && !changesRange(entries.get(count))) {
+        while (!goesAlone(first) && count < entries.size() && !goesAlone(entries.get(count))) {
             count++;
         }
         return new ApplyTask(replica.state(), entries.subList(0, count), null);
+    }
+
+    /** Only its own range waits while the write is worked out. */
+    private void applyLargeWrite(Replica replica, Entry entry) {
+        if (replica.appliedIndex() != replica.dispatchedIndex) {
+            node.loop.schedule(Duration.ofMillis(1), () -> enqueue(replica));
+            return;
+        }
+        replica.held = true;
+        replica.dispatchedIndex = entry.index();
+        replica.writtenBytes += entry.payload().length;
+        node.offLoop(largeWrites, () -> LargeWrite.evaluate(entry, node.store), large -> {
+            replica.held = false;
+            if (!node.scheduler.isStopped()) {
+                handToWriter(List.of(replica), List.of(new ApplyTask(replica.state(), List.of(entry), null, large)));
+            }
+        });
     }
 
     /** The right half's state, once it is frozen and idle. After a restart it may first have entries to replay. */
@@ -138,6 +166,11 @@ final class Applier {
         for (int i = 0; i < replicas.size(); i++) {
             listener.onApplied(replicas.get(i), tasks.get(i), results.get(i));
         }
+    }
+
+    /** A change to the range does, so that the loop hears of each one. */
+    private static boolean goesAlone(Entry entry) {
+        return changesRange(entry) || LargeWrite.isIn(entry);
     }
 
     private static boolean changesRange(Entry entry) {

@@ -1,6 +1,9 @@
 package io.stillframe.range;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers reads from a {@link ReplicaView}, without the range loop. A read of the newest state needs the lease, which
@@ -25,16 +29,27 @@ import java.util.function.Supplier;
  */
 final class Reads {
     private static final int READERS = 4;
+    private static final int LARGE_READERS = 2;
     private static final int SCAN_BYTES_MAX = 1 << 20;
 
     private final NodeContext node;
-    private final Executor readers;
-    private final Budget budget;
+    private final ReadPool readers;
+
+    /** Gets of very many keys take seconds, so they queue only behind each other. */
+    private final ReadPool largeReaders;
+
+    private record ReadPool(Executor threads, Budget budget) {}
 
     Reads(NodeContext node) {
         this.node = node;
-        this.budget = new Budget(node.config.limits().queuedReadBytes(), "too many reads are waiting on this node");
-        this.readers = node.config.environment().newWorkers("read", READERS);
+        this.readers = newPool("read", READERS);
+        this.largeReaders = newPool("large-read", LARGE_READERS);
+    }
+
+    private ReadPool newPool(String name, int threads) {
+        return new ReadPool(
+                node.config.environment().newWorkers(name, threads),
+                new Budget(node.config.limits().queuedReadBytes(), "too many reads are waiting on this node"));
     }
 
     /** The timestamp that a read asks for. */
@@ -68,29 +83,47 @@ final class Reads {
 
     private void get(Replica replica, ReplicaView view, Span span, Request.Get get, Consumer<Response> reply) {
         replica.load.add(get.routingKey());
-        int keyBytes = 0;
-        for (Key key : get.keys()) {
-            if (!span.contains(key)) {
-                reply.accept(new Response.Redirect(view.route()));
-                return;
-            }
-            if (view.shape().fences().hide(key, get.asOf())) {
-                reply.accept(Fences.REFUSAL);
-                return;
-            }
-            keyBytes += key.length();
-        }
-        if (get.keys().size() > 1 || get.asOf() != Request.LATEST) {
-            read(replica, view, keyBytes, () -> getFromSnapshot(get), reply);
+        if (get.keys().size() > Limits.ORDINARY_KEYS_MAX) {
+            Supplier<Response> checkAndRead =
+                    () -> requireNonNullElseGet(refusal(view, span, get), () -> getFromSnapshot(get));
+            read(largeReaders, replica, view, keyBytes(get), checkAndRead, reply);
             return;
         }
-        Version cached = node.store.cachedLatest(get.routingKey());
+        Response refusal = refusal(view, span, get);
+        if (refusal != null) {
+            reply.accept(refusal);
+        } else if (get.keys().size() > 1 || get.asOf() != Request.LATEST) {
+            read(readers, replica, view, keyBytes(get), () -> getFromSnapshot(get), reply);
+        } else {
+            getLatest(replica, view, get.routingKey(), reply);
+        }
+    }
+
+    private static @Nullable Response refusal(ReplicaView view, Span span, Request.Get get) {
+        for (Key key : get.keys()) {
+            if (!span.contains(key)) {
+                return new Response.Redirect(view.route());
+            }
+            if (view.shape().fences().hide(key, get.asOf())) {
+                return Fences.REFUSAL;
+            }
+        }
+        return null;
+    }
+
+    private static int keyBytes(Request.Get get) {
+        return get.keys().stream().mapToInt(Key::length).sum();
+    }
+
+    private void getLatest(Replica replica, ReplicaView view, Key key, Consumer<Response> reply) {
+        Version cached = node.store.cachedLatest(key);
         if (cached == null) {
             read(
+                    readers,
                     replica,
                     view,
-                    keyBytes,
-                    () -> new Response.Values(List.of(node.store.latest(get.routingKey()))),
+                    key.length(),
+                    () -> new Response.Values(List.of(node.store.latest(key))),
                     reply);
         } else {
             reply.accept(ifStillOwned(replica, view, new Response.Values(List.of(cached))));
@@ -117,7 +150,13 @@ final class Reads {
         if (view.shape().fences().hide(part, scan.asOf(), scan.restoreJob())) {
             reply.accept(Fences.REFUSAL);
         } else {
-            read(replica, view, part.start().length() + part.end().length(), () -> scanPage(scan, part), reply);
+            read(
+                    readers,
+                    replica,
+                    view,
+                    part.start().length() + part.end().length(),
+                    () -> scanPage(scan, part),
+                    reply);
         }
     }
 
@@ -136,12 +175,19 @@ final class Reads {
         }
     }
 
-    private void read(Replica replica, ReplicaView view, int bytes, Supplier<Response> read, Consumer<Response> reply) {
+    private static void read(
+            ReadPool pool,
+            Replica replica,
+            ReplicaView view,
+            int bytes,
+            Supplier<Response> read,
+            Consumer<Response> reply) {
+        Budget budget = pool.budget();
         if (!budget.tryTake(bytes)) {
             reply.accept(budget.refusal);
             return;
         }
-        readers.execute(() -> {
+        pool.threads().execute(() -> {
             Response response;
             try {
                 response = read.get();

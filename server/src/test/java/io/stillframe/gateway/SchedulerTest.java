@@ -9,6 +9,7 @@ import io.stillframe.client.ScanPage;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
@@ -21,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +60,19 @@ class SchedulerTest {
         HeldBackend held = new HeldBackend();
         new Pipeline(held).send("SET a 1", "SF.SCAN b c", "SF.SCAN c d", "SET d 1", "SF.SCAN a b");
         assertThat(held.calls).hasSize(4);
+    }
+
+    @Test
+    void commandOfVeryManyKeysRunsAsideAndKeepsItsPlace() {
+        HeldBackend held = new HeldBackend();
+        Pipeline pipeline = new Pipeline(held);
+        pipeline.send("SET a 1", "DEL" + " a".repeat(Limits.ORDINARY_KEYS_MAX + 1), "GET a");
+        for (int asides : new int[] {0, 1, 1}) {
+            assertThat(held.calls).hasSize(1);
+            assertThat(held.asides).isEqualTo(asides);
+            held.finishAny(new Random(0));
+        }
+        assertThat(pipeline.replies).containsExactly("+OK", ":1", "$-1");
     }
 
     @Test
@@ -149,6 +164,8 @@ class SchedulerTest {
     private static final class HeldBackend extends MemoryBackend {
         final List<Call> calls = new ArrayList<>();
 
+        int asides;
+
         record Call(List<Key> writtenKeys, Runnable finish) {}
 
         @Override
@@ -164,6 +181,12 @@ class SchedulerTest {
         @Override
         public synchronized CompletableFuture<Response.Written> write(Write write) {
             return hold(write.steps().stream().map(Step::key).toList(), () -> super.write(write));
+        }
+
+        @Override
+        public <T> CompletableFuture<T> aside(Function<Backend, CompletableFuture<T>> work) {
+            asides++;
+            return work.apply(this);
         }
 
         void finishAny(Random random) {

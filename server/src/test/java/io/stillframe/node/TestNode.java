@@ -71,6 +71,10 @@ final class TestNode implements NodeConfig.Listener {
         process.kill();
     }
 
+    void stall(String thread, Duration duration) {
+        process.stall(thread, duration.toNanos());
+    }
+
     void freeze(Duration duration) {
         process.pause(duration.toNanos());
     }

@@ -14,6 +14,7 @@ import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Any frame gets one answer from a node and leaves no memory held, and a client reads or refuses any response. */
 public final class NativeFuzzTarget {
@@ -55,6 +56,9 @@ public final class NativeFuzzTarget {
         Wire wire = new Wire(new ArrayList<>());
         Network.Receiver node = SERVER.accept(wire);
         List.of(frames).forEach(node::onFrame);
+        // A large request takes two turns of another thread: one to be read, and one to be answered.
+        CompletableFuture.runAsync(() -> {}, SERVER.largeRequests).join();
+        CompletableFuture.runAsync(() -> {}, SERVER.largeRequests).join();
         return wire.answers();
     }
 }

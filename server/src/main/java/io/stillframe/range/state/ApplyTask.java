@@ -8,6 +8,14 @@ import org.jspecify.annotations.Nullable;
  * Committed entries of one range, in order. Only the last may be a control entry.
  *
  * @param absorbed the frozen right range, if the last entry is a merge
+ * @param large the only entry's effect, if that has been worked out already
  */
 public record ApplyTask(
-        RangeState state, List<Entry> entries, @Nullable RangeState absorbed) {}
+        RangeState state,
+        List<Entry> entries,
+        @Nullable RangeState absorbed,
+        @Nullable LargeWrite large) {
+    public ApplyTask(RangeState state, List<Entry> entries, @Nullable RangeState absorbed) {
+        this(state, entries, absorbed, null);
+    }
+}

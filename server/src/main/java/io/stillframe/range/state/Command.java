@@ -4,6 +4,7 @@ import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Codec;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Version;
 import io.stillframe.raft.Entry;
@@ -47,6 +48,15 @@ public sealed interface Command {
             case Merge merge -> out.writeByte(5).writeVarint(merge.rightId()).writeVarint(merge.freezeIndex());
         }
         return out.toBytes();
+    }
+
+    /** Whether the payload is a write that names very many keys. It costs little, however many there are. */
+    static boolean isLargeWrite(byte[] payload) {
+        if (payload.length <= Limits.ORDINARY_KEYS_MAX) {
+            return false;
+        }
+        ByteReader in = new ByteReader(payload);
+        return in.readByte() == 1 && Codec.isLargeRequest(in);
     }
 
     static Command decode(byte[] payload) {

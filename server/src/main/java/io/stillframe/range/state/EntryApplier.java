@@ -56,7 +56,8 @@ final class EntryApplier {
             case EMPTY -> {}
             case MEMBERSHIP -> state.shape = state.shape.with(Membership.decode(entry.payload()));
             case DATA, CONTROL -> {
-                return apply(Command.decode(entry.payload()));
+                LargeWrite large = task.large();
+                return large == null ? apply(Command.decode(entry.payload())) : serve(large.attempt());
             }
         }
         return done();
@@ -100,11 +101,16 @@ final class EntryApplier {
         if (isFenced(attempt.write())) {
             return Fences.REFUSAL;
         }
-        Response outcome = WriteEvaluator.apply(attempt.write(), timestamp, batch);
+        Response outcome = evaluate(attempt.write());
         Receipt receipt = Receipt.of(attempt, outcome, state.sessions, timestamp);
         state.sessions.add(receipt, timestamp);
         journal.addReceipt(state, receipt);
         return receipt.hasLostItsReply() ? replies.admit(outcome) : outcome;
+    }
+
+    private Response evaluate(Write write) {
+        LargeWrite large = task.large();
+        return large == null ? WriteEvaluator.apply(write, timestamp, batch::latest, batch::put) : large.applyTo(batch);
     }
 
     private boolean isFenced(Write write) {

@@ -2,9 +2,9 @@ package io.stillframe.range.state;
 
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
-import io.stillframe.storage.Store;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +18,12 @@ final class StoredValues {
     /** A delete and no version at all look alike here, since GC removes deletes at each node's own pace. */
     record Outline(long timestamp, int length) {}
 
-    private final Store.Batch batch;
+    private final Function<Key, Version> latest;
     private final Map<Key, Outline> large = new HashMap<>();
     private @Nullable Version lastRead;
 
-    StoredValues(Store.Batch batch) {
-        this.batch = batch;
+    StoredValues(Function<Key, Version> latest) {
+        this.latest = latest;
     }
 
     Outline outline(Key key) {
@@ -46,7 +46,7 @@ final class StoredValues {
 
     private Version read(Key key) {
         if (lastRead == null || !lastRead.key().equals(key)) {
-            lastRead = batch.latest(key);
+            lastRead = latest.apply(key);
         }
         return lastRead;
     }

@@ -12,39 +12,40 @@ import io.stillframe.protocol.StepResult;
 import io.stillframe.protocol.StepResult.Status;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
-import io.stillframe.storage.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Works out one write's conditions and steps, and puts the versions that result into a batch. */
+/** Works out one write's conditions and steps, and gives out the versions that result. */
 final class WriteEvaluator {
     private static final List<StepResult> ONE_STEP_DONE = List.of(StepResult.DONE);
     private static final int INTEGER_BYTES_MAX = 20;
 
-    private final Store.Batch batch;
+    private final Consumer<Version> put;
     private final StoredValues stored;
     private final long timestamp;
     private final Map<Key, Version> changed = new LinkedHashMap<>();
     private long returnedBytes;
 
-    private WriteEvaluator(Store.Batch batch, long timestamp) {
-        this.batch = batch;
-        this.stored = new StoredValues(batch);
+    private WriteEvaluator(Function<Key, Version> latest, Consumer<Version> put, long timestamp) {
+        this.put = put;
+        this.stored = new StoredValues(latest);
         this.timestamp = timestamp;
     }
 
-    static Response apply(Write write, long timestamp, Store.Batch batch) {
+    static Response apply(Write write, long timestamp, Function<Key, Version> latest, Consumer<Version> put) {
         boolean single = write.conditions().isEmpty() && write.steps().size() == 1;
         if (single && write.steps().getFirst() instanceof Step.Set set && isBlind(set)) {
-            batch.put(new Version(set.key(), timestamp, set.value()));
+            put.accept(new Version(set.key(), timestamp, set.value()));
             return new Response.Written(timestamp, true, ONE_STEP_DONE);
         }
-        WriteEvaluator evaluator = new WriteEvaluator(batch, timestamp);
+        WriteEvaluator evaluator = new WriteEvaluator(latest, put, timestamp);
         for (Condition condition : write.conditions()) {
             if (!evaluator.holds(condition)) {
                 return new Response.Written(timestamp, false, List.of());
@@ -83,7 +84,7 @@ final class WriteEvaluator {
             }
             results.add(result);
         }
-        changed.values().forEach(batch::put);
+        changed.values().forEach(put);
         return new Response.Written(timestamp, true, results);
     }
 

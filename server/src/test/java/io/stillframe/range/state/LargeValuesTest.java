@@ -19,11 +19,11 @@ import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
 import io.stillframe.storage.MemoryDisk;
 import io.stillframe.storage.Store;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,13 +79,12 @@ class LargeValuesTest {
         steps.add(new Step.Set(KEY, new byte[1], Step.When.IF_EQUAL, large.clone(), true));
         Write write = new Write(Collections.nCopies(100, new Condition.HasVersion(KEY, 5)), steps, true);
         AtomicInteger reads = new AtomicInteger();
-        Store.Batch counting = (Store.Batch) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Store.Batch.class}, (_, method, _) -> {
-                    reads.addAndGet(method.getName().equals("latest") ? 1 : 0);
-                    return new Version(KEY, 5, large);
-                });
+        Function<Key, Version> counting = key -> {
+            reads.incrementAndGet();
+            return new Version(key, 5, large);
+        };
 
-        List<StepResult> results = ((Response.Written) WriteEvaluator.apply(write, 6, counting)).results();
+        List<StepResult> results = ((Response.Written) WriteEvaluator.apply(write, 6, counting, _ -> {})).results();
 
         assertThat(results.subList(0, 300)).noneMatch(result -> result.status() == StepResult.Status.DONE);
         assertThat(results.getLast()).isEqualTo(new StepResult(StepResult.Status.DONE, large));

@@ -1,0 +1,32 @@
+package io.stillframe.range.state;
+
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Version;
+import io.stillframe.raft.Entry;
+import io.stillframe.storage.Store;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a write of very many keys does if it is applied. Reading its keys can take seconds, so this is worked out away
+ * from the store's writer, which meanwhile serves the other ranges.
+ */
+public record LargeWrite(Request.Attempt attempt, Response outcome, List<Version> versions) {
+    public static boolean isIn(Entry entry) {
+        return entry.kind() == Entry.Kind.DATA && Command.isLargeWrite(entry.payload());
+    }
+
+    /** The store must hold all earlier entries of the range, and take no later one until this has been applied. */
+    public static LargeWrite evaluate(Entry entry, Store store) {
+        Request.Attempt attempt = (Request.Attempt) ((Command.Client) Command.decode(entry.payload())).request();
+        List<Version> versions = new ArrayList<>();
+        Response outcome = WriteEvaluator.apply(attempt.write(), entry.timestamp(), store::latest, versions::add);
+        return new LargeWrite(attempt, outcome, versions);
+    }
+
+    Response applyTo(Store.Batch batch) {
+        versions.forEach(batch::put);
+        return outcome;
+    }
+}
