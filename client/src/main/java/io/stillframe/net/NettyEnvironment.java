@@ -30,7 +30,6 @@ import org.slf4j.LoggerFactory;
 /** The real machine. Threads start when first used, and are daemons. */
 public final class NettyEnvironment implements Environment, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NettyEnvironment.class);
-    private static final int HALT_EXIT_STATUS = 1;
     private static final long CLOSE_SECONDS_MAX = 5;
     private static final long WORKER_IDLE_SECONDS = 60;
     private static final int RESOLVER_THREADS = 4;
@@ -54,17 +53,6 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
         EventLoopGroup group = newLoopGroup("network", networkThreads);
         group.forEach(loop -> networkLoops.add(new NettyLoop((EventLoop) loop, onFailure)));
         network = new NettyNetwork(group, newWorkers("resolver", RESOLVER_THREADS), tls, onFailure);
-    }
-
-    /** An environment in which an uncaught exception ends the process, since the node's state can't be trusted. */
-    public static NettyEnvironment forNode(int networkThreads, @Nullable Tls tls) {
-        return new NettyEnvironment(networkThreads, tls, cause -> {
-            try {
-                LOG.error("Stopping the node at once", cause);
-            } finally {
-                Runtime.getRuntime().halt(HALT_EXIT_STATUS);
-            }
-        });
     }
 
     /** An environment inside someone else's process, in which an uncaught exception is only logged. */

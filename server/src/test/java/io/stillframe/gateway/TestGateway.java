@@ -1,12 +1,17 @@
 package io.stillframe.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stillframe.net.NettyEnvironment;
 import io.stillframe.net.Tls;
 import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A gateway on a free port, in front of the given backend. */
 final class TestGateway implements AutoCloseable {
-    private final NettyEnvironment environment = NettyEnvironment.forNode(2, null);
+    private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    private final NettyEnvironment environment = new NettyEnvironment(2, null, failures::add);
     final Gateway gateway;
 
     TestGateway() {
@@ -25,5 +30,6 @@ final class TestGateway implements AutoCloseable {
     public void close() {
         gateway.close();
         environment.close();
+        assertThat(failures).isEmpty();
     }
 }

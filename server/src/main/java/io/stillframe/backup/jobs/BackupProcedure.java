@@ -25,17 +25,7 @@ import java.util.concurrent.CompletableFuture;
  * A backup: check the destination and fix the timestamps; export; then publish the manifest. The files are fixed by
  * the commit that ends the export, so every coordinator that comes to publish, even a deposed one, names the same.
  */
-final class BackupProcedure implements Procedure {
-    private final Term term;
-    private final JobStore store;
-    private final ReadTimes times;
-
-    BackupProcedure(Term term, JobStore store, ReadTimes times) {
-        this.term = term;
-        this.store = store;
-        this.times = times;
-    }
-
+record BackupProcedure(Term term, JobStore store, ReadTimes times) implements Procedure {
     @Override
     public CompletableFuture<Job> step(Job job, Run run) {
         return switch (job.phase()) {

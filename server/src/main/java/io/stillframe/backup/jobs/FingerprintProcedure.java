@@ -7,17 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** A fingerprint: an export that hashes its pages and stores nothing. */
-final class FingerprintProcedure implements Procedure {
-    private final Term term;
-    private final JobStore store;
-    private final ReadTimes times;
-
-    FingerprintProcedure(Term term, JobStore store, ReadTimes times) {
-        this.term = term;
-        this.store = store;
-        this.times = times;
-    }
-
+record FingerprintProcedure(Term term, JobStore store, ReadTimes times) implements Procedure {
     @Override
     public CompletableFuture<Job> step(Job job, Run run) {
         return switch (job.phase()) {
