@@ -78,8 +78,8 @@ now carries the floor, and the leader applies it if the node is a voter by then 
 Adding this fault showed a limit, first by reasoning and then in a scripted run. Nodes 1 and 2 commit a write while node
 3 is cut off. Node 2's disk goes back to a snapshot, node 1 is cut off, and node 3 returns. Node 3 knows no better, so it
 vouches for node 2, and the two elect a leader without the write. Node 2 cannot tell this from a restart. The only cure
-we saw is to wait for every peer at every start, which would keep a range down while any one node is. So the limit is
-in `docs/guarantees.md`, and the simulator rolls a disk back in place only when every peer durably remembers more.
+we saw is to wait for every peer at every start, which would keep a range down while any one node is. The first release
+shipped with that limit; [old-disks.md](old-disks.md) has the fix.
 
 ## An old copy whose witness crashed
 

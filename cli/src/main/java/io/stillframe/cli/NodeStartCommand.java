@@ -3,6 +3,7 @@ package io.stillframe.cli;
 import io.stillframe.node.NodeOptions;
 import io.stillframe.node.NodeProcess;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -38,6 +39,13 @@ final class NodeStartCommand extends Action {
     @Option(names = "--zone", paramLabel = "ZONE", description = "The failure domain. Replicas spread across zones.")
     String zone = "";
 
+    @Option(
+            names = "--lost-node",
+            split = ",",
+            paramLabel = "ID",
+            description = "A node whose data is gone for good. After a reboot, no replica waits for its word.")
+    List<Integer> lostNodes = new ArrayList<>();
+
     @Option(names = "--certs", paramLabel = "DIR", description = "Require TLS, with the node certificate in DIR.")
     @Nullable
     Path certs;
@@ -59,7 +67,15 @@ final class NodeStartCommand extends Action {
     void run() throws InterruptedException {
         Path absoluteDir = dir.toAbsolutePath();
         NodeProcess node = NodeProcess.start(new NodeOptions(
-                absoluteDir, listen, advertise, join == null ? List.of() : join, zone, insecure, certs, memoryBytes));
+                absoluteDir,
+                listen,
+                advertise,
+                join == null ? List.of() : join,
+                zone,
+                lostNodes,
+                insecure,
+                certs,
+                memoryBytes));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop-node"));
         answer(
                 new Listening(ProcessHandle.current().pid(), listen, absoluteDir.toString()),

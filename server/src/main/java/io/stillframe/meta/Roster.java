@@ -43,9 +43,13 @@ public final class Roster {
         return settings;
     }
 
-    @Nullable
-    Member member(int node) {
+    public @Nullable Member member(int node) {
         return members.get(node);
+    }
+
+    /** Whether the token names the disk of any member, past or present. */
+    public boolean knowsDisk(String token) {
+        return members.values().stream().anyMatch(member -> member.token().equals(token));
     }
 
     /** The nodes that may be running, by id. */

@@ -20,10 +20,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.Arrays;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A node's folder on this machine, locked for as long as it is open. */
@@ -36,20 +33,23 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
     /** Holds all that belongs to one node id, so that one rename sets it aside. */
     private final Path data;
 
+    private final Ownership ownership;
     private final long memoryBytes;
     private final FileChannel lock;
     private final FileStore disk;
     private volatile @Nullable Store store;
 
-    private DataDirectory(Path root, long memoryBytes, FileChannel lock) throws IOException {
+    private DataDirectory(Path root, Path memoFolder, long memoryBytes, FileChannel lock) throws IOException {
         this.root = root;
         this.disk = Files.getFileStore(root);
         this.data = root.resolve("data");
+        this.ownership = new Ownership(data.resolve(OWNER), memoFolder);
         this.memoryBytes = memoryBytes;
         this.lock = lock;
     }
 
-    static DataDirectory open(Path path, long memoryBytes) throws IOException {
+    /** {@code memoFolder} must be in memory, so that a reboot empties it and no disk snapshot includes it. */
+    static DataDirectory open(Path path, Path memoFolder, long memoryBytes) throws IOException {
         Path root = Files.createDirectories(path).toRealPath();
         FileChannel lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (!tryLock(lock)) {
@@ -57,7 +57,7 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
             throw new StillframeException(
                     ErrorCode.ERR, "another node is running in " + root + "; stop it, or use another --dir");
         }
-        DataDirectory directory = new DataDirectory(root, memoryBytes, lock);
+        DataDirectory directory = new DataDirectory(root, memoFolder, memoryBytes, lock);
         directory.createData();
         return directory;
     }
@@ -76,19 +76,22 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
 
     @Override
     public void write(Item item, byte[] content) throws IOException {
-        replace(pathOf(item), _ -> content);
+        DurableFiles.replace(pathOf(item), _ -> content);
     }
 
-    /** The owner file names its own inode and time of birth, which no copy of it can have. */
     @Override
-    public boolean isCopy() throws IOException {
-        Path owner = data.resolve(OWNER);
-        return !Files.exists(owner) || !Arrays.equals(Files.readAllBytes(owner), fileIdentity(owner));
+    public DiskAge age(long logPosition) throws IOException {
+        return ownership.check(logPosition);
     }
 
     @Override
     public void claim() throws IOException {
-        replace(data.resolve(OWNER), DataDirectory::fileIdentity);
+        ownership.claim();
+    }
+
+    @Override
+    public void noteLogPosition(long position) {
+        ownership.noteLogPosition(position);
     }
 
     @Override
@@ -105,13 +108,12 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
 
     @Override
     public DiskUse use() throws IOException {
-
         return new DiskUse(disk.getTotalSpace(), disk.getUsableSpace());
     }
 
     /** Leaves a note for the next start, since the process is about to end. */
     void noteDamage(String evidence) throws IOException {
-        replace(data.resolve(DAMAGED), _ -> evidence.getBytes(StandardCharsets.UTF_8));
+        DurableFiles.replace(data.resolve(DAMAGED), _ -> evidence.getBytes(StandardCharsets.UTF_8));
     }
 
     @Nullable
@@ -122,6 +124,7 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
 
     /** Moves the data to a new folder beside it, and returns that. Nothing is ever deleted. */
     Path setAside() throws IOException {
+        ownership.forgetMemo();
         int number = 1;
         while (Files.exists(root.resolve("set-aside-" + number))) {
             number++;
@@ -153,8 +156,8 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
 
     private void createData() throws IOException {
         Files.createDirectories(data);
-        sync(root);
-        sync(Objects.requireNonNullElse(root.getParent(), root));
+        DurableFiles.syncFolder(root);
+        DurableFiles.syncFolder(Objects.requireNonNullElse(root.getParent(), root));
     }
 
     private static boolean tryLock(FileChannel file) throws IOException {
@@ -162,33 +165,6 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
             return file.tryLock() != null;
         } catch (OverlappingFileLockException heldByThisProcess) {
             return false;
-        }
-    }
-
-    private static byte[] fileIdentity(Path file) throws IOException {
-        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-        // Where the file system keeps no time of birth, Java reports the time of the last change in its place.
-        return (Files.getAttribute(file, "unix:ino") + " "
-                        + attributes.creationTime().to(TimeUnit.SECONDS))
-                .getBytes(StandardCharsets.UTF_8);
-    }
-
-    private interface Content {
-        byte[] of(Path newFile) throws IOException;
-    }
-
-    private static void replace(Path file, Content content) throws IOException {
-        Path temporary = file.resolveSibling(file.getFileName() + ".new");
-        Files.deleteIfExists(temporary);
-        Files.write(
-                temporary, content.of(Files.createFile(temporary)), StandardOpenOption.SYNC, StandardOpenOption.WRITE);
-        Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-        sync(Objects.requireNonNull(file.getParent()));
-    }
-
-    private static void sync(Path folder) throws IOException {
-        try (FileChannel channel = FileChannel.open(folder)) {
-            channel.force(true);
         }
     }
 }

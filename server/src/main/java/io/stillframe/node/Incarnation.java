@@ -48,6 +48,7 @@ final class Incarnation {
                             endpoints.advertised(),
                             options.join(),
                             options.zone(),
+                            options.lostNodes(),
                             Destinations::open,
                             RequestLimits.DEFAULT,
                             listener),

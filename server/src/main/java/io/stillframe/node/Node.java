@@ -255,9 +255,16 @@ public final class Node implements Self {
         @Override
         public void onVouchedFor() {
             files.run(() -> {
-                config.disk().claim();
+                if (Objects.requireNonNull(replicas).diskAge() != DiskAge.CURRENT) {
+                    config.disk().claim();
+                }
                 return this;
             });
+        }
+
+        @Override
+        public void onLogDurable(long position) {
+            config.disk().noteLogPosition(position);
         }
 
         @Override

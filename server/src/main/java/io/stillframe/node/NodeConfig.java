@@ -10,6 +10,7 @@ import java.util.function.Function;
  * What a {@link Node} is made of, in production and in the simulator alike.
  *
  * @param address the {@code host:port} by which others reach it
+ * @param lostNodes the ids of nodes that an operator says are gone for good
  * @param destinations opens a backup collection's URI
  */
 public record NodeConfig(
@@ -19,6 +20,7 @@ public record NodeConfig(
         String address,
         List<String> join,
         String zone,
+        List<Integer> lostNodes,
         Function<String, Destination> destinations,
         RequestLimits limits,
         Listener listener) {

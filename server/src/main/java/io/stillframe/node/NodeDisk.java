@@ -24,11 +24,14 @@ public interface NodeDisk {
     /** Replaces it, durably and all at once. */
     void write(Item item, byte[] content) throws IOException;
 
-    /** Whether these files are a copy of the ones last claimed, and so may be older than those. */
-    boolean isCopy() throws IOException;
+    /** Whether these files, whose log ends at the position, are the ones last claimed, as the node left them. */
+    DiskAge age(long logPosition) throws IOException;
 
-    /** Records that these very files are the node's. */
+    /** Records that these very files are the node's. They count as current from the next noted position on. */
     void claim() throws IOException;
+
+    /** Remembers, apart from these files, how far their log is durable. It alone never blocks. */
+    void noteLogPosition(long position);
 
     /** The disk's owner closes the store, once the environment's threads have ended. */
     Store openStore(Environment environment, Loop timers);

@@ -66,6 +66,7 @@ final class NodeFiles {
             byte[] saved = disk.read(NodeDisk.Item.IDENTITY);
             if (saved == null) {
                 disk.claim();
+                disk.noteLogPosition(0);
                 write(ifEmpty);
             }
             return new Saved(saved == null ? ifEmpty : parseIdentity(saved), readView());

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param advertise the host (or {@code host:port}) by which others reach this node, if not the one it listens on
  * @param join native addresses of a few nodes, the same list everywhere; it may include this node
  * @param zone the failure domain, or empty for none
+ * @param lostNodes the ids of nodes whose data is gone for good, so that no replica waits for their word
  * @param insecure whether to allow addresses other than loopback without TLS
  * @param certsDir where the TLS certificates are, or null for no TLS
  * @param memoryBytes memory for the store's caches and write buffers; 0 picks a default
@@ -21,6 +22,7 @@ public record NodeOptions(
         @Nullable String advertise,
         List<String> join,
         String zone,
+        List<Integer> lostNodes,
         boolean insecure,
         @Nullable Path certsDir,
         long memoryBytes) {

@@ -7,6 +7,7 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +16,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
+    private static final Path MEMO_FOLDER = Path.of("/dev/shm");
     private static final long DEFAULT_MEMORY_BYTES_MIN = 128L << 20;
     private static final long DEFAULT_MEMORY_BYTES_MAX = 4L << 30;
 
@@ -56,8 +58,8 @@ public final class NodeProcess implements AutoCloseable {
     public static NodeProcess start(NodeOptions options) {
         Endpoints endpoints = Endpoints.of(options);
         try {
-            NodeProcess process =
-                    new NodeProcess(options, endpoints, DataDirectory.open(options.dir(), memoryBytes(options)));
+            NodeProcess process = new NodeProcess(
+                    options, endpoints, DataDirectory.open(options.dir(), MEMO_FOLDER, memoryBytes(options)));
             Thread.ofPlatform().name("supervisor").start(process::supervise);
             return process;
         } catch (IOException failure) {

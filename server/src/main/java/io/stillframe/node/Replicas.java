@@ -18,7 +18,14 @@ import java.util.concurrent.Executor;
 
 /** A node's open store and log, the replicas on them, and the links to their peers. */
 record Replicas(
-        Identity identity, Roster roster, Store store, Loop rangeLoop, Wal log, PeerLinks links, RangeHost ranges) {
+        Identity identity,
+        Roster roster,
+        DiskAge diskAge,
+        Store store,
+        Loop rangeLoop,
+        Wal log,
+        PeerLinks links,
+        RangeHost ranges) {
 
     /** Waits for the disk. */
     static Replicas open(
@@ -37,8 +44,8 @@ record Replicas(
             RangeHost.found(store, Objects.requireNonNull(identity.founding()).firstRanges());
             files.write(identity.withReplicasCreated());
         }
-        boolean isCopy = config.disk().isCopy();
         Wal log = config.disk().openLog(environment, rangeLoop);
+        DiskAge diskAge = config.disk().age(log.durablePosition());
         // On the range loop, so that nothing the control loop does can delay a heartbeat or an entry.
         PeerLinks links = new PeerLinks(environment, rangeLoop, self, roster::addressOf);
         Peers peers = (node, lane, frame) -> links.send(node, lane.ordinal(), frame);
@@ -50,10 +57,10 @@ record Replicas(
                 log,
                 store,
                 peers,
-                isCopy,
+                diskAge != DiskAge.CURRENT,
                 config.limits(),
                 listener));
-        return new Replicas(identity, roster, store, rangeLoop, log, links, ranges);
+        return new Replicas(identity, roster, diskAge, store, rangeLoop, log, links, ranges);
     }
 
     /** Waits, so not for a loop or a worker. */

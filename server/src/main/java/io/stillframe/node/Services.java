@@ -32,6 +32,7 @@ final class Services implements AgentConfig.Host {
     private final AsyncClient client;
     private final BackupService backups;
     private final ReplicaAudit audit;
+    private final LostPeers lostPeers;
     private final FrontDoor frontDoor;
     private boolean checkingDisk;
 
@@ -72,6 +73,7 @@ final class Services implements AgentConfig.Host {
         client = new AsyncClient(environment, loop, ClientOptions.of(config.address()), self);
         backups = BackupService.start(environment, agent, ranges, client::send, config.destinations());
         audit = new ReplicaAudit(environment, agent, ranges);
+        lostPeers = new LostPeers(config, loop, caller, replicas);
         frontDoor = new FrontDoor(
                 identity.nodeId(), ranges, loop, backups.writeLatencyNanos().andThen(onWriteNanos));
         server.onPeerFrame(ranges::receive).onRequest(frontDoor::serve);
@@ -92,6 +94,7 @@ final class Services implements AgentConfig.Host {
         agent.close();
         backups.close();
         audit.close();
+        lostPeers.close();
         client.close();
     }
 

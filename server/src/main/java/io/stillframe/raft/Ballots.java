@@ -12,20 +12,23 @@ public final class Ballots {
 
     /** Decides a request and saves the vote. The reply may be sent once the log is durable. */
     public static VoteReply cast(RaftLog log, int candidate, VoteRequest request) {
-        boolean upToDate = compareLogs(request, log) >= 0;
-        if (request.ballot() == Ballot.PRE_VOTE) {
-            boolean granted = upToDate && request.term() > log.term();
-            return new VoteReply(granted ? request.term() : log.term(), request.ballot(), granted);
-        }
-        if (request.term() > log.term()) {
+        boolean preVote = request.ballot() == Ballot.PRE_VOTE;
+        if (!preVote && request.term() > log.term()) {
             log.saveVote(request.term(), NO_NODE);
         }
-        boolean free = log.votedFor() == NO_NODE || log.votedFor() == candidate;
-        boolean granted = upToDate && free && request.term() == log.term();
-        if (granted) {
+        boolean granted = compareLogs(request, log) >= 0 && isFree(log, candidate, request);
+        if (granted && !preVote) {
             log.saveVote(request.term(), candidate);
         }
-        return new VoteReply(log.term(), request.ballot(), granted);
+        return new VoteReply(granted ? request.term() : log.term(), request.ballot(), granted);
+    }
+
+    /** Whether the vote that is asked for has not gone to anyone else, and is not for a term that is over. */
+    static boolean isFree(RaftLog log, int candidate, VoteRequest request) {
+        if (request.ballot() == Ballot.PRE_VOTE) {
+            return request.term() > log.term();
+        }
+        return request.term() == log.term() && (log.votedFor() == NO_NODE || log.votedFor() == candidate);
     }
 
     /** Positive if the candidate's log is further on than this one, and 0 if they end alike. */

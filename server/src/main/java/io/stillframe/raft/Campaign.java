@@ -2,8 +2,10 @@ package io.stillframe.raft;
 
 import io.stillframe.raft.RaftMessage.Ballot;
 import io.stillframe.raft.RaftMessage.VoteReply;
+import io.stillframe.raft.RaftMessage.Weight;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** One round of asking for votes. */
 final class Campaign {
@@ -11,27 +13,40 @@ final class Campaign {
     final Ballot ballot;
 
     private final Membership members;
+    private final IntPredicate isLost;
     private final Set<Integer> votes = new HashSet<>();
     private final Set<Integer> sureVotes = new HashSet<>();
+    private final Set<Integer> hollowVoters = new HashSet<>();
 
-    Campaign(long term, Ballot ballot, Membership members) {
+    Campaign(long term, Ballot ballot, Membership members, IntPredicate isLost) {
         this.term = term;
         this.ballot = ballot;
         this.members = members;
+        this.isLost = isLost;
     }
 
     /**
      * Counts a reply, and returns whether the round is won. A vote from a log in doubt proves nothing by itself, so it
-     * helps only if everyone agrees: then so does whoever else has the entries that it lost.
+     * helps only if all who are left agree: then so does whoever else has the entries that it lost.
      */
     boolean count(int voter, VoteReply reply) {
-        if (reply.granted() && reply.term() == term && reply.ballot() == ballot && members.isVoter(voter)) {
+        if (reply.ballot() != ballot || !members.isVoter(voter)) {
+            return false;
+        }
+        if (reply.granted() && reply.term() == term) {
             votes.add(voter);
-            if (!reply.logInDoubt()) {
+            if (reply.weight() == Weight.SURE) {
                 sureVotes.add(voter);
             }
+        } else if (reply.weight() == Weight.HOLLOW && (ballot == Ballot.PRE_VOTE || reply.term() == term)) {
+            hollowVoters.add(voter);
         }
-        return sureVotes.size() >= members.majority()
-                || votes.size() == members.voters().size();
+        return sureVotes.size() >= members.majority() || (votes.size() >= members.majority() && isUnanimous());
+    }
+
+    /** A voter without data is passed over like a lost one, since waiting for it to lead would never end. */
+    private boolean isUnanimous() {
+        return members.voters().stream()
+                .allMatch(voter -> votes.contains(voter) || hollowVoters.contains(voter) || isLost.test(voter));
     }
 }

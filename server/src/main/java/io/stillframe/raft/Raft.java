@@ -14,6 +14,7 @@ import io.stillframe.raft.RaftMessage.Resigned;
 import io.stillframe.raft.RaftMessage.TakeOver;
 import io.stillframe.raft.RaftMessage.VoteReply;
 import io.stillframe.raft.RaftMessage.VoteRequest;
+import io.stillframe.raft.RaftMessage.Weight;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -261,8 +262,13 @@ public final class Raft {
             follow(NO_NODE);
             standAtNanos = host.nanoTime() + ELECTION_NANOS + electionTimeout();
         }
-        host.sendWhenDurable(from, new VoteReply(reply.term(), reply.ballot(), reply.granted(), logInDoubt));
+        boolean standsAside = !reply.granted() && !host.hasData() && Ballots.isFree(log, from, request);
+        host.sendWhenDurable(from, reply.withWeight(standsAside ? Weight.HOLLOW : weight()));
         host.wake();
+    }
+
+    private Weight weight() {
+        return logInDoubt ? Weight.IN_DOUBT : Weight.SURE;
     }
 
     /** Of two that stand at once with equal logs, the lower id goes on, so that they do not split the vote. */
@@ -279,7 +285,8 @@ public final class Raft {
     private void onVoteReply(int from, VoteReply reply) {
         if (!reply.granted()) {
             adoptTerm(reply.term());
-        } else if (campaign != null && campaign.count(from, reply)) {
+        }
+        if (campaign != null && campaign.count(from, reply)) {
             if (campaign.ballot == Ballot.PRE_VOTE) {
                 stand(Ballot.VOTE);
             } else {
@@ -324,7 +331,7 @@ public final class Raft {
     private void stand(Ballot ballot) {
         follow(NO_NODE);
         long term = log.term() + 1;
-        Campaign round = new Campaign(term, ballot, members);
+        Campaign round = new Campaign(term, ballot, members, host::isLost);
         campaign = round;
         standAtNanos = host.nanoTime() + electionTimeout();
         if (ballot != Ballot.PRE_VOTE) {
@@ -335,7 +342,7 @@ public final class Raft {
         host.whenDurable(() -> {
             if (campaign == round) {
                 sendToVoters(request);
-                onVoteReply(host.self(), new VoteReply(term, ballot, true, logInDoubt));
+                onVoteReply(host.self(), new VoteReply(term, ballot, true, weight()));
             }
         });
         host.wake();

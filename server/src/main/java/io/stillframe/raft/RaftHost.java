@@ -44,4 +44,7 @@ public interface RaftHost {
 
     /** The leader, this node's role or its {@link Lease} has changed. */
     void onLeadershipChanged();
+
+    /** Whether the member has lost its data for good, so that waiting for its vote could save nothing. */
+    boolean isLost(int member);
 }

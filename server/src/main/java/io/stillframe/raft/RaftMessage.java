@@ -27,14 +27,23 @@ public sealed interface RaftMessage {
 
     record VoteRequest(long term, Ballot ballot, long lastIndex, long lastTerm) implements RaftMessage {}
 
-    /**
-     * A granted pre-vote carries the term asked for; any other reply carries the voter's own.
-     *
-     * @param logInDoubt whether the voter's log may lack entries that it once acknowledged
-     */
-    record VoteReply(long term, Ballot ballot, boolean granted, boolean logInDoubt) implements RaftMessage {
+    /** What a voter's answer is worth. The order is part of the protocol. */
+    enum Weight {
+        SURE,
+        /** The voter's log may lack entries that it once acknowledged. */
+        IN_DOUBT,
+        /** The voter refuses only because its log is further on, but it has no data and so cannot lead. */
+        HOLLOW
+    }
+
+    /** A granted pre-vote carries the term asked for; any other reply carries the voter's own. */
+    record VoteReply(long term, Ballot ballot, boolean granted, Weight weight) implements RaftMessage {
         public VoteReply(long term, Ballot ballot, boolean granted) {
-            this(term, ballot, granted, false);
+            this(term, ballot, granted, Weight.SURE);
+        }
+
+        public VoteReply withWeight(Weight other) {
+            return new VoteReply(term, ballot, granted, other);
         }
     }
 

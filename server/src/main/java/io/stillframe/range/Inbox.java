@@ -4,6 +4,7 @@ import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.raft.Ballots;
 import io.stillframe.raft.Promises;
 import io.stillframe.raft.RaftMessage;
+import io.stillframe.raft.RaftMessage.Weight;
 import io.stillframe.range.peer.PeerFrame;
 import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.range.peer.PeerMessage.ForRaft;
@@ -34,7 +35,7 @@ final class Inbox {
                 case PeerMessage.Heartbeat heartbeat -> node.liveness.onHeartbeat(frame, heartbeat);
                 case PeerMessage.Promise promise -> node.liveness.onPromise(frame.from(), promise);
                 case ForRange forRange -> {
-                    if (node.liveness.isVouchedBy(frame.from())) {
+                    if (node.diskCheck.isVouchedBy(frame.from())) {
                         onRangeMessage(frame.from(), forRange);
                     }
                 }
@@ -50,7 +51,7 @@ final class Inbox {
             case PeerMessage.CopyReply reply -> lifecycle.copySender.onReply(reply);
             case ForRange _ when replica == null -> answerWithoutReplica(from, message);
             case ForRaft raft -> onRaftMessage(from, replica, raft.message());
-            case PeerMessage.Obsolete obsolete -> lifecycle.retireIfObsolete(replica, obsolete.current());
+            case PeerMessage.Obsolete obsolete -> onDescriptor(from, replica, obsolete.current());
             case PeerMessage.SealRequest request -> replica.seal(request.timestamp());
             case PeerMessage.FreezeRequest request -> lifecycle.merges.onFreezeRequest(from, replica, request);
             case PeerMessage.Frozen frozen -> lifecycle.merges.onFrozen(replica, frozen);
@@ -65,8 +66,20 @@ final class Inbox {
                 node.send(from, new PeerMessage.Obsolete(range.id(), range));
             }
         }
-        if (Vouching.update(node, replica) && !mustShed(message)) {
+        if (!Vouching.update(node, replica)) {
+            // The replica may be waiting for a voter that has been replaced. If so, the sender will say so.
+            node.send(from, new PeerMessage.Obsolete(replica.id, replica.descriptor()));
+        } else if (!mustShed(message)) {
             replica.raft.receive(from, message);
+        }
+    }
+
+    private void onDescriptor(int from, Replica replica, RangeDescriptor theirs) {
+        RangeDescriptor ours = replica.descriptor();
+        if (theirs.id() == ours.id() && theirs.generation() < ours.generation()) {
+            node.send(from, new PeerMessage.Obsolete(ours.id(), ours));
+        } else {
+            lifecycle.retireIfObsolete(replica, theirs);
         }
     }
 
@@ -91,7 +104,9 @@ final class Inbox {
             // A member that missed the split which made this range still votes, or the others could lack a majority.
             case ForRaft(long _, RaftMessage.VoteRequest request)
             when tombstone == 0 && node.fullyVouchedFor && node.liveness.mayVote() -> {
-                RaftMessage reply = Ballots.cast(node.wal.log(id), from, request);
+                Weight weight = node.diskInDoubt ? Weight.IN_DOUBT : Weight.SURE;
+                RaftMessage reply =
+                        Ballots.cast(node.wal.log(id), from, request).withWeight(weight);
                 node.scheduler.whenDurable(() -> node.send(from, new ForRaft(id, reply)));
             }
             case PeerMessage.FreezeRequest request

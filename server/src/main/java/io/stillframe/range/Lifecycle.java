@@ -184,6 +184,7 @@ final class Lifecycle implements Replica.Events, Applier.Listener {
 
     /** Deletes the replica if the descriptor, of its own range or of the one that holds its start, outdates it. */
     void retireIfObsolete(Replica replica, RangeDescriptor current) {
+        Vouching.onNewerDescriptor(replica, current);
         if (current.generation() <= replica.shape().generation() || !replica.isQuiet()) {
             return;
         }

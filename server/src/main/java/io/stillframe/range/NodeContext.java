@@ -1,6 +1,7 @@
 package io.stillframe.range;
 
 import io.stillframe.range.peer.ClusterClock;
+import io.stillframe.range.peer.DiskCheck;
 import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.peer.Outbox;
 import io.stillframe.range.peer.PeerMessage;
@@ -8,6 +9,7 @@ import io.stillframe.range.state.RangeStore;
 import io.stillframe.runtime.Loop;
 import io.stillframe.storage.Store;
 import io.stillframe.wal.Wal;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -26,6 +28,7 @@ final class NodeContext {
     final Scheduler scheduler;
     final ReplicaTable replicas = new ReplicaTable();
     final NodeHealth health;
+    final DiskCheck diskCheck;
     final Liveness liveness;
 
     /** Only for tasks given to {@link #onWriter}. */
@@ -34,18 +37,21 @@ final class NodeContext {
     /** Threads for reads of the store that are not a client's. */
     final Executor background;
 
-    /** Whether the data directory is a copy that some replica's peers have yet to vouch for. */
+    /** Whether the disk may be old, and some replica has yet to be vouched for or to catch up. */
     boolean diskInDoubt;
 
     /** Whether every replica has been vouched for, at some time since the node started. */
     boolean fullyVouchedFor;
+
+    /** The silent peers whose data is gone for good. */
+    Set<Integer> lostNodes = Set.of();
 
     /** Takes the messages that this node sends itself, as between the two halves of a merge. */
     Consumer<PeerMessage.ForRange> toSelf = _ -> {};
 
     NodeContext(RangeHostConfig config) {
         this.config = config;
-        this.diskInDoubt = config.directoryMoved();
+        this.diskInDoubt = config.diskInDoubt();
         this.self = config.nodeId();
         this.loop = config.loop();
         this.wal = config.wal();
@@ -53,9 +59,10 @@ final class NodeContext {
         this.random = config.environment().newRandom();
         this.clock = new ClusterClock(loop);
         this.outbox = new Outbox(self, random.nextLong(), config.peers(), wal, clock);
-        this.scheduler = new Scheduler(loop, wal, outbox);
+        this.scheduler = new Scheduler(loop, wal, outbox, config.listener()::onLogDurable);
         this.health = new NodeHealth(config, replicas, scheduler);
-        this.liveness = new Liveness(config.environment(), loop, wal, outbox, clock, health);
+        this.diskCheck = new DiskCheck(wal, outbox, diskInDoubt, config.listener()::onStaleDisk);
+        this.liveness = new Liveness(config.environment(), loop, diskCheck, outbox, clock, health);
         this.rangeStore = new RangeStore(store);
         this.background = config.environment().newWorkers("copy", 2);
     }

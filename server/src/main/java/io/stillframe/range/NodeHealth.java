@@ -55,9 +55,4 @@ final class NodeHealth implements Liveness.Listener {
             }
         }
     }
-
-    @Override
-    public void onStaleDisk(String evidence) {
-        config.listener().onStaleDisk(evidence);
-    }
 }

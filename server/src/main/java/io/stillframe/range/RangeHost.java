@@ -67,6 +67,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
     }
 
     private void begin(RangeStore.Recovered recovered) {
+        node.diskCheck.begin();
         node.clock.observe(node.store.gcThreshold());
         node.scheduler.onEachRound(lifecycle.applier::dispatch);
         node.toSelf = message -> inbox.onRangeMessage(node.self, message);
@@ -92,8 +93,31 @@ public final class RangeHost implements Ranges, AutoCloseable {
         for (Replica replica : node.replicas.all()) {
             members.addAll(replica.raft.members().voters());
             members.addAll(replica.raft.members().learners());
+            if (!replica.vouchedFor) {
+                members.addAll(Vouching.awaited(node, replica));
+            }
         }
         node.liveness.retain(members);
+    }
+
+    public CompletableFuture<Absences> absences() {
+        return CompletableFuture.supplyAsync(() -> new Absences(node.liveness.silentPeers(), awaited()), node.loop);
+    }
+
+    private List<Integer> awaited() {
+        if (!node.diskInDoubt) {
+            return List.of();
+        }
+        return node.replicas.all().stream()
+                .filter(replica -> !replica.vouchedFor)
+                .flatMap(replica -> Vouching.awaited(node, replica).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Names the silent peers whose data is gone for good, so that no replica waits for their word or their vote. */
+    public void setLostNodes(Set<Integer> nodes) {
+        node.loop.execute(() -> node.lostNodes = nodes);
     }
 
     @Override

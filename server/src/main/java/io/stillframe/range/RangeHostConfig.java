@@ -11,8 +11,8 @@ import java.util.concurrent.Executor;
  *
  * @param loop the range loop, on which the log was opened
  * @param writer the store's one writer thread
- * @param directoryMoved whether the data directory is a copy of the one that the node last ran in; if so, every peer
- *     must vouch for it, not only a majority
+ * @param diskInDoubt whether the disk may be older than the one that the node last ran on; if so, every peer must
+ *     vouch for it, not only a majority
  */
 public record RangeHostConfig(
         int nodeId,
@@ -22,7 +22,7 @@ public record RangeHostConfig(
         Wal wal,
         Store store,
         Peers peers,
-        boolean directoryMoved,
+        boolean diskInDoubt,
         RequestLimits limits,
         Listener listener) {
 
@@ -36,6 +36,9 @@ public record RangeHostConfig(
 
         /** The disk is not older than peers remember, and the replicas have begun to vote and answer. */
         void onVouchedFor();
+
+        /** The log is on disk up to the position. Nothing that rests on that has been sent yet. */
+        void onLogDurable(long position);
 
         /** A peer has seen this node further on than its disk is. It must set its data aside and rejoin as new. */
         void onStaleDisk(String evidence);

@@ -63,6 +63,10 @@ final class Replica implements RaftHost {
     long writtenBytes;
     boolean vouchedFor;
 
+    /** A later descriptor than its own, heard of while it waited to be vouched for. */
+    @Nullable
+    RangeDescriptor newerDescriptor;
+
     private final NodeContext node;
     private final Events events;
     private final Waiters waiters;
@@ -349,6 +353,11 @@ final class Replica implements RaftHost {
     @Override
     public boolean wantsToLead() {
         return !node.health.refusesLeases();
+    }
+
+    @Override
+    public boolean isLost(int member) {
+        return node.lostNodes.contains(member);
     }
 
     @Override

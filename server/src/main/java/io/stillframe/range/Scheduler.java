@@ -6,6 +6,7 @@ import io.stillframe.wal.Wal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * Does the work of all replicas in rounds. A round runs after whatever the loop had queued, so under load it gathers
@@ -27,6 +28,7 @@ final class Scheduler {
     private final Loop loop;
     private final Wal wal;
     private final Outbox outbox;
+    private final LongConsumer onLogDurable;
 
     private List<Replica> toFlush = new ArrayList<>();
     private List<Replica> toTick = new ArrayList<>();
@@ -39,10 +41,11 @@ final class Scheduler {
     private int syncsInFlight;
     private boolean stopped;
 
-    Scheduler(Loop loop, Wal wal, Outbox outbox) {
+    Scheduler(Loop loop, Wal wal, Outbox outbox, LongConsumer onLogDurable) {
         this.loop = loop;
         this.wal = wal;
         this.outbox = outbox;
+        this.onLogDurable = onLogDurable;
         this.syncing = new Stopwatch(loop);
         this.flushedNanos = loop.nanoTime();
     }
@@ -145,6 +148,7 @@ final class Scheduler {
         wal.sync(() -> {
             syncing.restartIf(--syncsInFlight > 0);
             if (!stopped) {
+                onLogDurable.accept(wal.durablePosition());
                 tasks.forEach(Runnable::run);
             }
         });

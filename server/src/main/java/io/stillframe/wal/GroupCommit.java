@@ -56,6 +56,11 @@ final class GroupCommit {
         return add(record);
     }
 
+    void addEmptyChange() {
+        changes++;
+        headerWanted = true;
+    }
+
     /** Adds a record of the log's own, and returns its location. */
     long add(LogRecord record) {
         int bytes = record.storedBytes();

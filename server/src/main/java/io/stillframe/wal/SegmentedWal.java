@@ -80,6 +80,11 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     }
 
     @Override
+    public void advancePosition() {
+        commits.addEmptyChange();
+    }
+
+    @Override
     public long witnessed(int node) {
         return witnesses.get(node);
     }

@@ -44,6 +44,9 @@ public interface Wal extends AutoCloseable {
     /** How many changes to range logs are on disk, over the node's whole life. Witness notes do not count. */
     long durablePosition();
 
+    /** Makes the position grow with the next sync, as a change would. */
+    void advancePosition();
+
     /** The highest durable position that a peer is known to have reached, or 0. */
     long witnessed(int node);
 

@@ -127,7 +127,7 @@ class ProtectionTest extends ClusterFixture {
     @Test
     void aJobThatHoldsHistoryOnANearlyFullDiskFailsWithThatReason() {
         JobInfo job = startSlowly();
-        cluster.nodes.getFirst().diskUse = new DiskUse(1L << 40, 3L << 29);
+        cluster.nodes.getFirst().disk.use = new DiskUse(1L << 40, 3L << 29);
 
         assertFails(job, "nearly full");
     }

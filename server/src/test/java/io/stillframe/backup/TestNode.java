@@ -1,48 +1,37 @@
 package io.stillframe.backup;
 
 import io.stillframe.archive.Destination;
-import io.stillframe.meta.DiskUse;
 import io.stillframe.net.Network;
 import io.stillframe.node.Node;
 import io.stillframe.node.NodeConfig;
-import io.stillframe.node.NodeDisk;
 import io.stillframe.range.RequestLimits;
 import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Loop;
-import io.stillframe.sim.SimFolder;
+import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
-import io.stillframe.storage.MemoryDisk;
-import io.stillframe.storage.Store;
-import io.stillframe.wal.Wal;
 import io.stillframe.wal.WalOptions;
-import java.io.IOException;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** A whole node in the simulator, whose worker threads a test can hang. */
-final class TestNode implements NodeDisk, NodeConfig.Listener, Environment {
+final class TestNode implements NodeConfig.Listener, Environment {
     static final String PAGE_THREADS = "export";
     static final String DESTINATION_THREADS = "backup-transfer";
 
-    DiskUse diskUse = new DiskUse(1L << 40, 1L << 39);
+    final SimDisk disk = new SimDisk(new WalOptions(1 << 20, 16 << 10, 64 << 10, 1 << 20));
     Function<String, Destination> destinations;
 
     private final Simulator simulator;
     private final SimMachine machine;
     private final String address;
     private final List<String> join;
-    private final SimFolder log = new SimFolder();
-    private final MemoryDisk data = new MemoryDisk();
-    private final Map<Item, byte[]> items = new EnumMap<>(Item.class);
     private final Set<String> hungThreads = new HashSet<>();
     private final List<Runnable> hungTasks = new ArrayList<>();
     private SimProcess process;
@@ -60,13 +49,21 @@ final class TestNode implements NodeDisk, NodeConfig.Listener, Environment {
     void start() {
         process = machine.start();
         node = Node.start(new NodeConfig(
-                this, this, address, address, join, "", uri -> destinations.apply(uri), RequestLimits.DEFAULT, this));
+                this,
+                disk,
+                address,
+                address,
+                join,
+                "",
+                List.of(),
+                uri -> destinations.apply(uri),
+                RequestLimits.DEFAULT,
+                this));
     }
 
     void cutPower() {
         process.cutPower();
-        data.crash(simulator.random());
-        log.losePower(simulator.random());
+        disk.onProcessEnded(true, simulator.random());
     }
 
     int id() {
@@ -123,39 +120,6 @@ final class TestNode implements NodeDisk, NodeConfig.Listener, Environment {
     @Override
     public void halt(Throwable cause) {
         process.halt(cause);
-    }
-
-    @Override
-    public byte[] read(Item item) {
-        return items.get(item);
-    }
-
-    @Override
-    public void write(Item item, byte[] content) {
-        items.put(item, content);
-    }
-
-    @Override
-    public boolean isCopy() {
-        return false;
-    }
-
-    @Override
-    public void claim() {}
-
-    @Override
-    public Store openStore(Environment environment, Loop timers) {
-        return data.open(environment, timers);
-    }
-
-    @Override
-    public Wal openLog(Environment environment, Loop rangeLoop) throws IOException {
-        return Wal.open(environment, rangeLoop, log.mount(), new WalOptions(1 << 20, 16 << 10, 64 << 10, 1 << 20));
-    }
-
-    @Override
-    public DiskUse use() {
-        return diskUse;
     }
 
     @Override

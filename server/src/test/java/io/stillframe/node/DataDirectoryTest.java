@@ -16,34 +16,72 @@ class DataDirectoryTest {
     @TempDir
     Path folder;
 
+    @TempDir
+    Path memos;
+
     @Test
     void twoNodesCannotShareADirectory() throws IOException {
-        try (DataDirectory _ = DataDirectory.open(folder, 0)) {
-            assertThatThrownBy(() -> DataDirectory.open(folder, 0)).hasMessageContaining("another node is running");
+        try (DataDirectory _ = open(folder)) {
+            assertThatThrownBy(() -> open(folder)).hasMessageContaining("another node is running");
         }
     }
 
     @Test
     void aCopyIsNoticedAndARenameIsNot() throws IOException {
-        try (DataDirectory original = DataDirectory.open(folder.resolve("a"), 0);
-                DataDirectory copy = DataDirectory.open(folder.resolve("b"), 0)) {
-            original.claim();
+        try (DataDirectory original = open(folder.resolve("a"));
+                DataDirectory copy = open(folder.resolve("b"))) {
+            claimAt(original, 5);
             Files.copy(
                     folder.resolve("a/data/owner"), folder.resolve("b/data/owner"), StandardCopyOption.COPY_ATTRIBUTES);
-            assertThat(copy.isCopy()).isTrue();
-            copy.claim();
-            assertThat(copy.isCopy()).isFalse();
+            assertThat(copy.age(5)).isEqualTo(DiskAge.COPIED);
+            claimAt(copy, 5);
+            assertThat(copy.age(5)).isEqualTo(DiskAge.CURRENT);
         }
-        try (DataDirectory renamed = DataDirectory.open(Files.move(folder.resolve("a"), folder.resolve("c")), 0)) {
-            assertThat(renamed.isCopy()).isFalse();
+        try (DataDirectory renamed = open(Files.move(folder.resolve("a"), folder.resolve("c")))) {
+            assertThat(renamed.age(5)).isEqualTo(DiskAge.CURRENT);
+        }
+    }
+
+    @Test
+    void aLogThatWentBackStaysInDoubtHoweverLongItGrows() throws IOException {
+        try (DataDirectory directory = open(folder)) {
+            claimAt(directory, 5);
+
+            assertThat(directory.age(4)).isEqualTo(DiskAge.COPIED);
+            directory.noteLogPosition(9);
+            assertThat(directory.age(9)).isEqualTo(DiskAge.COPIED);
+        }
+    }
+
+    @Test
+    void afterARebootNothingIsKnownUntilTheFilesAreClaimed(@TempDir Path afterReboot) throws IOException {
+        try (DataDirectory directory = open(folder)) {
+            claimAt(directory, 5);
+        }
+        try (DataDirectory directory = DataDirectory.open(folder, afterReboot, 0)) {
+            assertThat(directory.age(5)).isEqualTo(DiskAge.UNKNOWN);
+            directory.noteLogPosition(6);
+            assertThat(directory.age(6)).isEqualTo(DiskAge.UNKNOWN);
+            claimAt(directory, 6);
+            assertThat(directory.age(6)).isEqualTo(DiskAge.CURRENT);
+        }
+    }
+
+    @Test
+    void aMachineWithNowhereToKeepTheMemoStillRuns() throws IOException {
+        try (DataDirectory directory = DataDirectory.open(folder, memos.resolve("missing"), 0)) {
+            claimAt(directory, 5);
+
+            assertThat(directory.age(5)).isEqualTo(DiskAge.UNKNOWN);
         }
     }
 
     @Test
     void settingDataAsideKeepsItAndThePeers() throws IOException {
-        try (DataDirectory directory = DataDirectory.open(folder, 0)) {
+        try (DataDirectory directory = open(folder)) {
             directory.write(NodeDisk.Item.IDENTITY, CONTENT);
             directory.write(NodeDisk.Item.PEERS, CONTENT);
+            claimAt(directory, 5);
             directory.noteDamage("a bad block");
 
             Path aside = directory.setAside();
@@ -51,8 +89,18 @@ class DataDirectoryTest {
             assertThat(directory.setAside()).isNotEqualTo(aside);
             assertThat(aside.resolve("identity.json")).hasBinaryContent(CONTENT);
             assertThat(directory.read(NodeDisk.Item.IDENTITY)).isNull();
+            assertThat(memos).isEmptyDirectory();
             assertThat(directory.notedDamage()).isNull();
             assertThat(directory.read(NodeDisk.Item.PEERS)).isEqualTo(CONTENT);
         }
+    }
+
+    private DataDirectory open(Path path) throws IOException {
+        return DataDirectory.open(path, memos, 0);
+    }
+
+    private static void claimAt(DataDirectory directory, long logPosition) throws IOException {
+        directory.claim();
+        directory.noteLogPosition(logPosition);
     }
 }

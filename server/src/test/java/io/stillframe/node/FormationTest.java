@@ -85,7 +85,7 @@ class FormationTest {
         String clusterId = cluster.status().clusterId();
         TestNode first = cluster.nodes.getFirst();
         first.kill();
-        first.disk = new TestDisk();
+        first.disk = TestNode.emptyDisk();
         first.start();
         cluster.runFor(Duration.ofSeconds(1));
 

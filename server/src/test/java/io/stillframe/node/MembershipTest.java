@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.protocol.Key;
+import io.stillframe.sim.SimDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -111,7 +112,7 @@ class MembershipTest {
 
     private static void wipe(TestNode node) {
         node.kill();
-        node.disk = new TestDisk();
+        node.disk = TestNode.emptyDisk();
         node.start();
     }
 
@@ -120,7 +121,7 @@ class MembershipTest {
         TestCluster cluster = TestCluster.of(3);
         cluster.put("a", "old");
         TestNode restored = cluster.withId(3);
-        TestDisk old = restored.disk.copy();
+        SimDisk old = restored.disk.copy();
         cluster.put("a", "new");
         cluster.runFor(Duration.ofSeconds(2));
 
@@ -150,7 +151,7 @@ class MembershipTest {
     void fullDisksRefuseWritesButNotReadsOrDeletes() {
         TestCluster cluster = TestCluster.of(3);
         cluster.put("a", "1");
-        cluster.nodes.forEach(node -> node.disk.use = TestDisk.FULL);
+        cluster.nodes.forEach(node -> node.disk.use = SimDisk.FULL);
         cluster.runFor(Duration.ofSeconds(5));
 
         cluster.nodes.forEach(TestNode::kill);
@@ -164,7 +165,7 @@ class MembershipTest {
         cluster.result(cluster.client().delete(Key.of("a")));
         assertThat(cluster.status().warnings()).hasSize(3).allMatch(warning -> warning.contains("disk"));
 
-        cluster.nodes.forEach(node -> node.disk.use = TestDisk.ROOMY);
+        cluster.nodes.forEach(node -> node.disk.use = SimDisk.ROOMY);
         cluster.put("a", "3");
         assertThat(cluster.get("a")).isEqualTo("3");
     }
@@ -174,7 +175,7 @@ class MembershipTest {
         TestCluster cluster = TestCluster.of(3);
         List<String> keys = cluster.fill(8);
 
-        cluster.withId(1).disk.use = TestDisk.FULL;
+        cluster.withId(1).disk.use = SimDisk.FULL;
         cluster.runFor(Duration.ofSeconds(5));
 
         assertThat(cluster.ranges()).allMatch(range -> range.leader() > 1);

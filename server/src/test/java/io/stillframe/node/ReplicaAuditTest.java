@@ -74,7 +74,7 @@ class ReplicaAuditTest {
 
     /** Changes one node's store behind its log's back, with good checksums, as bad memory or a bug would. */
     private void corrupt(int node, String value) {
-        Store.Batch batch = cluster.withId(node).disk.store.batch();
+        Store.Batch batch = cluster.withId(node).disk.store().batch();
         batch.put(new Version(Key.of(KEY), batch.latest(Key.of(KEY)).timestamp() + 1, value.getBytes(UTF_8)));
         batch.commit();
     }
@@ -84,7 +84,7 @@ class ReplicaAuditTest {
     }
 
     private String valueOn(int node) {
-        Version version = cluster.withId(node).disk.store.latest(Key.of(KEY));
+        Version version = cluster.withId(node).disk.store().latest(Key.of(KEY));
         return version.isLive() ? new String(version.value(), UTF_8) : "";
     }
 }

@@ -42,7 +42,7 @@ final class SavedCluster implements AutoCloseable {
     SavedCluster(Path folder, long seed) throws IOException {
         cluster = new TestCluster(seed);
         for (int number = 1; number <= 3; number++) {
-            DataDirectory directory = DataDirectory.open(folder.resolve("node-" + number), MEMORY_BYTES);
+            DataDirectory directory = DataDirectory.open(folder.resolve("node-" + number), folder, MEMORY_BYTES);
             directories.add(directory);
             cluster.add("").startOn(directory);
         }

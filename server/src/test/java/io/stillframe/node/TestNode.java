@@ -2,9 +2,11 @@ package io.stillframe.node;
 
 import io.stillframe.archive.MemoryDestination;
 import io.stillframe.range.RequestLimits;
+import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
+import io.stillframe.wal.WalOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,7 +14,8 @@ import java.util.function.Consumer;
 /** One simulated machine, and what its supervisor would do. */
 final class TestNode implements NodeConfig.Listener {
     final String address;
-    TestDisk disk = new TestDisk();
+    SimDisk disk = emptyDisk();
+    List<Integer> lostNodes = List.of();
     Node node;
     String stopReason;
     private final Simulator simulator;
@@ -31,6 +34,10 @@ final class TestNode implements NodeConfig.Listener {
 
     static String addressOf(int number) {
         return "n" + number + ":7400";
+    }
+
+    static SimDisk emptyDisk() {
+        return new SimDisk(new WalOptions(8 << 20, 16 << 10, 256 << 10, 1 << 20));
     }
 
     int id() {
@@ -58,6 +65,7 @@ final class TestNode implements NodeConfig.Listener {
                 address,
                 join,
                 zone,
+                lostNodes,
                 _ -> new MemoryDestination(),
                 RequestLimits.DEFAULT,
                 this));
@@ -75,6 +83,11 @@ final class TestNode implements NodeConfig.Listener {
         process.stall(thread, duration.toNanos());
     }
 
+    void cutPower() {
+        process.cutPower();
+        disk.onProcessEnded(true, simulator.random());
+    }
+
     void freeze(Duration duration) {
         process.pause(duration.toNanos());
     }
@@ -85,7 +98,7 @@ final class TestNode implements NodeConfig.Listener {
         simulator.after(0, () -> {
             if (node == failed) {
                 kill();
-                disk = disk.withDataSetAside();
+                disk = disk.withoutData();
                 start();
             }
         });

@@ -6,6 +6,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
 import java.time.Duration;
@@ -25,7 +26,7 @@ class CollectionTest {
         Request past = new Request.Get(List.of(Key.of("k")), overwritten);
 
         cluster.startChange("k", new RangeChange.AddReplica(4));
-        while (!cluster.descriptor("k").voters().contains(4)) {
+        while (!knowsItselfAsVoter(cluster.node(4))) {
             assertThat(cluster.await(cluster.send(cluster.node(4), past))).isNotInstanceOf(Response.Values.class);
             cluster.run(1);
         }
@@ -33,6 +34,11 @@ class CollectionTest {
         assertThat(cluster.node(4).store.gcThreshold()).isGreaterThan(overwritten);
         assertThat(((Response.Failure) cluster.await(cluster.send(cluster.node(4), past))).code())
                 .isEqualTo(ErrorCode.TOOOLD);
+    }
+
+    private static boolean knowsItselfAsVoter(TestNode node) {
+        Route route = node.ranges.route(Key.of("k"));
+        return route != null && route.range().voters().contains(node.id);
     }
 
     @Test

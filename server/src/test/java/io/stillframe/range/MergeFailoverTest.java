@@ -3,6 +3,8 @@ package io.stillframe.range;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Step;
 import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,17 +26,20 @@ class MergeFailoverTest {
             cluster.node(victim).losePower();
             cluster.cutOff(victim);
 
-            assertThat(cluster.simulator.runUntil(() -> serves(cluster, "a") && serves(cluster, "z"), FAILOVER_MAX))
-                    .as("after a death %d µs into the merge", micros)
-                    .isTrue();
-            cluster.put("a", "v");
-            cluster.put("z", "v");
+            long diedNanos = cluster.simulator.nowNanos();
+            writeThroughRedirects(cluster, "a", diedNanos);
+            writeThroughRedirects(cluster, "z", diedNanos);
         }
     }
 
-    private static boolean serves(TestCluster cluster, String key) {
-        return cluster.holdsLease(cluster.node(1), key)
-                || cluster.holdsLease(cluster.node(2), key)
-                || cluster.holdsLease(cluster.node(3), key);
+    /** A range may still serve at the death and freeze just after it, so only a write shows that it is back. */
+    private static void writeThroughRedirects(TestCluster cluster, String key, long diedNanos) {
+        Response answer;
+        do {
+            answer = cluster.ask(cluster.attempt(Step.put(Key.of(key), new byte[] {1})));
+            assertThat(Duration.ofNanos(cluster.simulator.nowNanos() - diedNanos))
+                    .isLessThanOrEqualTo(FAILOVER_MAX);
+        } while (answer instanceof Response.Redirect);
+        assertThat(answer).isInstanceOf(Response.Written.class);
     }
 }

@@ -39,7 +39,7 @@ final class TestNode implements RangeHostConfig.Listener {
         this.machine = simulator.newMachine("n" + id);
     }
 
-    void start(List<RangeDescriptor> founding, boolean directoryMoved) {
+    void start(List<RangeDescriptor> founding, boolean diskInDoubt) {
         process = machine.start();
         Loop loop = process.newLoop("range");
         writer = process.newWorkers("writer", 1);
@@ -50,7 +50,7 @@ final class TestNode implements RangeHostConfig.Listener {
         try {
             Wal wal = Wal.open(process, loop, logFolder.mount(), WalOptions.DEFAULT);
             ranges = RangeHost.start(new RangeHostConfig(
-                    id, process, loop, this::write, wal, store, peers, directoryMoved, RequestLimits.DEFAULT, this));
+                    id, process, loop, this::write, wal, store, peers, diskInDoubt, RequestLimits.DEFAULT, this));
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
@@ -88,6 +88,9 @@ final class TestNode implements RangeHostConfig.Listener {
 
     @Override
     public void onVouchedFor() {}
+
+    @Override
+    public void onLogDurable(long position) {}
 
     @Override
     public void onStaleDisk(String evidence) {

@@ -6,7 +6,6 @@ import io.stillframe.range.peer.PeerMessage.Heartbeat;
 import io.stillframe.range.peer.PeerMessage.Promise;
 import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Loop;
-import io.stillframe.wal.Wal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,8 +13,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Heartbeats between nodes that share a range. They renew {@link Promises}, tell a restarted node whether its disk is
- * older than its peers remember, and carry the wall clocks from which cluster time is set.
+ * Heartbeats between nodes that share a range. They renew {@link Promises}, feed the {@link DiskCheck}, and carry the wall clocks from which cluster time is set.
  */
 public final class Liveness implements Promises {
     public static final Duration TICK = Duration.ofMillis(50);
@@ -41,35 +39,36 @@ public final class Liveness implements Promises {
 
         /** A promise to or from the peer began or ended, or the peer restarted. */
         void onPeerChanged(int node, boolean restarted);
-
-        void onStaleDisk(String evidence);
     }
 
     private final Environment environment;
     private final Loop loop;
-    private final Wal wal;
+    private final DiskCheck diskCheck;
     private final Outbox outbox;
     private final PeerTable peers;
     private final ClusterClock clock;
     private final Listener listener;
     private final long startNanos;
-    private final long startPosition;
 
     private long lastEpoch;
     private long lastTickNanos;
     private long lastHeartbeatNanos;
-    private boolean stale;
 
-    public Liveness(Environment environment, Loop loop, Wal wal, Outbox outbox, ClusterClock clock, Listener listener) {
+    public Liveness(
+            Environment environment,
+            Loop loop,
+            DiskCheck diskCheck,
+            Outbox outbox,
+            ClusterClock clock,
+            Listener listener) {
         this.environment = environment;
         this.loop = loop;
-        this.wal = wal;
+        this.diskCheck = diskCheck;
         this.outbox = outbox;
         this.peers = outbox.peers;
         this.clock = clock;
         this.listener = listener;
         this.startNanos = loop.nanoTime();
-        this.startPosition = wal.durablePosition();
         this.lastTickNanos = startNanos;
         this.lastHeartbeatNanos = startNanos - HEARTBEAT_NANOS;
         // Counting on from a random number keeps this run's epochs apart from those of earlier runs.
@@ -94,12 +93,15 @@ public final class Liveness implements Promises {
 
     @Override
     public boolean mayVote() {
-        return !stale && (startPosition == 0 || loop.nanoTime() - startNanos > PROMISE_NANOS);
+        return !diskCheck.isStale() && (!diskCheck.hasRunBefore() || loop.nanoTime() - startNanos > PROMISE_NANOS);
     }
 
-    /** Whether the peer has confirmed that this node's disk is not old. Until then its messages are ignored. */
-    public boolean isVouchedBy(int node) {
-        return !stale && peers.get(node).vouched;
+    /** The nodes that share a range with this one and do not answer its heartbeats. */
+    public List<Integer> silentPeers() {
+        return peers.all().stream()
+                .filter(peer -> peer.sharesRanges && heldFrom(peer.id) == NO_EPOCH)
+                .map(peer -> peer.id)
+                .toList();
     }
 
     public boolean refusesLeases(int node) {
@@ -111,6 +113,7 @@ public final class Liveness implements Promises {
         Peer peer = peers.get(node);
         if (!peer.sharesRanges) {
             peer.sharesRanges = true;
+            diskCheck.expectAnswer(peer);
             sendHeartbeat(peer);
         }
     }
@@ -124,7 +127,7 @@ public final class Liveness implements Promises {
     public void onFrame(PeerFrame frame) {
         Peer peer = peers.get(frame.from());
         clock.observe(frame.clock());
-        wal.witness(peer.id, frame.logPosition());
+        diskCheck.onPosition(peer, frame.incarnation(), frame.logPosition());
         peer.confirmedBytes = frame.receivedBytes();
         if (frame.sentBytes() > 0) {
             peer.receivedBytes = frame.sentBytes();
@@ -146,8 +149,8 @@ public final class Liveness implements Promises {
         peer.wallOffsetNanos = heartbeat.wallNanos() - now;
         peer.asksForHeartbeats = heartbeat.sharesRanges();
         peer.refusesLeases = heartbeat.refusesLeases();
-        Promise promise =
-                new Promise(frame.incarnation(), heartbeat.sentNanos(), peer.givenEpoch, wal.witnessed(peer.id));
+        long witnessed = diskCheck.witnessed(peer, frame.incarnation());
+        Promise promise = new Promise(frame.incarnation(), heartbeat.sentNanos(), peer.givenEpoch, witnessed);
         outbox.sendNow(peer.id, Lane.HEARTBEAT, promise);
         if (renewed) {
             followWallClocks(now);
@@ -158,17 +161,13 @@ public final class Liveness implements Promises {
 
     public void onPromise(int from, Promise promise) {
         Peer peer = peers.get(from);
-        if (stale || promise.incarnation() != outbox.incarnation) {
+        if (diskCheck.isStale() || promise.incarnation() != outbox.incarnation) {
             return;
         }
-        // Only the first answer is judged: before it, this run has told the peer nothing of its own position.
-        if (!peer.vouched && promise.witnessed() > startPosition) {
-            stale = true;
-            listener.onStaleDisk("node %d has seen this node's log at position %d, but its disk ends at %d"
-                    .formatted(from, promise.witnessed(), startPosition));
+        diskCheck.onAnswer(peer, promise.witnessed());
+        if (!diskCheck.isVouchedBy(from)) {
             return;
         }
-        peer.vouched = true;
         long until = promise.sentNanos() + PROMISE_NANOS - MARGIN_NANOS;
         if (peer.held.epoch() == NO_EPOCH || until - peer.held.untilNanos() > 0) {
             peer.held = new Peer.Held(promise.epoch(), until);
@@ -217,7 +216,7 @@ public final class Liveness implements Promises {
     }
 
     private void sendHeartbeat(Peer peer) {
-        if (!stale && listener.isHealthy()) {
+        if (!diskCheck.isStale() && listener.isHealthy()) {
             Heartbeat heartbeat = new Heartbeat(
                     loop.nanoTime(), environment.wallNanos(), peer.sharesRanges, listener.refusesLeases());
             outbox.sendNow(peer.id, Lane.HEARTBEAT, heartbeat);

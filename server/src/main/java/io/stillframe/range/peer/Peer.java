@@ -24,6 +24,15 @@ final class Peer {
     /** Whether the peer has confirmed, since this node started, that it never saw more than this disk holds. */
     boolean vouched;
 
+    /** Whether the peer has since written down a later position than the one that this run started at. */
+    boolean follows;
+
+    /** The peer's last run whose position was noted, and what was known before, while that note is not yet durable. */
+    long witnessedIncarnation;
+
+    long witnessedBeforeSync;
+    int witnessSyncs;
+
     boolean sharesRanges;
     boolean asksForHeartbeats;
     boolean refusesLeases;

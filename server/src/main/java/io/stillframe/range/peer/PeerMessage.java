@@ -29,7 +29,7 @@ public sealed interface PeerMessage {
 
     record ForRaft(long rangeId, RaftMessage message) implements ForRange {}
 
-    /** Tells a node that the range goes on without it. */
+    /** Tells a node of the range as the sender knows it, which may have gone on without one of them. */
     record Obsolete(long rangeId, RangeDescriptor current) implements ForRange {}
 
     /** Asks the leader for an entry stamped at or after the timestamp. */

@@ -14,10 +14,12 @@ import io.stillframe.raft.RaftMessage.Resigned;
 import io.stillframe.raft.RaftMessage.TakeOver;
 import io.stillframe.raft.RaftMessage.VoteReply;
 import io.stillframe.raft.RaftMessage.VoteRequest;
+import io.stillframe.raft.RaftMessage.Weight;
 
 /** The binary form of Raft messages. */
 final class RaftCodec {
     private static final Ballot[] BALLOTS = Ballot.values();
+    private static final Weight[] WEIGHTS = Weight.values();
     private static final Entry.Kind[] KINDS = Entry.Kind.values();
 
     private RaftCodec() {}
@@ -46,7 +48,7 @@ final class RaftCodec {
                 out.writeByte(6)
                         .writeByte(reply.ballot().ordinal())
                         .writeBoolean(reply.granted())
-                        .writeBoolean(reply.logInDoubt());
+                        .writeByte(reply.weight().ordinal());
             case TakeOver _ -> out.writeByte(7);
             case LeaderCheck _ -> out.writeByte(8);
             case Resigned _ -> out.writeByte(9);
@@ -62,7 +64,7 @@ final class RaftCodec {
             case 3 -> new Rejected(term, in.readLong(), in.readVarint(), in.readVarint());
             case 4 -> new NeedsCopy(term, in.readLong());
             case 5 -> new VoteRequest(term, in.readEnum(BALLOTS), in.readVarint(), in.readVarint());
-            case 6 -> new VoteReply(term, in.readEnum(BALLOTS), in.readBoolean(), in.readBoolean());
+            case 6 -> new VoteReply(term, in.readEnum(BALLOTS), in.readBoolean(), in.readEnum(WEIGHTS));
             case 7 -> new TakeOver(term);
             case 8 -> new LeaderCheck(term);
             case 9 -> new Resigned(term);

@@ -5,10 +5,12 @@ import io.stillframe.node.NodeConfig;
 import io.stillframe.protocol.Route;
 import io.stillframe.range.Ranges;
 import io.stillframe.runtime.Loop;
+import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs a node, and starts it again whenever it ends. */
@@ -33,7 +35,7 @@ final class Host implements NodeConfig.Listener {
         simulator = world.simulator();
         machine = simulator.newMachine(name);
         address = Shape.address(name);
-        disk = new SimDisk(world);
+        disk = world.newDisk();
         start();
     }
 
@@ -59,6 +61,14 @@ final class Host implements NodeConfig.Listener {
         process.cutPower();
         disk = replacement;
         diskIsOld = old;
+    }
+
+    /** The snapshot takes the disk's place, and the machine stays up. */
+    void rollBackWithoutReboot(SimDisk snapshot) {
+        process.kill();
+        snapshot.keepMemoOf(disk);
+        disk = snapshot;
+        diskIsOld = true;
     }
 
     void stopGracefully() {
@@ -116,7 +126,7 @@ final class Host implements NodeConfig.Listener {
     public void onCannotRun(String reason) {
         if (mayBeRemoved && reason.contains("has been removed")) {
             simulator.count("nodes that heard of their removal");
-            simulator.after(0, () -> replaceDisk(new SimDisk(world), false));
+            simulator.after(0, () -> replaceDisk(world.newDisk(), false));
         } else {
             simulator.fail(machine + " cannot run: " + reason, new IllegalStateException());
         }
@@ -134,6 +144,7 @@ final class Host implements NodeConfig.Listener {
                 address,
                 world.shape().addresses(),
                 "",
+                List.of(),
                 world::destinationAt,
                 world.shape().limits(),
                 this));
@@ -141,7 +152,7 @@ final class Host implements NodeConfig.Listener {
 
     private void onEnded(boolean powerLost) {
         simulator.log(() -> "FAULT " + machine + (powerLost ? " loses power" : " is killed"));
-        disk.onProcessEnded(powerLost);
+        disk.onProcessEnded(powerLost, simulator.random());
         simulator.after(simulator.between(Duration.ofMillis(20), DOWNTIME_MAX), this::startIfDown);
     }
 }

@@ -1,10 +1,10 @@
 package io.stillframe.sim.cluster;
 
 import io.stillframe.meta.Admin;
+import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** Takes one host's data away, in one of several ways. Only once in a run: a second loss could take a majority. */
 final class Losses {
@@ -12,6 +12,7 @@ final class Losses {
         EMPTY_DISK,
         OLD_COPY,
         ROLLBACK_IN_PLACE,
+        ROLLBACK_WITHOUT_REBOOT,
         REMOVAL
     }
 
@@ -23,7 +24,6 @@ final class Losses {
     private final World world;
     private final Simulator simulator;
     private final Terminal terminal;
-    private final List<Host> peers;
     private boolean begun;
     private boolean stopped;
 
@@ -32,7 +32,6 @@ final class Losses {
         this.terminal = terminal;
         simulator = world.simulator();
         unsound = simulator.pick(hosts);
-        peers = hosts.stream().filter(host -> host != unsound).toList();
     }
 
     void stop() {
@@ -46,34 +45,28 @@ final class Losses {
         }
         begun = true;
         Kind kind = simulator.pick(List.of(Kind.values()));
-        SimDisk disk = kind == Kind.OLD_COPY || kind == Kind.ROLLBACK_IN_PLACE
-                ? unsound.disk().copy()
-                : new SimDisk(world);
+        SimDisk disk = switch (kind) {
+            case EMPTY_DISK, REMOVAL -> world.newDisk();
+            case OLD_COPY -> unsound.disk().copy();
+            case ROLLBACK_IN_PLACE, ROLLBACK_WITHOUT_REBOOT -> unsound.disk().snapshot();
+        };
         simulator.after(delayNanos, () -> {
-            switch (kind) {
-                case EMPTY_DISK, OLD_COPY -> swapIn(disk, kind);
-                case ROLLBACK_IN_PLACE -> rollBack(disk);
-                case REMOVAL -> drainAndRemove(unsound.nodeId());
+            if (kind == Kind.REMOVAL) {
+                drainAndRemove(unsound.nodeId());
+            } else if (!stopped) {
+                swapIn(disk, kind);
             }
         });
     }
 
     private void swapIn(SimDisk disk, Kind kind) {
-        if (!stopped) {
-            simulator.log(() -> "FAULT " + kind + " at " + unsound.machine);
-            simulator.count("losses: " + kind);
+        simulator.log(() -> "FAULT " + kind + " at " + unsound.machine);
+        simulator.count("losses: " + kind);
+        if (kind == Kind.ROLLBACK_WITHOUT_REBOOT) {
+            unsound.rollBackWithoutReboot(disk);
+        } else {
             unsound.replaceDisk(disk, kind != Kind.EMPTY_DISK);
         }
-    }
-
-    /** The node cannot tell this from a restart, so it is promised to be noticed only if every peer knows better. */
-    private void rollBack(SimDisk disk) {
-        disk.claim();
-        long position = disk.logPosition();
-        CompletableFuture.allOf(peers.stream()
-                        .map(peer -> peer.disk().remembers(unsound.nodeId(), position))
-                        .toArray(CompletableFuture[]::new))
-                .thenRun(() -> simulator.after(0, () -> swapIn(disk, Kind.ROLLBACK_IN_PLACE)));
     }
 
     private void drainAndRemove(int node) {

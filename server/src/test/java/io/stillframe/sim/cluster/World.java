@@ -1,6 +1,7 @@
 package io.stillframe.sim.cluster;
 
 import io.stillframe.archive.MemoryDestination;
+import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.Simulator;
 import io.stillframe.sim.history.History;
 import io.stillframe.sim.history.Ledger;
@@ -29,5 +30,9 @@ record World(
 
     MemoryDestination destinationAt(String uri) {
         return uri.equals(Schedules.URI) ? scheduleDestination : destination;
+    }
+
+    SimDisk newDisk() {
+        return new SimDisk(shape.log(), store -> WatchedStore.wrap(store, this));
     }
 }

@@ -100,6 +100,11 @@ final class Member implements RaftHost {
     }
 
     @Override
+    public boolean isLost(int member) {
+        return false;
+    }
+
+    @Override
     public boolean hasRoomFor(int node) {
         return !simulator.chance(0.02);
     }

@@ -1,0 +1,63 @@
+# Noticing a disk that was rolled back in place
+
+## The problem
+
+Nodes 1 and 2 commit a write while node 3 is away. Node 2's disk goes back to a volume snapshot, with the same inodes.
+Node 1 is cut off, node 3 returns and vouches for node 2, and the two elect a leader without the write. We found this by
+reasoning, and reproduced it. The first release documented it, and its simulator rolled a disk back only when every peer
+remembered more.
+
+From inside the cluster this cannot be told from "node 1 died, node 2 restarted, node 3 lags": only node 1 knows. So
+any fix either waits for node 1, or finds evidence outside the disk.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Wait for every peer at every start | Safe. But a crashed process could not return while any one peer is down. Reasoned, not built |
+| Wait, but give up after `replication.dead-after` | A long partition would still lose the write. Rejected |
+| A second fsync to another device on every commit | Needs a second device, costs every write, and a snapshot of the whole VM takes both. Reasoned |
+| Peers make their memory durable before counting an acknowledgement | Does not help: node 3 never saw the acknowledgement |
+| A node that was away needs all peers to let it back in | Lets node 2 reboot while node 1 is known to be out. But a healed partition would then need every node up. Reasoned |
+| **Note the position in `/dev/shm`; wait for every peer only when the note is gone** | Chosen |
+
+The note is one store to a mapped page after each fsync, before any answer leaves. A killed process keeps it, no disk
+snapshot has it, and a reboot removes it. What is left to pay is a reboot *while* another replica of the range is down.
+That range then waits, where plain Raft would serve. We chose a wait that an operator can end over a loss nobody sees.
+
+A peer that is gone for good has nothing to tell, so it is not waited for: one that was removed, one at whose address a
+new disk answers, or one named with `--lost-node`. This must work without the metadata group, which may itself be
+waiting. A directory that is *known* to be a copy accepts only the operator's word, because a wiped peer and an old copy
+are two lost disks.
+
+## What went wrong on the way
+
+Once every power cut put logs in doubt, 33 of the first 3,000 seeds made no progress after healing. None lost data. The
+rule for copies, "a majority of sure votes, or everyone's", had never met a whole cluster in doubt. We read five:
+
+- A replica that had thrown its data away had the longest log. It could not stand, and would not vote for a shorter one.
+  It now answers that it stands aside, which counts towards unanimity but not towards the majority.
+- The replacement node had already been given a new id, so it no longer looked empty to a peer with an old list of
+  members. The test is now "a disk that I do not know".
+
+We also guessed that a member which had missed a split was withholding its vote. No seed that we read showed it, but it
+could happen, so such a member now votes in doubt.
+
+Three more holes came from reading the design again, not from a failure:
+
+- **A twin.** A node is moved by copying its directory, and later the original starts again on the old machine, whose
+  note agrees with it. So a start in doubt moves the log's position on by one, and waits until each peer has that on disk.
+- **Overtaking.** An old disk serves the ranges whose peers have answered, its position passes what an absent peer
+  remembers, and after another restart that peer sees nothing wrong. The position at the first start is now written
+  down for each peer until it answers.
+- **A replaced voter.** A replica could wait for ever for a voter that its range no longer has. It now learns the newer
+  membership from whoever sends it messages.
+
+`OldDiskTest` has the stories, and the simulator now rolls disks back at any moment, with and without a reboot.
+
+## Two tests that had been lucky
+
+The extra fsync at a peer's first frame moved the simulated timing by a fraction of a millisecond, and two tests failed on
+a redirect, which clients retry. `MergeFailoverTest` took "holds a lease" just before the freeze for "serves again"; it
+now requires a completed write within the same 2 s. `CollectionTest` read while the replica applied its own promotion; it
+now keeps checking until that replica has applied it.

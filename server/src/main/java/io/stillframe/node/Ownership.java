@@ -1,0 +1,92 @@
+package io.stillframe.node;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells whether a folder holds the very files that a node last ran on, as it left them. The owner file names its own
+ * inode and time of birth, which no copy can have. A {@link PositionMemo} shows up a rollback that keeps both.
+ */
+final class Ownership {
+    private static final Logger LOG = LoggerFactory.getLogger(Ownership.class);
+
+    private final Path owner;
+    private final Path memoFolder;
+    private volatile @Nullable PositionMemo memo;
+
+    Ownership(Path owner, Path memoFolder) {
+        this.owner = owner;
+        this.memoFolder = memoFolder;
+    }
+
+    DiskAge check(long logPosition) throws IOException {
+        memo = null;
+        if (!Files.exists(owner) || !Arrays.equals(Files.readAllBytes(owner), fileIdentity(owner))) {
+            return DiskAge.COPIED;
+        }
+        Path path = memoPath();
+        PositionMemo found = Files.exists(path) ? PositionMemo.open(path) : null;
+        if (found == null || !found.isSet()) {
+            return DiskAge.UNKNOWN;
+        }
+        if (found.position() > logPosition) {
+            // The files must count as a copy until they are claimed again, however long their log grows.
+            forgetMemo();
+            DurableFiles.replace(owner, _ -> new byte[0]);
+            return DiskAge.COPIED;
+        }
+        memo = found;
+        return DiskAge.CURRENT;
+    }
+
+    void claim() throws IOException {
+        forgetMemo();
+        DurableFiles.replace(owner, Ownership::fileIdentity);
+        try {
+            memo = PositionMemo.create(memoPath());
+        } catch (IOException failure) {
+            LOG.warn(
+                    "Cannot write to {}, so after a restart this node will wait for all of its peers: {}",
+                    memoFolder,
+                    failure.toString());
+        }
+    }
+
+    void noteLogPosition(long position) {
+        PositionMemo open = memo;
+        if (open != null) {
+            open.set(position);
+        }
+    }
+
+    void forgetMemo() throws IOException {
+        memo = null;
+        if (Files.exists(owner)) {
+            Files.deleteIfExists(memoPath());
+        }
+    }
+
+    private Path memoPath() throws IOException {
+        return memoFolder.resolve("stillframe-%s-%s-%d"
+                .formatted(
+                        Files.getAttribute(owner, "unix:dev"),
+                        Files.getAttribute(owner, "unix:ino"),
+                        Files.getLastModifiedTime(owner).to(TimeUnit.NANOSECONDS)));
+    }
+
+    private static byte[] fileIdentity(Path file) throws IOException {
+        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+        // Where the file system keeps no time of birth, Java reports the time of the last change in its place.
+        return (Files.getAttribute(file, "unix:ino") + " "
+                        + attributes.creationTime().to(TimeUnit.SECONDS))
+                .getBytes(StandardCharsets.UTF_8);
+    }
+}

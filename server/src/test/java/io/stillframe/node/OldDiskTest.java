@@ -1,0 +1,135 @@
+package io.stillframe.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.sim.SimDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A disk that may have gone back in time never helps to lose a write, and holds a range up only while it must. */
+class OldDiskTest {
+    private static final Duration LONG_ENOUGH = Duration.ofSeconds(8);
+
+    private final TestCluster cluster = TestCluster.of(3);
+    private final TestNode first = cluster.withId(1);
+    private final TestNode second = cluster.withId(2);
+    private final TestNode third = cluster.withId(3);
+
+    @ParameterizedTest(name = "rebooted: {0}")
+    @ValueSource(booleans = {false, true})
+    void aDiskRolledBackInPlaceLosesNothingWhileItsOnlyWitnessIsAway(boolean rebooted) {
+        cluster.put("k", "old");
+        third.kill();
+        cluster.runFor(Duration.ofSeconds(3));
+        SimDisk snapshot = second.disk.snapshot();
+        cluster.put("k", "new");
+        first.kill();
+        second.kill();
+        if (!rebooted) {
+            snapshot.keepMemoOf(second.disk);
+        }
+        second.disk = snapshot;
+
+        second.start();
+        third.start();
+
+        assertThat(isServed("k")).isFalse();
+        first.start();
+        assertThat(cluster.get("k")).isEqualTo("new");
+    }
+
+    @Test
+    void aTwinThatWasLeftOnAnotherMachineLosesNothing() {
+        cluster.put("k", "old");
+        cluster.runFor(Duration.ofSeconds(3));
+        second.kill();
+        SimDisk twin = second.disk;
+        second.disk = twin.copy();
+        second.start();
+        cluster.runFor(Duration.ofSeconds(3));
+        third.kill();
+        cluster.put("k", "new");
+        first.kill();
+        second.kill();
+
+        second.disk = twin;
+        second.start();
+        third.start();
+
+        assertThat(isServed("k")).isFalse();
+        first.start();
+        assertThat(cluster.get("k")).isEqualTo("new");
+    }
+
+    @Test
+    void restartedProcessesNeedOnlyAMajority() {
+        cluster.put("k", "v");
+        cluster.nodes.forEach(TestNode::kill);
+
+        second.start();
+        third.start();
+
+        assertThat(cluster.get("k")).isEqualTo("v");
+    }
+
+    @Test
+    void afterAPowerCutAnEmptyDiskAtTheMissingAddressEndsTheWait() {
+        cutAllPowerAndStartTwo();
+        assertThat(isServed("k")).isFalse();
+
+        first.disk = TestNode.emptyDisk();
+        first.start();
+
+        assertThat(cluster.get("k")).isEqualTo("v");
+        cluster.awaitServing();
+        cluster.awaitAllOn(2, 3, 4);
+    }
+
+    @Test
+    void afterAPowerCutAnOperatorCanNameTheMissingNodeAsLost() {
+        cutAllPowerAndStartTwo();
+
+        for (TestNode node : List.of(second, third)) {
+            node.kill();
+            node.lostNodes = List.of(1);
+            node.start();
+        }
+
+        assertThat(cluster.get("k")).isEqualTo("v");
+    }
+
+    @Test
+    void anEmptyDiskDoesNotEndTheWaitOfAnOldCopy() {
+        cluster.put("k", "old");
+        third.kill();
+        cluster.runFor(Duration.ofSeconds(3));
+        SimDisk copy = second.disk.copy();
+        cluster.put("k", "new");
+        first.kill();
+        second.kill();
+
+        first.disk = TestNode.emptyDisk();
+        second.disk = copy;
+        cluster.nodes.forEach(TestNode::start);
+
+        assertThat(isServed("k")).isFalse();
+    }
+
+    private void cutAllPowerAndStartTwo() {
+        cluster.put("k", "v");
+        cluster.nodes.forEach(TestNode::cutPower);
+        second.start();
+        third.start();
+    }
+
+    private boolean isServed(String key) {
+        CompletableFuture<?> read = cluster.client().get(Key.of(key));
+        cluster.runFor(LONG_ENOUGH);
+        return read.isDone() && !read.isCompletedExceptionally();
+    }
+}

@@ -1,0 +1,145 @@
+package io.stillframe.sim;
+
+import io.stillframe.meta.DiskUse;
+import io.stillframe.node.DiskAge;
+import io.stillframe.node.NodeDisk;
+import io.stillframe.runtime.Environment;
+import io.stillframe.runtime.Loop;
+import io.stillframe.storage.MemoryDisk;
+import io.stillframe.storage.Store;
+import io.stillframe.wal.Wal;
+import io.stillframe.wal.WalOptions;
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** All that one simulated node keeps, and what its machine remembers of that until it loses power. */
+public final class SimDisk implements NodeDisk {
+    public static final DiskUse ROOMY = new DiskUse(1L << 40, 1L << 39);
+    public static final DiskUse FULL = new DiskUse(1L << 40, 1L << 20);
+
+    private static final long NO_MEMO = -1;
+
+    public final SimFolder log;
+    public DiskUse use = ROOMY;
+
+    private final WalOptions logOptions;
+    private final UnaryOperator<Store> wrapStore;
+    private final MemoryDisk data;
+    private final Map<Item, byte[]> items = new EnumMap<>(Item.class);
+    private boolean copy;
+    private boolean keepsMemo;
+    private long memo = NO_MEMO;
+    private @Nullable Store store;
+
+    public SimDisk(WalOptions logOptions) {
+        this(logOptions, UnaryOperator.identity());
+    }
+
+    public SimDisk(WalOptions logOptions, UnaryOperator<Store> wrapStore) {
+        this(logOptions, wrapStore, new SimFolder(), new MemoryDisk());
+    }
+
+    private SimDisk(WalOptions logOptions, UnaryOperator<Store> wrapStore, SimFolder log, MemoryDisk data) {
+        this.logOptions = logOptions;
+        this.wrapStore = wrapStore;
+        this.log = log;
+        this.data = data;
+    }
+
+    /** A copy of the data directory as it is now. */
+    public SimDisk copy() {
+        SimDisk other = snapshot();
+        other.copy = true;
+        return other;
+    }
+
+    /** The very same files as they are now, as a volume snapshot would bring them back after a reboot. */
+    public SimDisk snapshot() {
+        SimDisk other = new SimDisk(logOptions, wrapStore, log.copy(), data.copy());
+        other.items.putAll(items);
+        other.copy = copy;
+        return other;
+    }
+
+    /** Puts this snapshot in another disk's place without a reboot. */
+    public void keepMemoOf(SimDisk replaced) {
+        memo = replaced.memo;
+    }
+
+    /** What is left once the data is set aside. */
+    public SimDisk withoutData() {
+        SimDisk other = new SimDisk(logOptions, wrapStore);
+        other.items.putAll(items);
+        other.items.remove(Item.IDENTITY);
+        return other;
+    }
+
+    /** The store keeps what is unflushed in the process's memory, and the log keeps it in the machine's. */
+    public void onProcessEnded(boolean powerLost, RandomGenerator random) {
+        store = null;
+        data.crash(random);
+        log.cancelPowerCut();
+        if (powerLost) {
+            log.losePower(random);
+            memo = NO_MEMO;
+        }
+    }
+
+    public @Nullable Store store() {
+        return store;
+    }
+
+    @Override
+    public byte @Nullable [] read(Item item) {
+        return items.get(item);
+    }
+
+    @Override
+    public void write(Item item, byte[] content) {
+        items.put(item, content);
+    }
+
+    @Override
+    public DiskAge age(long logPosition) {
+        copy |= memo > logPosition;
+        keepsMemo = !copy && memo != NO_MEMO;
+        if (copy) {
+            return DiskAge.COPIED;
+        }
+        return keepsMemo ? DiskAge.CURRENT : DiskAge.UNKNOWN;
+    }
+
+    @Override
+    public void claim() {
+        copy = false;
+        keepsMemo = true;
+        memo = NO_MEMO;
+    }
+
+    @Override
+    public void noteLogPosition(long position) {
+        if (keepsMemo) {
+            memo = position;
+        }
+    }
+
+    @Override
+    public Store openStore(Environment environment, Loop timers) {
+        store = data.open(environment, timers);
+        return wrapStore.apply(store);
+    }
+
+    @Override
+    public Wal openLog(Environment environment, Loop rangeLoop) throws IOException {
+        return Wal.open(environment, rangeLoop, log.mount(), logOptions);
+    }
+
+    @Override
+    public DiskUse use() {
+        return use;
+    }
+}
