@@ -48,7 +48,7 @@ final class Dispatcher {
     Dispatcher(Loop loop, RpcCaller caller, long sessionId, ClientOptions options, AtomicLong highestSeen) {
         this.highestSeen = highestSeen;
         this.loop = loop;
-        nodes = new Nodes(loop, caller, options.addresses());
+        nodes = new Nodes(loop, caller, options.addresses(), sessionId);
         locator = new Locator(loop, nodes, routes);
         searchPace = new SearchPace(loop);
         session = new Session(sessionId);

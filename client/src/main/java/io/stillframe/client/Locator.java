@@ -9,15 +9,20 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches routes from the directory, one page at a time, for operations whose keys have none. */
+/**
+ * Fetches routes from the directory for operations whose keys have none. It asks in rounds. While rounds succeed and
+ * operations still wait, as when a busy client starts, each round asks for twice as many pages as the last.
+ */
 final class Locator {
     private static final int ROUTES_PER_CALL = 128;
 
     /** Many clients refresh at once when a node fails, so each must cost the directory little. */
     private static final int ROUTES_PER_REFRESH = 4;
 
+    private static final int CALLS_PER_ROUND_MAX = 16;
     private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration PAUSE = Duration.ofMillis(50);
 
@@ -41,13 +46,7 @@ final class Locator {
     /** Asks again about a key whose route seems out of date, unless a question is already under way. */
     void refresh(Key key) {
         if (!busy) {
-            busy = true;
-            boolean wasMissing = routes.find(key) == null;
-            nodes.ask(new Locate(key, wasMissing ? ROUTES_PER_CALL : ROUTES_PER_REFRESH))
-                    .whenComplete((reply, failure) -> {
-                        take(reply, failure);
-                        loop.schedule(wasMissing && routes.find(key) != null ? Duration.ZERO : PAUSE, this::wakeAll);
-                    });
+            ask(List.of(key));
         }
     }
 
@@ -64,21 +63,67 @@ final class Locator {
                 .thenCompose(next -> next.isEmpty() ? CompletableFuture.allOf() : fetchFrom(next));
     }
 
+    private void ask(List<Key> keys) {
+        busy = true;
+        boolean wereMissing = isMissing(keys.getFirst());
+        int limit = wereMissing ? ROUTES_PER_CALL : ROUTES_PER_REFRESH;
+        Futures.all(keys.stream()
+                        .map(key -> nodes.ask(new Locate(key, limit)).whenComplete(this::take))
+                        .toList())
+                .whenComplete((_, failure) -> {
+                    explainWait(failure);
+                    if (wereMissing && keys.stream().noneMatch(this::isMissing)) {
+                        loop.execute(() -> goOn(Math.min(2 * keys.size(), CALLS_PER_ROUND_MAX)));
+                    } else {
+                        loop.schedule(PAUSE, this::startOver);
+                    }
+                });
+    }
+
     private void take(Locate.Reply reply, @Nullable Throwable failure) {
         if (failure == null) {
             nodes.learn(reply.addresses());
             reply.routes().forEach(routes::learn);
         }
+    }
+
+    private void explainWait(@Nullable Throwable failure) {
         String problem = failure == null ? "the cluster has no route for the key" : Futures.messageOf(failure);
-        waiting.stream().filter(operation -> routes.find(operation.key) == null).forEach(o -> o.problem = problem);
+        waiting.stream().filter(operation -> isMissing(operation.key)).forEach(o -> o.problem = problem);
+    }
+
+    /** Asks from the lowest key of equal shares of those that still wait, so that the pages overlap little. */
+    private void goOn(int callsMax) {
+        List<Key> missing = waiting.stream()
+                .map(operation -> operation.key)
+                .filter(this::isMissing)
+                .distinct()
+                .sorted()
+                .toList();
+        int calls = Math.min(callsMax, missing.size());
+        busy = false;
+        if (calls > 0) {
+            ask(IntStream.range(0, calls)
+                    .mapToObj(i -> missing.get(i * missing.size() / calls))
+                    .toList());
+        }
+        wakeAll();
     }
 
     /** The first to find its route still missing is asked about next. Rotating keeps one bad key from always being it. */
+    private void startOver() {
+        busy = false;
+        Collections.rotate(waiting, -1);
+        wakeAll();
+    }
+
     private void wakeAll() {
         List<Operation<?>> woken = waiting;
         waiting = new ArrayList<>();
-        busy = false;
-        Collections.rotate(woken, -1);
         woken.forEach(Operation::wake);
+    }
+
+    private boolean isMissing(Key key) {
+        return routes.find(key) == null;
     }
 }

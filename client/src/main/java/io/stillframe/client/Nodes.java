@@ -34,10 +34,12 @@ final class Nodes {
     private int preferred;
     private int failuresInARow;
 
-    Nodes(Loop loop, RpcCaller caller, List<String> seeds) {
+    /** Clients share a list of seeds, so each begins at a random one, or the first would get everyone's questions. */
+    Nodes(Loop loop, RpcCaller caller, List<String> seeds, long randomNumber) {
         this.loop = loop;
         this.caller = caller;
         this.seeds = seeds;
+        preferred = Math.floorMod(randomNumber, seeds.size());
     }
 
     /** The node's connection, or null while its address is being looked up. */
@@ -68,8 +70,10 @@ final class Nodes {
         int asked = preferred;
         Duration timeout = CALL_TIMEOUT_STEP.multipliedBy(Math.min(failuresInARow + 1, CALL_TIMEOUT_STEPS_MAX));
         return caller.askAny(candidates(), call, timeout).whenComplete((_, failure) -> {
-            failuresInARow = failure == null ? 0 : failuresInARow + 1;
-            if (failure != null && preferred == asked) {
+            if (failure == null) {
+                failuresInARow = 0;
+            } else if (preferred == asked) {
+                failuresInARow++;
                 preferred = (preferred + 1) % (seeds.size() + ids.size());
             }
         });

@@ -25,6 +25,11 @@ final class Locator {
     private static final int ROUTES_MAX = 256;
     private static final int CACHED_MAX = 200_000;
     private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** Whoever asks for a long page has no route at all. An older hint will do, and spares the metadata leader. */
+    private static final long FRESH_PAGE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private static final int PAGE_ROUTES_MIN = 32;
     private static final Duration LEADER_TIMEOUT = Duration.ofMillis(500);
     private static final Duration PEER_TIMEOUT = Duration.ofMillis(300);
     private static final int PEERS_AT_ONCE = 64;
@@ -88,7 +93,8 @@ final class Locator {
             return CompletableFuture.completedFuture(own);
         }
         Cached cached = cache.at(key);
-        if (cached != null && cluster.loop().nanoTime() - cached.atNanos() < FRESH_NANOS) {
+        long freshNanos = limit >= PAGE_ROUTES_MIN ? FRESH_PAGE_NANOS : FRESH_NANOS;
+        if (cached != null && cluster.loop().nanoTime() - cached.atNanos() < freshNanos) {
             return CompletableFuture.completedFuture(cached(key, limit));
         }
         if (!link.hasLeader()) {

@@ -27,9 +27,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Three simulated nodes over one shared store. They keep the protocol's rules, and a test moves the ranges by hand. */
 final class ModelCluster {
@@ -45,6 +47,8 @@ final class ModelCluster {
     Interceptor interceptor = (node, request, reply) -> reply.accept(answer(node, request));
     boolean directoryUp = true;
     long clockOffsetNanos = 1_000_000_000_000L;
+    long directoryDelayNanos;
+    int locateCalls;
     int nowCalls;
 
     private final Simulator simulator;
@@ -176,10 +180,15 @@ final class ModelCluster {
         if (!directoryUp) {
             return Futures.failed(ErrorCode.UNAVAILABLE, "the directory is down");
         }
-        List<Route> found = routes.tailMap(routes.floorKey(call.key())).values().stream()
+        List<Route> found = Stream.iterate(
+                        routes.floorEntry(call.key()), Objects::nonNull, at -> routes.higherEntry(at.getKey()))
+                .map(Map.Entry::getValue)
                 .limit(call.limit())
                 .toList();
-        return completedFuture(new Locate.Reply(found, ADDRESSES));
+        locateCalls++;
+        CompletableFuture<Locate.Reply> reply = new CompletableFuture<>();
+        simulator.after(directoryDelayNanos, () -> reply.complete(new Locate.Reply(found, ADDRESSES)));
+        return reply;
     }
 
     private void start(int id, String address) {
