@@ -75,6 +75,9 @@ class Store:
 
 class Stillframe(Store):
     in_flight = 4096
+    # Replies come in order, so a read is in flight for as long as the writes before it. Four times the commands in
+    # flight then hold about as many writes as the Java client's.
+    pipelines = {"connections": 48, "in_flight": 16384}
 
     @staticmethod
     def install():
@@ -91,7 +94,7 @@ class Stillframe(Store):
         return stillframe(*arguments, *self.address)
 
     def redis_target(self):
-        return {"store": "stillframe_redis", "addr": ",".join(self.addresses(1)), "connections": 192}
+        return {"store": "stillframe_redis", "addr": ",".join(self.addresses(1)), **self.pipelines}
 
     def throttle_backups(self, rate):
         self.command("config", "set", "export.rate", rate)

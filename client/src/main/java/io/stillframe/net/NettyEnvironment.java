@@ -2,8 +2,6 @@ package io.stillframe.net;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Loop;
@@ -38,7 +36,6 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     private final @Nullable Tls tls;
     private final List<EventLoopGroup> loopGroups = new CopyOnWriteArrayList<>();
     private final List<ExecutorService> workerPools = new CopyOnWriteArrayList<>();
-    private final List<Loop> networkLoops = new ArrayList<>();
     private final NettyNetwork network;
 
     /**
@@ -51,7 +48,6 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
         this.onFailure = onFailure;
         this.tls = tls;
         EventLoopGroup group = newLoopGroup("network", networkThreads);
-        group.forEach(loop -> networkLoops.add(new NettyLoop((EventLoop) loop, onFailure)));
         network = new NettyNetwork(group, newWorkers("resolver", RESOLVER_THREADS), tls, onFailure);
     }
 
@@ -133,14 +129,9 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
         return NettyNetwork.bootstrap((NettyLoop) loop);
     }
 
-    /** The loops that serve accepted connections. */
-    public List<Loop> networkLoops() {
-        return List.copyOf(networkLoops);
-    }
-
-    /** The one of {@link #networkLoops()} that serves an accepted channel. */
-    public Loop loopOf(Channel channel) {
-        return networkLoops.get(networkLoops.indexOf(new NettyLoop(channel.eventLoop(), onFailure)));
+    /** Starts loops for serving another protocol, whose load then does not delay the network's own. */
+    public ServerLoops newServerLoops(String name, int threads) {
+        return new ServerLoops(newLoopGroup(name, threads), onFailure);
     }
 
     /** Closes every connection and ends every thread, after the tasks already queued. It waits a few seconds at most. */

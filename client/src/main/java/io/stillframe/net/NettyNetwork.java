@@ -89,9 +89,13 @@ final class NettyNetwork implements Network {
     }
 
     ServerBootstrap serverBootstrap() {
+        return serverBootstrap(serverLoops);
+    }
+
+    static ServerBootstrap serverBootstrap(EventLoopGroup loops) {
         ChannelFactory<ServerChannel> factory = Transport::newServerChannel;
         return new ServerBootstrap()
-                .group(serverLoops)
+                .group(loops)
                 .channelFactory(factory)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true);

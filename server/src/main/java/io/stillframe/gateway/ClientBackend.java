@@ -6,6 +6,7 @@ import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.client.ScanPage;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
@@ -23,15 +24,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cluster, through the Java client.
  *
+ * @param highestSeen shared by both clients
  * @param large the backend for commands of very many keys, unless this is that one
  */
 record ClientBackend(
-        AsyncClient client, Loop loop, @Nullable ClientBackend large) implements Backend {
-    static ClientBackend open(Environment environment, Loop loop, Loop largeLoop, ClientOptions cluster, Self self) {
+        AsyncClient client,
+        Loop loop,
+        LocalReads local,
+        AtomicLong highestSeen,
+        @Nullable ClientBackend large) implements Backend {
+    static ClientBackend open(
+            Environment environment, Loop loop, Loop largeLoop, ClientOptions cluster, Self self, LocalReads local) {
         AtomicLong highestSeen = new AtomicLong();
-        ClientBackend large =
-                new ClientBackend(new AsyncClient(environment, largeLoop, cluster, self, highestSeen), largeLoop, null);
-        return new ClientBackend(new AsyncClient(environment, loop, cluster, self, highestSeen), loop, large);
+        ClientBackend large = new ClientBackend(
+                new AsyncClient(environment, largeLoop, cluster, self, highestSeen),
+                largeLoop,
+                local,
+                highestSeen,
+                null);
+        return new ClientBackend(
+                new AsyncClient(environment, loop, cluster, self, highestSeen), loop, local, highestSeen, large);
     }
 
     @Override
@@ -42,9 +54,15 @@ record ClientBackend(
 
     @Override
     public CompletableFuture<List<Version>> get(List<Key> keys, long asOf) {
-        return keys.size() == 1
-                ? client.getAsOf(keys.getFirst(), asOf).thenApply(List::of)
-                : client.multiGet(keys, asOf);
+        if (keys.size() > 1) {
+            return client.multiGet(keys, asOf);
+        }
+        Version atHand = asOf == Request.LATEST ? local.latestAtHand(keys.getFirst()) : null;
+        if (atHand == null) {
+            return client.getAsOf(keys.getFirst(), asOf).thenApply(List::of);
+        }
+        highestSeen.accumulateAndGet(atHand.timestamp(), Math::max);
+        return CompletableFuture.completedFuture(List.of(atHand));
     }
 
     @Override

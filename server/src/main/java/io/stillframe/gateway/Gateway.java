@@ -11,6 +11,7 @@ import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.net.Addresses;
 import io.stillframe.net.NettyEnvironment;
+import io.stillframe.net.ServerLoops;
 import io.stillframe.net.Tls;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
@@ -24,29 +25,30 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the Redis protocol on a node's network loops. Each loop has one client, which all its connections share. */
+/** Serves the Redis protocol on loops of its own. Each loop has one client, which all its connections share. */
 public final class Gateway implements AutoCloseable {
+    private static final int LOOPS_MAX = 8;
+
     private final GatewayState state;
     private final Map<Loop, Backend> backends = new ConcurrentHashMap<>();
     private final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
     private final Channel listener;
 
     Gateway(
-            NettyEnvironment environment,
+            ServerLoops loops,
             String address,
             @Nullable Tls tls,
             GatewayLimits limits,
             Function<Loop, Backend> newBackend) {
         state = new GatewayState(limits);
-        environment.networkLoops().forEach(loop -> backends.put(loop, newBackend.apply(loop)));
-        ChannelFuture bound = environment
-                .serverBootstrap()
+        loops.all().forEach(loop -> backends.put(loop, newBackend.apply(loop)));
+        ChannelFuture bound = loops.bootstrap()
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        accept(channel, tls, Objects.requireNonNull(backends.get(environment.loopOf(channel))));
+                        accept(channel, tls, Objects.requireNonNull(backends.get(loops.of(channel))));
                     }
                 })
                 .bind(Addresses.resolve(address))
@@ -67,14 +69,20 @@ public final class Gateway implements AutoCloseable {
      * @param self the node, so that nodes of another cluster refuse its requests
      */
     public static Gateway start(
-            NettyEnvironment environment, String address, @Nullable Tls tls, ClientOptions cluster, Self self) {
+            NettyEnvironment environment,
+            String address,
+            @Nullable Tls tls,
+            ClientOptions cluster,
+            Self self,
+            LocalReads atHand) {
+        int loops = Math.clamp(Runtime.getRuntime().availableProcessors() * 2 / 3, 1, LOOPS_MAX);
         Loop largeLoop = environment.newLoop("large-command");
         return new Gateway(
-                environment,
+                environment.newServerLoops("redis", loops),
                 address,
                 tls,
                 GatewayLimits.defaults(),
-                loop -> ClientBackend.open(environment, loop, largeLoop, cluster, self));
+                loop -> ClientBackend.open(environment, loop, largeLoop, cluster, self, atHand));
     }
 
     /** Call it once the node serves. Cold clients that all look up routes at once delay the first requests. */

@@ -47,8 +47,20 @@ sealed interface Operation {
         }
     }
 
+    /** A write that the backend keeps in order with others on its keys, so that they can be in flight together. */
+    sealed interface OrderedWrite extends Operation {
+        Write write();
+
+        Reply replyTo(Response.Written written);
+
+        @Override
+        default CompletableFuture<Reply> run(Backend backend) {
+            return backend.write(write()).thenApply(this::replyTo);
+        }
+    }
+
     /** Steps without conditions, which can join others in a transaction. A failed increment is only its own result. */
-    record Change(List<Step> steps, Function<List<StepResult>, Reply> reply) implements Operation {
+    record Change(List<Step> steps, Function<List<StepResult>, Reply> reply) implements OrderedWrite {
         @Override
         public List<Key> keys() {
             return steps.size() == 1
@@ -57,16 +69,22 @@ sealed interface Operation {
         }
 
         @Override
-        public CompletableFuture<Reply> run(Backend backend) {
-            return backend.write(new Write(List.of(), steps, true)).thenApply(done -> reply.apply(done.results()));
+        public Write write() {
+            return new Write(List.of(), steps, true);
+        }
+
+        @Override
+        public Reply replyTo(Response.Written written) {
+            return reply.apply(written.results());
         }
     }
 
     /** A write that is complete in itself. */
-    record Commit(Write write, Function<Response.Written, Reply> reply) implements Operation {
+    record Commit(Write write, Function<Response.Written, Reply> reply) implements OrderedWrite {
         @Override
         public List<Key> keys() {
-            List<Key> keys = new ArrayList<>();
+            List<Key> keys =
+                    new ArrayList<>(write.conditions().size() + write.steps().size());
             for (Condition condition : write.conditions()) {
                 keys.add(condition.key());
             }
@@ -77,8 +95,8 @@ sealed interface Operation {
         }
 
         @Override
-        public CompletableFuture<Reply> run(Backend backend) {
-            return backend.write(write).thenApply(reply);
+        public Reply replyTo(Response.Written written) {
+            return reply.apply(written);
         }
     }
 

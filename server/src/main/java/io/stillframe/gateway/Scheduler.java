@@ -3,13 +3,11 @@ package io.stillframe.gateway;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Span;
-import io.stillframe.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Each key in use has a lane. Consecutive writes share it, because the backend keeps them in order. Anything else
  * has it alone: of two reads in flight together, the later could see the older value. Reads that queue behind one
  * another are answered by a single read, so a hot key costs a round trip for each run of them and not for each one.
+ * A read that still waits when a write of its key arrives gives up its place, and is answered from just before that
+ * write. So reads and writes in turn on a hot key do not each wait for the one before.
  */
 final class Scheduler {
     /** Each operation is compared with all of them, and each may bring a large page. */
@@ -45,7 +45,8 @@ final class Scheduler {
     }
 
     void submit(Operation operation, Consumer<Reply> onReply) {
-        held.add(new Task(operation.keys().size() > Limits.ORDINARY_KEYS_MAX ? alone(operation) : operation, onReply));
+        Task task = new Task(operation, onReply);
+        held.add(task.keys.size() > Limits.ORDINARY_KEYS_MAX ? new Task(alone(operation), onReply) : task);
         releaseHeld();
         startReady();
     }
@@ -56,18 +57,18 @@ final class Scheduler {
     }
 
     private void releaseHeld() {
-        while (!held.isEmpty() && mayAdmit(held.getFirst().operation)) {
+        while (!held.isEmpty() && mayAdmit(held.getFirst())) {
             admit(held.removeFirst());
         }
     }
 
-    private boolean mayAdmit(Operation operation) {
-        if (operation instanceof Operation.OnSpan wide) {
+    private boolean mayAdmit(Task task) {
+        if (task.operation instanceof Operation.OnSpan wide) {
             Span span = wide.span();
             return spans.size() < SPANS_MAX && spans.stream().noneMatch(span::overlaps) && !hasLaneIn(span);
         }
         return spans.isEmpty()
-                || spans.stream().noneMatch(span -> operation.keys().stream().anyMatch(span::contains));
+                || spans.stream().noneMatch(span -> task.keys.stream().anyMatch(span::contains));
     }
 
     private boolean hasLaneIn(Span span) {
@@ -78,16 +79,21 @@ final class Scheduler {
     }
 
     private void admit(Task task) {
-        List<Key> keys = task.operation.keys();
-        if (task.canShareRead() && joinWaitingRead(keys.getFirst(), task)) {
-            return;
-        }
+        List<Key> keys = task.keys;
         if (task.operation instanceof Operation.OnSpan wide) {
             spans.add(wide.span());
         }
         for (Key key : keys) {
             Lane lane = lanes.computeIfAbsent(key, Lane::new);
-            if (lane.waiting.peekLast() != task) {
+            Task last = lane.waiting.peekLast();
+            if (last != null && last.canShareRead() && task.canShareRead()) {
+                last.addSharer(task);
+                return;
+            }
+            if (last != null && last.canShareRead() && last.grantedLanes == 0 && task.canPassRead()) {
+                task.pass(lane.waiting.removeLast());
+            }
+            if (last != task) {
                 lane.waiting.add(task);
                 task.lanes.add(lane);
             }
@@ -96,16 +102,6 @@ final class Scheduler {
             ready.add(task);
         }
         task.lanes.forEach(this::grantNext);
-    }
-
-    private boolean joinWaitingRead(Key key, Task task) {
-        Lane lane = lanes.get(key);
-        Task last = lane == null ? null : lane.waiting.peekLast();
-        if (last == null || !last.canShareRead()) {
-            return false;
-        }
-        last.addSharer(task);
-        return true;
     }
 
     /** A task stays first in its lanes until it starts, so a later write cannot reach the backend before it. */
@@ -141,11 +137,10 @@ final class Scheduler {
             lane.runningWrites = task.isOrderedWrite();
             grantNext(lane);
         }
-        Futures.attempt(() -> task.run(backend))
-                .whenComplete((reply, failure) -> finish(task, failure == null ? reply : Reply.failure(failure)));
+        task.run(backend, () -> finish(task));
     }
 
-    private void finish(Task task, Reply reply) {
+    private void finish(Task task) {
         for (Lane lane : task.lanes) {
             lane.running--;
             if (lane.running == 0 && lane.waiting.isEmpty()) {
@@ -157,74 +152,7 @@ final class Scheduler {
         if (task.operation instanceof Operation.OnSpan wide) {
             spans.remove(wide.span());
         }
-        task.deliver(reply);
         releaseHeld();
         startReady();
-    }
-
-    private static final class Lane {
-        final Key key;
-        final ArrayDeque<Task> waiting = new ArrayDeque<>(1);
-        boolean granted;
-        int running;
-        boolean runningWrites;
-
-        Lane(Key key) {
-            this.key = key;
-        }
-    }
-
-    private static final class Task {
-        final Operation operation;
-        final Consumer<Reply> onReply;
-        final List<Lane> lanes = new ArrayList<>(1);
-        int grantedLanes;
-
-        /** Later reads of the same key that take their answer from this one. */
-        private @Nullable List<Task> sharers;
-
-        /** What a sharer made of the shared read, unless that failed. */
-        private @Nullable Reply sharedReply;
-
-        Task(Operation operation, Consumer<Reply> onReply) {
-            this.operation = operation;
-            this.onReply = onReply;
-        }
-
-        boolean isOrderedWrite() {
-            return operation instanceof Operation.Change || operation instanceof Operation.Commit;
-        }
-
-        boolean canShareRead() {
-            return operation instanceof Operation.Read read && read.isNewestOfOneKey();
-        }
-
-        void addSharer(Task task) {
-            if (sharers == null) {
-                sharers = new ArrayList<>();
-            }
-            sharers.add(task);
-        }
-
-        CompletableFuture<Reply> run(Backend backend) {
-            List<Task> others = sharers;
-            if (others == null || !(operation instanceof Operation.Read read)) {
-                return operation.run(backend);
-            }
-            return backend.get(read.keys(), read.asOf()).thenApply(versions -> {
-                for (Task other : others) {
-                    other.sharedReply =
-                            ((Operation.Read) other.operation).reply().apply(versions);
-                }
-                return read.reply().apply(versions);
-            });
-        }
-
-        void deliver(Reply reply) {
-            onReply.accept(reply);
-            if (sharers != null) {
-                sharers.forEach(other -> other.onReply.accept(other.sharedReply == null ? reply : other.sharedReply));
-            }
-        }
     }
 }

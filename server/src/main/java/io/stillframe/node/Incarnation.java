@@ -7,6 +7,9 @@ import io.stillframe.gateway.Gateway;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.net.NettyEnvironment;
 import io.stillframe.net.Tls;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
+import io.stillframe.range.Ranges;
 import io.stillframe.range.RequestLimits;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,6 +18,7 @@ import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,8 +61,8 @@ final class Incarnation {
             console.listen(endpoints.listen(NodeOptions.HTTP_PORT_OFFSET), node::describe);
             closers.push(console::close);
             ClientOptions self = ClientOptions.of(endpoints.advertised());
-            Gateway gateway =
-                    Gateway.start(environment, endpoints.listen(NodeOptions.RESP_PORT_OFFSET), tls, self, node);
+            Gateway gateway = Gateway.start(
+                    environment, endpoints.listen(NodeOptions.RESP_PORT_OFFSET), tls, self, node, this::latestAtHand);
             closers.push(gateway::close);
             node.serving().thenRun(gateway::warmUp);
         } catch (RuntimeException failure) {
@@ -69,6 +73,11 @@ final class Incarnation {
 
     Node node() {
         return node;
+    }
+
+    private @Nullable Version latestAtHand(Key key) {
+        Ranges ranges = node.ranges();
+        return ranges == null ? null : ranges.latestAtHand(key);
     }
 
     void handOver() {

@@ -8,6 +8,7 @@ import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
 import io.stillframe.raft.Leadership;
 import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.peer.PeerCodec;
@@ -123,6 +124,11 @@ public final class RangeHost implements Ranges, AutoCloseable {
     @Override
     public void serve(Request request, Consumer<Response> reply) {
         requests.serve(request, reply);
+    }
+
+    @Override
+    public @Nullable Version latestAtHand(Key key) {
+        return requests.reads.latestAtHand(key);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -18,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 public interface Ranges {
     /** Answers a client's request exactly once. Writes from one thread are ordered as they were made. */
     void serve(Request request, Consumer<Response> reply);
+
+    /** The key's newest version, as a request would get it, or null unless this node can tell at once. */
+    @Nullable
+    Version latestAtHand(Key key);
 
     /** Takes a frame that a peer gave to its {@link Peers#send}. */
     void receive(byte[] frame);

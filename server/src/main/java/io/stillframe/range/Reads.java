@@ -81,6 +81,25 @@ final class Reads {
         return true;
     }
 
+    /** Any thread. See {@link Ranges#latestAtHand}. */
+    @Nullable
+    Version latestAtHand(Key key) {
+        Replica replica = node.replicas.floor(key);
+        if (replica == null) {
+            return null;
+        }
+        ReplicaView view = replica.view();
+        if (!view.serves(key) || view.shape().fences().hide(key, Request.LATEST)) {
+            return null;
+        }
+        Version cached = node.store.cachedLatest(key);
+        if (cached == null || replica.view().shape() != view.shape()) {
+            return null;
+        }
+        replica.load.add(key);
+        return cached;
+    }
+
     private void get(Replica replica, ReplicaView view, Span span, Request.Get get, Consumer<Response> reply) {
         replica.load.add(get.routingKey());
         if (get.keys().size() > Limits.ORDINARY_KEYS_MAX) {

@@ -23,7 +23,7 @@ final class Requests {
     private static final byte[] NO_COMMAND = new byte[0];
 
     private final NodeContext node;
-    private final Reads reads;
+    final Reads reads;
     private final Budget writes;
     private final Budget loads;
     private final Budget waitingReads;

@@ -13,6 +13,7 @@ import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.runtime.Futures;
@@ -53,6 +54,35 @@ class SchedulerTest {
         HeldBackend held = new HeldBackend();
         new Pipeline(held).send("GET a", "GET b", "INCR c", "INCR c", "INCR c");
         assertThat(held.calls).hasSize(5);
+    }
+
+    @Test
+    void readsBetweenWritesOfOneKeyDoNotHoldTheWritesUp() {
+        HeldBackend held = new HeldBackend();
+        Pipeline pipeline = new Pipeline(held);
+        pipeline.send("INCR a", "GET a", "GET a", "INCR a", "GET a", "INCR a");
+        assertThat(held.calls).hasSize(3);
+
+        Random random = new Random(0);
+        while (!held.calls.isEmpty()) {
+            held.finishAny(random);
+        }
+        assertThat(pipeline.replies).containsExactly(":1", "$1\r\n1", "$1\r\n1", ":2", "$1\r\n2", ":3");
+    }
+
+    @Test
+    void readThatAFailedWritePassedIsSafeToRetry() {
+        CompletableFuture<Response.Written> outcome = new CompletableFuture<>();
+        Pipeline pipeline = new Pipeline(new MemoryBackend() {
+            @Override
+            public synchronized CompletableFuture<Response.Written> write(Write write) {
+                return outcome;
+            }
+        });
+        pipeline.send("SET a 1", "GET a", "SET a 2");
+        outcome.completeExceptionally(new StillframeException(ErrorCode.UNKNOWN, "why"));
+
+        assertThat(pipeline.replies).containsExactly("-UNKNOWN why", "-UNAVAILABLE why", "-UNKNOWN why");
     }
 
     @Test
@@ -121,7 +151,7 @@ class SchedulerTest {
             String other = "{g}" + random.nextInt(4);
             String script = switch (random.nextInt(12)) {
                 case 0, 1, 2 -> "GET " + key;
-                case 3 -> "SET " + key + " " + i;
+                case 3 -> "SET " + key + " " + i + (random.nextBoolean() ? " NX" : "");
                 case 4, 5 -> "INCR " + key;
                 case 6 -> "MGET " + key + " " + other;
                 case 7 -> "MSET " + key + " " + i + " " + other + " " + -i;

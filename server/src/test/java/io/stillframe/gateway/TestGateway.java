@@ -11,7 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 /** A gateway on a free port, in front of the given backend. */
 final class TestGateway implements AutoCloseable {
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
-    private final NettyEnvironment environment = new NettyEnvironment(2, null, failures::add);
+    private final NettyEnvironment environment = new NettyEnvironment(1, null, failures::add);
     final Gateway gateway;
 
     TestGateway() {
@@ -19,7 +19,7 @@ final class TestGateway implements AutoCloseable {
     }
 
     TestGateway(Backend backend, GatewayLimits limits, Tls tls) {
-        gateway = new Gateway(environment, "127.0.0.1:0", tls, limits, _ -> backend);
+        gateway = new Gateway(environment.newServerLoops("redis", 2), "127.0.0.1:0", tls, limits, _ -> backend);
     }
 
     RawClient connect() throws IOException {

@@ -1,0 +1,114 @@
+package io.stillframe.gateway;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Version;
+import io.stillframe.runtime.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An operation on its way through the {@link Scheduler}, with the reads that take their answers through it. */
+final class Task {
+    final Operation operation;
+    final List<Key> keys;
+    final List<Lane> lanes = new ArrayList<>(1);
+    int grantedLanes;
+
+    private final Consumer<Reply> onReply;
+
+    /** The next of the reads of the same key that share this read's answer. */
+    private @Nullable Task sharer;
+
+    /** A read that came before this write. */
+    private @Nullable Task passed;
+
+    Task(Operation operation, Consumer<Reply> onReply) {
+        this.operation = operation;
+        this.keys = operation.keys();
+        this.onReply = onReply;
+    }
+
+    boolean isOrderedWrite() {
+        return operation instanceof Operation.OrderedWrite;
+    }
+
+    boolean canShareRead() {
+        return operation instanceof Operation.Read read && read.isNewestOfOneKey();
+    }
+
+    /** Only a write that gets a timestamp whatever the key holds. A failed increment in SF.TXN gets none. */
+    boolean canPassRead() {
+        return keys.size() == 1
+                && operation instanceof Operation.OrderedWrite ordered
+                && (ordered.write().continueOnError() || ordered.write().steps().getFirst() instanceof Step.Set);
+    }
+
+    void addSharer(Task read) {
+        read.sharer = sharer;
+        sharer = read;
+    }
+
+    void pass(Task read) {
+        passed = read;
+    }
+
+    /** Calls back once this and the reads that depend on it have been answered. */
+    void run(Backend backend, Runnable whenDone) {
+        if (canShareRead()) {
+            read(backend, Request.LATEST, whenDone);
+        } else if (passed != null && operation instanceof Operation.OrderedWrite write) {
+            writeAndReadBefore(backend, write, passed, whenDone);
+        } else {
+            Futures.attempt(() -> operation.run(backend)).whenComplete((reply, failure) -> {
+                onReply.accept(failure == null ? reply : Reply.failure(failure));
+                whenDone.run();
+            });
+        }
+    }
+
+    /** The instant before the write is after the read arrived, and after the connection's earlier writes of the key. */
+    private void writeAndReadBefore(Backend backend, Operation.OrderedWrite write, Task read, Runnable whenDone) {
+        Futures.attempt(() -> backend.write(write.write())).whenComplete((written, failure) -> {
+            if (failure == null) {
+                onReply.accept(write.replyTo(written));
+                read.read(backend, written.timestamp() - 1, whenDone);
+            } else {
+                read.failReads(failure);
+                onReply.accept(Reply.failure(failure));
+                whenDone.run();
+            }
+        });
+    }
+
+    private void read(Backend backend, long asOf, Runnable whenDone) {
+        Futures.attempt(() -> backend.get(keys, asOf)).whenComplete((versions, failure) -> {
+            if (failure == null) {
+                answerReads(versions);
+            } else {
+                failReads(failure);
+            }
+            whenDone.run();
+        });
+    }
+
+    private void answerReads(List<Version> versions) {
+        for (Task read = this; read != null; read = read.sharer) {
+            read.onReply.accept(((Operation.Read) read.operation).reply().apply(versions));
+        }
+    }
+
+    /** A read of the newest value is always safe to retry, whatever became of a write that it depended on. */
+    private void failReads(Throwable failure) {
+        Reply reply = switch (Futures.codeOf(failure)) {
+            case OVERLOADED -> Reply.failure(failure);
+            default -> new Reply.Failure(ErrorCode.UNAVAILABLE + " " + Futures.messageOf(failure));
+        };
+        for (Task read = this; read != null; read = read.sharer) {
+            read.onReply.accept(reply);
+        }
+    }
+}
