@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class Agent implements Cluster, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
 
+    private static final Duration INTRODUCTION_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration TICK = Duration.ofMillis(50);
 
     /** In a larger cluster the metadata leader finds "now" for all, or every node would connect to every other. */
@@ -84,6 +85,11 @@ public final class Agent implements Cluster, AutoCloseable {
         started.ended().thenRun(() -> leader = leader == started ? null : leader);
         link.found(nodeId(), lease.term());
         calls.nudgeAll();
+    }
+
+    /** Tells a peer where this node is. Without a metadata leader, one that has never heard of it could not answer. */
+    public void introduceTo(int node) {
+        call(node, new Internal.Introduce(config.self()), INTRODUCTION_TIMEOUT);
     }
 
     /** Completes when the metadata leader first answers this node. */
@@ -206,6 +212,10 @@ public final class Agent implements Cluster, AutoCloseable {
             roster.hint(nudge.leader());
             link.found(nudge.leader().id(), nudge.term());
             return reporter.reportNow().thenApply(_ -> new Call.Ok());
+        });
+        handle(Internal.Introduce.class, Role.NODE, call -> {
+            roster.hint(call.member());
+            return CompletableFuture.completedFuture(new Call.Ok());
         });
         handle(
                 Internal.ChangeRange.class,

@@ -31,6 +31,9 @@ final class Internal {
     /** Tells a node that the leader has news. It answers once it has reported, and so heard the news. */
     record Nudge(Member leader, long term) implements Call<Call.Ok> {}
 
+    /** Gives the address of a member that may have joined while the receiver was away. */
+    record Introduce(Member member) implements Call<Call.Ok> {}
+
     /**
      * A node's sign of life.
      *

@@ -18,6 +18,8 @@ final class Members {
     /** A node that has just come back is still catching up, and may be about to go again. */
     private static final long SETTLE_NANOS = Duration.ofSeconds(2).toNanos();
 
+    private static final long LEASE_DOUBLING_NANOS = Duration.ofSeconds(2).toNanos();
+
     private final Rows rows;
     private final Loop loop;
     private final Table<Member> table;
@@ -26,7 +28,7 @@ final class Members {
     private final Map<Integer, Heard> heard = new HashMap<>();
     private final long termStartNanos;
 
-    private record Heard(long lastNanos, long liveSinceNanos, Internal.NodeFigures figures) {}
+    private record Heard(long lastNanos, long readySinceNanos, Internal.NodeFigures figures) {}
 
     Members(Rows rows, Loop loop) {
         this.rows = rows;
@@ -85,8 +87,9 @@ final class Members {
             settleAt(new Member(known.id(), known.token(), report.address(), report.zone(), state, 0));
         }
         Heard last = heard.get(known.id());
-        long liveSinceNanos = last != null && isLive(known.id()) ? last.liveSinceNanos() : loop.nanoTime();
-        heard.put(known.id(), new Heard(loop.nanoTime(), liveSinceNanos, report.figures()));
+        boolean wasReady = last != null && isLive(known.id()) && last.figures().takesLeases();
+        long readySinceNanos = wasReady ? last.readySinceNanos() : loop.nanoTime();
+        heard.put(known.id(), new Heard(loop.nanoTime(), readySinceNanos, report.figures()));
     }
 
     void setState(int id, NodeStatus.State state) {
@@ -117,14 +120,19 @@ final class Members {
                 || silentNanos(id) > deadAfter.toNanos()
                 || figures.disk().full();
         boolean willing = !leaving && figures.takesLeases();
-        boolean settled = last != null && loop.nanoTime() - last.liveSinceNanos() > SETTLE_NANOS;
         return new Topology.Node(
                 id,
                 member.zone(),
                 isLive(id),
                 leaving,
                 willing && !figures.disk().nearlyFull(),
-                willing && settled);
+                willing && last != null ? leasesMax(loop.nanoTime() - last.readySinceNanos()) : 0);
+    }
+
+    /** A process that has just started runs cold code, so it is given one lease at first, and then twice as many. */
+    private static long leasesMax(long readyNanos) {
+        long doublings = Math.floorDiv(readyNanos - SETTLE_NANOS, LEASE_DOUBLING_NANOS);
+        return doublings < 0 ? 0 : 1L << Math.min(doublings, Integer.SIZE);
     }
 
     /** Saves a member at its address. One address has one node, so whichever had it before is gone. */

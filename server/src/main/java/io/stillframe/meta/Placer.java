@@ -55,7 +55,11 @@ final class Placer {
     private long lastBusyNanos;
     private int balanceHolds;
 
-    private record Running(Move move, CompletableFuture<Void> done) {}
+    private record Running(Move move, CompletableFuture<Void> done) {
+        void end(String reason) {
+            done.completeExceptionally(new StillframeException(ErrorCode.ERR, reason));
+        }
+    }
 
     /** A rest always holds off balancing; a complete one also holds off splits and repairs. */
     private record Rest(long untilNanos, boolean complete) {}
@@ -111,9 +115,7 @@ final class Placer {
     private void standAside(long rangeId) {
         Running current = running.get(rangeId);
         if (current != null) {
-            current.done()
-                    .completeExceptionally(
-                            new StillframeException(ErrorCode.ERR, "another command has taken over range " + rangeId));
+            current.end("another command has taken over range " + rangeId);
         }
         rest(rangeId, REST_AFTER_OPERATOR, false);
     }
@@ -126,12 +128,9 @@ final class Placer {
                 now.get(Setting.RANGE_MERGE_AFTER),
                 now.get(Setting.BALANCE) && balanceHolds == 0);
         Round round = planner.round(members.topology(now.get(Setting.DEAD_AFTER)), policy, loop.nanoTime());
-        running.forEach((id, move) -> {
-            RangeState state = directory.get(id);
-            if (state != null) {
-                round.expect(state, move.move());
-            }
-        });
+        for (long id : List.copyOf(running.keySet())) {
+            review(id, round);
+        }
         resting.values().removeIf(rest -> rest.untilNanos() - loop.nanoTime() < 0);
         consider(directory.metaGroup(), round);
         for (int i = 0; i < NEWS_PER_ROUND && !news.isEmpty(); i++) {
@@ -141,6 +140,20 @@ final class Placer {
                 directory.from(sweepAt).stream().limit(Math.max(1, sweepCount)).toList();
         sweepAt = swept.isEmpty() ? Key.EMPTY : swept.getLast().span().end();
         swept.forEach(state -> consider(state, round));
+    }
+
+    /** Counts on a running move, or ends it so that a better one can be planned. */
+    private void review(long rangeId, Round round) {
+        Running current = running.get(rangeId);
+        RangeState state = directory.get(rangeId);
+        if (current == null || state == null) {
+            return;
+        }
+        if (round.isOutdated(state, current.move())) {
+            current.end("range " + rangeId + " was moving to a node that is now leaving");
+        } else {
+            round.expect(state, current.move());
+        }
     }
 
     private void consider(@Nullable RangeState state, Round round) {

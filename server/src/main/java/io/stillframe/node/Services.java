@@ -32,7 +32,7 @@ final class Services implements AgentConfig.Host {
     private final AsyncClient client;
     private final BackupService backups;
     private final ReplicaAudit audit;
-    private final LostPeers lostPeers;
+    private final SilentPeers silentPeers;
     private final FrontDoor frontDoor;
     private boolean checkingDisk;
 
@@ -73,7 +73,7 @@ final class Services implements AgentConfig.Host {
         client = new AsyncClient(environment, loop, ClientOptions.of(config.address()), self);
         backups = BackupService.start(environment, agent, ranges, client::send, config.destinations());
         audit = new ReplicaAudit(environment, agent, ranges);
-        lostPeers = new LostPeers(config, loop, caller, replicas);
+        silentPeers = new SilentPeers(config, loop, caller, replicas, agent::introduceTo);
         frontDoor = new FrontDoor(
                 identity.nodeId(), ranges, loop, backups.writeLatencyNanos().andThen(onWriteNanos));
         server.onPeerFrame(ranges::receive).onRequest(frontDoor::serve);
@@ -94,7 +94,7 @@ final class Services implements AgentConfig.Host {
         agent.close();
         backups.close();
         audit.close();
-        lostPeers.close();
+        silentPeers.close();
         client.close();
     }
 

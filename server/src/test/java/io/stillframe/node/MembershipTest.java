@@ -48,6 +48,50 @@ class MembershipTest {
     }
 
     @Test
+    void aNodeThatIsBackGetsItsLeasesAFewAtATime() {
+        TestCluster cluster = TestCluster.of(3);
+        cluster.fill(60);
+        TestNode restarted = cluster.withId(3);
+        cluster.result(restarted.node.handOver());
+        restarted.kill();
+        cluster.runFor(Duration.ofSeconds(15));
+
+        restarted.start();
+
+        cluster.eventually("its first lease", () -> leasesOf(cluster, 3) > 0);
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(leasesOf(cluster, 3)).isLessThanOrEqualTo(2);
+        cluster.eventually("its share", () -> leasesOf(cluster, 3) >= 15);
+    }
+
+    private static long leasesOf(TestCluster cluster, int node) {
+        return cluster.ranges().stream().filter(range -> range.leader() == node).count();
+    }
+
+    @Test
+    void aDrainEndsAMoveThatLeadsToTheDrainingNodes() {
+        TestCluster cluster = TestCluster.of(7);
+        cluster.fill(20);
+        cluster.runFor(Duration.ofSeconds(60));
+        List<Admin.RangeInfo> ranges = cluster.ranges();
+        int right = 1;
+        while (ranges.get(right - 1).replicas().contains(ranges.get(right).leader())) {
+            right++;
+        }
+        List<Integer> leaving = ranges.get(right - 1).replicas();
+        TestNode operator = cluster.withId(cluster.status().metaLeader());
+
+        cluster.send(operator, new Admin.MergeRanges(Key.of("k%03d".formatted(right - 1))));
+        leaving.forEach(node -> cluster.send(operator, new Admin.DrainNode(node, false)));
+
+        cluster.eventually(
+                "the drains' end",
+                () -> cluster.ranges().stream()
+                        .flatMap(range -> range.replicas().stream())
+                        .noneMatch(leaving::contains));
+    }
+
+    @Test
     void aDrainThatCouldNotFinishIsRefused() {
         TestCluster cluster = TestCluster.of(3);
         assertThatThrownBy(() -> cluster.call(new Admin.DrainNode(1, false))).hasMessageContaining("add a node");

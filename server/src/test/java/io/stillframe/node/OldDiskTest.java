@@ -2,6 +2,7 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import io.stillframe.sim.SimDisk;
 import java.time.Duration;
@@ -118,6 +119,36 @@ class OldDiskTest {
         cluster.nodes.forEach(TestNode::start);
 
         assertThat(isServed("k")).isFalse();
+    }
+
+    @Test
+    void afterAPowerCutAVoterIsAnsweredByOneThatHasNeverHeardOfIt() {
+        cluster.add("").start();
+        cluster.awaitServing();
+        cluster.fill(12);
+        cluster.runFor(Duration.ofSeconds(30));
+        second.kill();
+        cluster.add("").start();
+        cluster.awaitServing();
+        cluster.call(new Admin.DrainNode(4, false));
+        cluster.eventually(
+                "the drain's end",
+                () -> cluster.ranges().stream()
+                        .noneMatch(range -> range.replicas().contains(4)));
+        String key = cluster.ranges().stream()
+                .filter(range -> range.replicas().equals(List.of(1, 2, 5))
+                        && !range.start().equals(Key.EMPTY))
+                .findFirst()
+                .orElseThrow()
+                .start()
+                .toString();
+        List<TestNode> voters = List.of(first, second, cluster.withId(5));
+        cluster.nodes.forEach(TestNode::cutPower);
+
+        // Without node 3 the metadata group waits, and cannot tell node 2 of node 5.
+        voters.forEach(TestNode::start);
+
+        assertThat(cluster.get(key)).isEqualTo(key);
     }
 
     private void cutAllPowerAndStartTwo() {

@@ -79,6 +79,24 @@ public final class Round {
         return policy.balance() && !resting ? balance(state) : null;
     }
 
+    /**
+     * Whether a move under way leads to nodes that have since begun to leave, while better ones can be had. It might
+     * never end, since they take no lease.
+     */
+    public boolean isOutdated(RangeState state, Move move) {
+        long leaving = switch (move) {
+            case Move.Relocate(List<Integer> voters, boolean _) -> countLeaving(voters);
+            case Move.MergeLeft(List<Integer> voters) -> countLeaving(voters);
+            case Move.MoveLease _, Move.Split _ -> 0;
+        };
+        List<Integer> better = leaving == 0 ? null : repairs.votersFor(state);
+        return better != null && countLeaving(better) < leaving;
+    }
+
+    private long countLeaving(List<Integer> nodes) {
+        return nodes.stream().filter(id -> topology.node(id).leaving()).count();
+    }
+
     /** Counts a move as done, so that the next decisions do not all pick the same idle node. */
     public void expect(RangeState state, Move move) {
         long load = state.figures().load();
@@ -197,7 +215,7 @@ public final class Round {
             double gain = leases.gain(
                     List.of(state.leader()), List.of(voter), state.figures().load(), false);
             if (gain > bestGain
-                    && topology.node(voter).takesLeases()
+                    && leases.count(voter) < topology.node(voter).leasesMax()
                     && !state.figures().lagging().contains(voter)) {
                 best = new Move.MoveLease(voter);
                 bestGain = gain;

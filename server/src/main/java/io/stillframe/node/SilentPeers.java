@@ -9,15 +9,16 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells the replicas which silent peers have lost their data for good, so that none waits for their word. It needs no
- * metadata leader, since that group may be among those that wait.
+ * Looks into silent peers. One may never have heard of this node, and is told of it. One may have lost its data for
+ * good, and then the replicas stop waiting for its word. Neither needs a metadata leader, since that group may be among those that wait.
  */
-final class LostPeers {
-    private static final Logger LOG = LoggerFactory.getLogger(LostPeers.class);
+final class SilentPeers {
+    private static final Logger LOG = LoggerFactory.getLogger(SilentPeers.class);
 
     private static final Duration PAUSE = Duration.ofMillis(500);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
@@ -27,14 +28,16 @@ final class LostPeers {
     private final Loop loop;
     private final RpcCaller caller;
     private final Replicas replicas;
+    private final IntConsumer introduceTo;
     private int roundsWaited;
     private boolean closed;
 
-    LostPeers(NodeConfig config, Loop loop, RpcCaller caller, Replicas replicas) {
+    SilentPeers(NodeConfig config, Loop loop, RpcCaller caller, Replicas replicas, IntConsumer introduceTo) {
         this.config = config;
         this.loop = loop;
         this.caller = caller;
         this.replicas = replicas;
+        this.introduceTo = introduceTo;
         look();
     }
 
@@ -54,6 +57,7 @@ final class LostPeers {
 
     private CompletableFuture<Set<Integer>> findLost(Absences absences) {
         warnIfWaiting(absences.awaited());
+        absences.silent().forEach(introduceTo::accept);
         Set<Integer> lost = new TreeSet<>(absences.silent());
         lost.retainAll(config.lostNodes());
         // A copy may well be a second lost disk, and then the range is better left down than served with a gap.
