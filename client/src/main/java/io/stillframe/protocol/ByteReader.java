@@ -86,6 +86,13 @@ public final class ByteReader {
         return readBoolean() ? readBytes() : null;
     }
 
+    /** All that is left, not copied. */
+    public ByteBuffer readRest() {
+        ByteBuffer rest = buffer.slice();
+        buffer.position(buffer.limit());
+        return rest;
+    }
+
     public String readString() {
         return new String(readBytes(), StandardCharsets.UTF_8);
     }

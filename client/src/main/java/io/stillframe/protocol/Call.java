@@ -1,5 +1,7 @@
 package io.stillframe.protocol;
 
+import java.nio.ByteBuffer;
+
 /**
  * A control request: a record, sent as JSON under its simple class name, whose reply is a record of type {@code R}.
  *
@@ -8,4 +10,11 @@ package io.stillframe.protocol;
 public interface Call<R> {
     /** The reply of a call that has nothing to say. */
     record Ok() {}
+
+    /** A call with bytes that travel after its JSON, as they are. Its record must keep them out of the JSON. */
+    interface WithCargo<R> extends Call<R> {
+        ByteBuffer cargo();
+
+        Call<R> withCargo(ByteBuffer cargo);
+    }
 }

@@ -13,7 +13,7 @@ enum FrameKind {
     REQUEST,
     /** An id, the node's clock and a response. A call that fails is answered this way too. */
     RESPONSE,
-    /** An id, a call's name and its JSON. */
+    /** An id, a call's name, its JSON and any cargo. */
     CALL,
     /** An id, the node's clock and the JSON of a call's reply. */
     REPLY;

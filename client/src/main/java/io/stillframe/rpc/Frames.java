@@ -8,6 +8,7 @@ import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.StillframeException;
+import java.nio.ByteBuffer;
 
 /** Builds the frames that {@link FrameKind} lists. */
 final class Frames {
@@ -38,12 +39,19 @@ final class Frames {
     }
 
     static byte[] call(long id, Call<?> call) {
-        return FrameKind.CALL
+        byte[] head = FrameKind.CALL
                 .start(HEADER_BYTES)
                 .writeVarint(id)
                 .writeString(call.getClass().getSimpleName())
                 .writeBytes(Json.toBytes(call))
                 .toBytes();
+        if (call instanceof Call.WithCargo<?> laden) {
+            return ByteBuffer.allocate(head.length + laden.cargo().remaining())
+                    .put(head)
+                    .put(laden.cargo().duplicate())
+                    .array();
+        }
+        return head;
     }
 
     static byte[] reply(long id, long clock, Object reply) {

@@ -11,12 +11,14 @@ import io.stillframe.protocol.Response;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.ByteBudget;
 import io.stillframe.runtime.Environment;
+import java.nio.ByteBuffer;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,9 @@ public final class RpcServer implements AutoCloseable {
     /** Apart from the requests' budget, so that an overloaded cluster can still be run. */
     final ByteBudget callBudget = new ByteBudget(CALL_BYTES_IN_FLIGHT_MAX);
 
+    /** For calls with cargo, which must not crowd out the others. */
+    final ByteBudget cargoBudget = new ByteBudget(CALL_BYTES_IN_FLIGHT_MAX);
+
     /** Decodes large requests, and encodes their answers. */
     final Executor largeRequests;
 
@@ -45,7 +50,8 @@ public final class RpcServer implements AutoCloseable {
     private volatile Consumer<byte[]> peerHandler = _ -> {};
     private volatile @Nullable AutoCloseable listener;
 
-    private record CallHandler(Class<?> type, Role least, Function<byte[], CompletableFuture<?>> answer) {}
+    private record CallHandler(
+            Class<?> type, Role least, BiFunction<byte[], ByteBuffer, CompletableFuture<?>> answer) {}
 
     public RpcServer(Environment environment, Self self) {
         this.network = environment.network();
@@ -68,7 +74,10 @@ public final class RpcServer implements AutoCloseable {
     /** A {@link StillframeException} from the handler, thrown or in its future, reaches the caller as it is. */
     public <R, C extends Call<R>> RpcServer onCall(
             Class<C> type, Role least, Function<C, CompletableFuture<R>> handler) {
-        CallHandler added = new CallHandler(type, least, json -> handler.apply(Json.fromBytes(json, type)));
+        CallHandler added = new CallHandler(type, least, (json, cargo) -> {
+            C call = Json.fromBytes(json, type);
+            return handler.apply(call instanceof Call.WithCargo<?> laden ? type.cast(laden.withCargo(cargo)) : call);
+        });
         callHandlers.merge(type.getSimpleName(), added, (old, _) -> {
             if (old.type != type) {
                 throw new IllegalArgumentException(type + " has the same name on the wire as " + old.type);
@@ -108,7 +117,7 @@ public final class RpcServer implements AutoCloseable {
         peerHandler.accept(peerFrame);
     }
 
-    CompletableFuture<?> answer(Role caller, String name, byte[] json) {
+    CompletableFuture<?> answer(Role caller, String name, byte[] json, ByteBuffer cargo) {
         CallHandler handler = callHandlers.get(name);
         if (handler == null) {
             throw new StillframeException(
@@ -116,7 +125,7 @@ public final class RpcServer implements AutoCloseable {
                     "the node does not serve " + name + ": it is starting, or of an older version");
         }
         requireRole(caller, handler.least);
-        return handler.answer.apply(json);
+        return handler.answer.apply(json, cargo);
     }
 
     static void requireRole(Role caller, Role least) {

@@ -14,6 +14,7 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Validation;
 import io.stillframe.runtime.ByteBudget;
 import io.stillframe.runtime.Futures;
+import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -102,7 +103,7 @@ final class ServerConnection implements Network.Receiver {
                     onRequest(id, Codec.readRequest(in), cost, Runnable::run);
                 }
             }
-            case CALL -> onCall(in.readVarint(), in.readString(), in.readBytes(), cost);
+            case CALL -> onCall(in.readVarint(), in.readString(), in.readBytes(), in.readRest(), cost);
             default -> throw ByteReader.malformed("a frame is neither a request nor a call");
         }
     }
@@ -145,15 +146,16 @@ final class ServerConnection implements Network.Receiver {
                 }));
     }
 
-    private void onCall(long id, String name, byte[] json, int cost) {
-        if (!admit(server.callBudget, cost)) {
+    private void onCall(long id, String name, byte[] json, ByteBuffer cargo, int cost) {
+        ByteBudget shared = cargo.hasRemaining() ? server.cargoBudget : server.callBudget;
+        if (!admit(shared, cost)) {
             respondOrClose(id, OVERLOADED);
             return;
         }
-        Futures.attempt(() -> server.answer(connection.peerRole(), name, json)
+        Futures.attempt(() -> server.answer(connection.peerRole(), name, json, cargo)
                         .thenApply(reply -> Frames.reply(id, server.self.now(), reply)))
                 .whenComplete((frame, failure) -> {
-                    release(server.callBudget, cost);
+                    release(shared, cost);
                     if (failure != null) {
                         fail(id, name, Futures.unwrap(failure));
                     } else if (!connection.send(frame)) {

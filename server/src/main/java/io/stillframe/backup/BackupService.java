@@ -29,6 +29,7 @@ import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 
@@ -50,7 +51,8 @@ public final class BackupService implements AutoCloseable {
             Cluster cluster,
             Ranges ranges,
             Function<Request, CompletableFuture<Response>> sender,
-            Function<String, Destination> destinations) {
+            Function<String, Destination> destinations,
+            BooleanSupplier diskIsFull) {
         Loop loop = cluster.loop();
         Archives transfers = new Archives(
                 new Blocking(loop, environment.newBackgroundWorkers("backup-transfer", TRANSFER_THREADS)),
@@ -63,7 +65,8 @@ public final class BackupService implements AutoCloseable {
                 ranges.sealedData(),
                 limits(cluster.settings()));
         exporter = new Exporter(ranges.sealedData(), admission, transfers, environment.newRandom());
-        loader = new Loader(transfers, sender);
+        loader = new Loader(cluster, ranges.parcelPost(), environment.newRandom(), transfers, sender);
+        loader.acceptParcels(diskIsFull);
         work = new WorkHost(cluster, this::newWorker);
         DestinationCheck.serve(cluster, transfers);
         cluster.whenLeading(leader -> {
@@ -83,13 +86,15 @@ public final class BackupService implements AutoCloseable {
             Cluster cluster,
             Ranges ranges,
             Function<Request, CompletableFuture<Response>> sender,
-            Function<String, Destination> destinations) {
+            Function<String, Destination> destinations,
+            BooleanSupplier diskIsFull) {
         BackupService service = new BackupService(
                 environment,
                 cluster,
                 ranges,
                 request -> Futures.on(cluster.loop(), sender.apply(request)),
-                destinations);
+                destinations,
+                diskIsFull);
         cluster.watchSettings(service::configure);
         cluster.reportExports(() -> new NodeStatus.Exports(
                 service.admission.running(), service.exporter.queued(), service.admission.scannedBytes()));

@@ -71,7 +71,13 @@ final class Services implements AgentConfig.Host {
                 replicas.store(),
                 this));
         client = new AsyncClient(environment, loop, ClientOptions.of(config.address()), self);
-        backups = BackupService.start(environment, agent, ranges, client::send, config.destinations());
+        backups = BackupService.start(
+                environment,
+                agent,
+                ranges,
+                client::send,
+                config.destinations(),
+                () -> diskUse().full());
         audit = new ReplicaAudit(environment, agent, ranges);
         silentPeers = new SilentPeers(config, loop, caller, replicas, agent::introduceTo);
         frontDoor = new FrontDoor(

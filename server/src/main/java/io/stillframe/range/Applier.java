@@ -25,22 +25,26 @@ final class Applier {
 
     private static final long FALLEN_BEHIND_NANOS = Duration.ofSeconds(3).toNanos();
 
-    /** Hears of results, and of a merge that this node cannot apply. */
+    /** Hears of results, and of an entry that this node cannot apply. */
     interface Listener {
         void onApplied(Replica replica, ApplyTask task, Applied result);
 
         void onMergeImpossible(Replica left);
+
+        void onParcelMissing(Replica replica);
     }
 
     private final NodeContext node;
+    private final Parcels parcels;
     private final Listener listener;
     private final Deque<Replica> ready = new ArrayDeque<>();
     private final Stopwatch backlog;
     private final Executor largeWrites;
     private int batchesInFlight;
 
-    Applier(NodeContext node, Listener listener) {
+    Applier(NodeContext node, Parcels parcels, Listener listener) {
         this.node = node;
+        this.parcels = parcels;
         this.listener = listener;
         this.backlog = new Stopwatch(node.loop);
         this.largeWrites = node.config.environment().newWorkers("large-write", 1);
@@ -118,6 +122,9 @@ final class Applier {
             applyLargeWrite(replica, first);
             return null;
         }
+        if (Command.Ingest.isIn(first) && !claimParcel(replica, (Command.Ingest) Command.decode(first.payload()))) {
+            return null;
+        }
         int count = 1;
         while (!goesAlone(first) && count < entries.size() && !goesAlone(entries.get(count))) {
             count++;
@@ -140,6 +147,20 @@ final class Applier {
                 handToWriter(List.of(replica), List.of(new ApplyTask(replica.state(), List.of(entry), null, large)));
             }
         });
+    }
+
+    /** Whether the entry can be applied now. Only an idle replica's shape tells whether it needs its file. */
+    private boolean claimParcel(Replica replica, Command.Ingest ingest) {
+        if (replica.appliedIndex() != replica.dispatchedIndex) {
+            node.loop.schedule(Duration.ofMillis(1), () -> enqueue(replica));
+            return false;
+        }
+        if (ingest.fits(replica.shape()) && !parcels.take(ingest.parcel())) {
+            listener.onParcelMissing(replica);
+            return false;
+        }
+        replica.writtenBytes += ingest.parcel().rowBytes();
+        return true;
     }
 
     /** The right half's state, once it is frozen and idle. After a restart it may first have entries to replay. */
@@ -170,7 +191,7 @@ final class Applier {
 
     /** A change to the range does, so that the loop hears of each one. */
     private static boolean goesAlone(Entry entry) {
-        return changesRange(entry) || LargeWrite.isIn(entry);
+        return changesRange(entry) || LargeWrite.isIn(entry) || Command.Ingest.isIn(entry);
     }
 
     private static boolean changesRange(Entry entry) {

@@ -25,6 +25,7 @@ final class Lifecycle implements Replica.Events, Applier.Listener {
 
     final Applier applier;
     final Flusher flusher;
+    final Parcels parcels;
     final CopySender copySender;
     final EarlyProbes earlyProbes;
     final Merges merges;
@@ -34,8 +35,9 @@ final class Lifecycle implements Replica.Events, Applier.Listener {
 
     Lifecycle(NodeContext node) {
         this.node = node;
-        this.applier = new Applier(node, this);
         this.flusher = new Flusher(node);
+        this.parcels = new Parcels(node, flusher);
+        this.applier = new Applier(node, parcels, this);
         this.copySender = new CopySender(node);
         this.earlyProbes = new EarlyProbes(node.loop);
         this.merges = new Merges(node);
@@ -151,6 +153,12 @@ final class Lifecycle implements Replica.Events, Applier.Listener {
     public void onMergeImpossible(Replica left) {
         LOG.warn("Range {} lacks the range that it merged with here, and will be copied again", left.id);
         askForCopy(left);
+    }
+
+    @Override
+    public void onParcelMissing(Replica replica) {
+        LOG.warn("Range {} lacks a file of restored rows here, and will be copied again", replica.id);
+        askForCopy(replica);
     }
 
     /** Throws a replica's data away once the writer has finished with it. */

@@ -75,6 +75,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
         lifecycle.recover(recovered);
         timers.add(node.loop.repeat(Liveness.TICK, this::tick));
         timers.add(node.loop.repeat(Flusher.TICK, lifecycle.flusher::tick));
+        timers.add(node.loop.repeat(Parcels.TICK, lifecycle.parcels::tick));
         // What peers have reported of their logs reaches the disk with the next sync, so an idle node needs one too.
         timers.add(node.loop.repeat(WITNESS_SYNC, () -> node.scheduler.whenDurable(() -> {})));
         timers.add(node.loop.repeat(PEER_REVIEW, this::reviewPeers));
@@ -241,6 +242,11 @@ public final class RangeHost implements Ranges, AutoCloseable {
     @Override
     public SealedData sealedData() {
         return sealedData;
+    }
+
+    @Override
+    public ParcelPost parcelPost() {
+        return lifecycle.parcels;
     }
 
     /** Stops all replicas, on the loop. Tasks already given to the writer and other workers still run. */

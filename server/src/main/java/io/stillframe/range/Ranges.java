@@ -69,6 +69,8 @@ public interface Ranges {
 
     SealedData sealedData();
 
+    ParcelPost parcelPost();
+
     /** The result of {@link #leaseTime()}. Adjacent spans are joined. */
     record LeaseTime(long timestamp, List<Span> spans) {}
 }

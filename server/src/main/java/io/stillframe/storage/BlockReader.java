@@ -38,7 +38,16 @@ final class BlockReader {
         segment.verify(fetched, start, length, index.checksum(block));
         rows = withRoom(rows, index.rowBytes(block));
         LZ4.decompress(fetched, start, length, rows, 0);
+        if (index.isUnstamped()) {
+            stamp(index.rowBytes(block));
+        }
         return rows;
+    }
+
+    private void stamp(int rowBytes) {
+        for (int at = 0; at < rowBytes; at += Row.bytes(rows, at)) {
+            Row.stamp(rows, at, segment.newest());
+        }
     }
 
     private static byte[] withRoom(byte[] array, int length) {

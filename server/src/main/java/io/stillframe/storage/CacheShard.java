@@ -1,13 +1,12 @@
 package io.stillframe.storage;
 
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,12 +125,12 @@ final class CacheShard {
 
     /** Visits every entry, since they have no order to find the spans by. */
     @SuppressWarnings("NonAtomicVolatileUpdate") // Under the lock.
-    void forget(List<Span> spans) {
+    void forget(Predicate<Key> isOutdated) {
         long stamp = lock.writeLock();
         try {
             changes.incrementAndGet();
             for (int slot = 0; slot < index.length; slot++) {
-                if (position(slot) >= oldest && isWithinAny(slot, spans)) {
+                if (position(slot) >= oldest && isOutdated.test(keyIn(slot))) {
                     index[slot] = 0;
                 }
             }
@@ -140,11 +139,10 @@ final class CacheShard {
         }
     }
 
-    private boolean isWithinAny(int slot, List<Span> spans) {
+    private Key keyIn(int slot) {
         int offset = offset(position(slot));
         int keyStart = offset + HEADER_BYTES;
-        Key key = Key.of(Arrays.copyOfRange(ring, keyStart, keyStart + fields.getInt(offset)));
-        return spans.stream().anyMatch(span -> span.contains(key));
+        return Key.of(Arrays.copyOfRange(ring, keyStart, keyStart + fields.getInt(offset)));
     }
 
     private void renew(int slot, Version version, long hash, long readStamp) {

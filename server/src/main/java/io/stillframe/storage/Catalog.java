@@ -3,6 +3,7 @@ package io.stillframe.storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The list of runs, and every change to what is stored. A change goes to the engine in one write, with the system rows
  * and base rows that belong with it, after its segments are durable. So whichever write a crash goes back to, the store
- * is whole, and a file that it does not list is garbage. Whoever holds the lock of {@link Maintenance} owns this.
+ * is whole, and a file that it does not list is garbage, or a parcel. Whoever holds the lock of {@link Maintenance} owns this.
  */
 final class Catalog {
     private final Engine engine;
@@ -19,6 +20,7 @@ final class Catalog {
     private final GcThreshold threshold;
     private final SegmentUse use = new SegmentUse();
     private final Bytes fileBuffer = new Bytes();
+    private final Map<Long, Long> unlistedParcels = new TreeMap<>();
     private Stored stored;
     private long nextRunId;
     private long nextSegmentId;
@@ -32,14 +34,30 @@ final class Catalog {
         Map<Long, Long> files = segments.folder().list();
         runs.forEach(run -> run.slices().forEach(use::add));
         nextRunId = runs.stream().mapToLong(Run::id).max().orElse(0) + 1;
-        nextSegmentId = files.keySet().stream().mapToLong(id -> id).max().orElse(0) + 1;
+        nextSegmentId = files.keySet().stream()
+                        .filter(id -> !Parcel.isId(id))
+                        .mapToLong(id -> id)
+                        .max()
+                        .orElse(0)
+                + 1;
         use.segments().forEach(segment -> checkLength(segment, files.remove(segment.id())));
-        files.keySet().forEach(segments.folder()::delete);
+        files.forEach((id, length) -> {
+            if (Parcel.isId(id)) {
+                unlistedParcels.put(id, length);
+            } else {
+                segments.folder().delete(id);
+            }
+        });
         stored = new Stored(runs, engine.snapshot());
     }
 
     Stored stored() {
         return stored;
+    }
+
+    /** The length of each, as they were found at the start. */
+    Map<Long, Long> unlistedParcels() {
+        return unlistedParcels;
     }
 
     SegmentUse use() {
@@ -86,6 +104,17 @@ final class Catalog {
             if (runs.stream().noneMatch(run -> run.id() == id)) {
                 runs.add(index, Run.of(id, origin, List.of()));
             }
+        }
+
+        /** Adds a run that is newer than all the others. */
+        void addRun(Run.Origin origin, List<Slice> slices) {
+            long id = newRunId();
+            ensureRun(id, origin, runs.size());
+            replace(id, Stretch.ALL, slices);
+        }
+
+        void removeFromAll(Stretch stretch) {
+            List.copyOf(runs).forEach(run -> remove(run.id(), stretch));
         }
 
         void remove(long runId, Stretch stretch) {

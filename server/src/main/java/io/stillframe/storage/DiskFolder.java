@@ -48,16 +48,21 @@ final class DiskFolder implements SegmentFolder {
     }
 
     @Override
-    public void write(long id, byte[] bytes, int length) {
+    public void write(long id, int offset, ByteBuffer part, boolean last) {
+        StandardOpenOption mode = offset == 0 ? StandardOpenOption.CREATE_NEW : StandardOpenOption.APPEND;
         attempt(() -> {
-            try (FileChannel file =
-                    FileChannel.open(pathOf(id), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-                for (int done = 0; done < length; ) {
-                    done += file.write(ByteBuffer.wrap(bytes, done, Math.min(length - done, BYTES_PER_SYNC)));
-                    file.force(false);
+            try (FileChannel file = FileChannel.open(pathOf(id), mode, StandardOpenOption.WRITE)) {
+                for (int done = 0; done < part.remaining(); ) {
+                    int length = Math.min(part.remaining() - done, BYTES_PER_SYNC - (offset + done) % BYTES_PER_SYNC);
+                    done += file.write(part.slice(part.position() + done, length));
+                    if ((offset + done) % BYTES_PER_SYNC == 0 || (last && done == part.remaining())) {
+                        file.force(false);
+                    }
                 }
             }
-            sync(directory);
+            if (last) {
+                sync(directory);
+            }
         });
     }
 
@@ -83,7 +88,7 @@ final class DiskFolder implements SegmentFolder {
     public Map<Long, Long> list() {
         Map<Long, Long> lengths = new TreeMap<>();
         attempt(() -> {
-            try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[0-9]".repeat(12) + SUFFIX)) {
+            try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[0-9]".repeat(12) + "*" + SUFFIX)) {
                 for (Path file : files) {
                     lengths.put(Long.parseLong(file.getFileName().toString().replace(SUFFIX, "")), Files.size(file));
                 }

@@ -4,7 +4,7 @@ import io.stillframe.protocol.Span;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Turns a frozen memory table into a run, and applies the clears and system rows that came with it. */
+/** Turns a frozen memory table into a run, and applies the parcels, clears and system rows that came with it. */
 final class Drain {
     private final Catalog catalog;
     private final LatestCache cache;
@@ -16,17 +16,20 @@ final class Drain {
 
     /** Also brings the cache up to date, which is safe while the table still stands in front of it. */
     Catalog.Edit prepare(Recent table) {
-        cache.forget(table.clearedSpans());
+        if (table.changesSpans()) {
+            cache.forget(table::changesSpanOf);
+        }
         List<Slice> slices = write(table.allRows());
         Catalog.Edit edit = catalog.edit();
-        List<Run> older = catalog.stored().runs();
+        if (!table.parcels().slices().isEmpty()) {
+            StoreFormat.noteParcels(edit.writes());
+            edit.addRun(table.origin(), table.parcels().slices());
+        }
         for (Span span : table.clearedSpans()) {
             edit.writes().deleteRange(Table.BASE, Rows.bounds(span));
-            older.forEach(run -> edit.remove(run.id(), Stretch.of(span)));
+            edit.removeFromAll(Stretch.of(span));
         }
-        long id = catalog.newRunId();
-        edit.ensureRun(id, table.origin(), older.size());
-        edit.replace(id, Stretch.ALL, slices);
+        edit.addRun(table.origin(), slices);
         writeSystem(SystemChange.effectOf(table.system()), edit.writes());
         return edit;
     }

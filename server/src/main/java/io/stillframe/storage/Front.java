@@ -47,8 +47,9 @@ final class Front {
     }
 
     /** Returns whether it froze a table to make way for the batch. */
-    synchronized boolean commit(List<Change> changes, long newestTimestamp) {
-        boolean froze = makeWay(Math.max(now, newestTimestamp));
+    synchronized boolean commit(List<Change> changes, List<Slice> ingested, long newestTimestamp) {
+        boolean froze = makeWay(Math.max(now, newestTimestamp), ingested);
+        ingested.forEach(open::ingest);
         for (Change change : changes) {
             switch (change) {
                 case Change.Put(Version version) -> open.put(version);
@@ -74,9 +75,11 @@ final class Front {
         layers = new Layers(layers.open(), List.copyOf(frozen.subList(0, frozen.size() - tablesDrained)), stored);
     }
 
-    private boolean makeWay(long batchTime) {
+    private boolean makeWay(long batchTime, List<Slice> ingested) {
         boolean backup = policy.takeBackupHint();
-        boolean ends = open.isFull(tableBytes) || (open.hasRows() && policy.shouldFreeze(open, now, batchTime, backup));
+        boolean ends = open.isFull(tableBytes)
+                || ingested.stream().anyMatch(open::isInTheWayOf)
+                || (open.hasRows() && policy.shouldFreeze(open, now, batchTime, backup));
         if (ends) {
             freeze();
         }

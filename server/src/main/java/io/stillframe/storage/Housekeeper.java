@@ -37,7 +37,7 @@ final class Housekeeper {
     }
 
     private void tidy() {
-        front.freezeIf(open -> !open.clears().isEmpty());
+        front.freezeIf(Recent::changesSpans);
         Maintenance.Garbage garbage = maintenance.takeGarbage();
         if (!garbage.segments().isEmpty() || !garbage.clearedSpans().isEmpty()) {
             engine.flush();

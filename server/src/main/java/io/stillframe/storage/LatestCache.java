@@ -1,10 +1,9 @@
 package io.stillframe.storage;
 
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import java.util.Arrays;
-import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,11 +41,9 @@ final class LatestCache {
         shard(hash).update(data, at, hash);
     }
 
-    void forget(List<Span> spans) {
-        if (!spans.isEmpty()) {
-            for (CacheShard shard : shards) {
-                shard.forget(spans);
-            }
+    void forget(Predicate<Key> isOutdated) {
+        for (CacheShard shard : shards) {
+            shard.forget(isOutdated);
         }
     }
 

@@ -14,7 +14,16 @@ import org.jspecify.annotations.Nullable;
  * @param frozen newest first
  */
 record Layers(Recent open, List<Recent> frozen, Stored stored) implements AutoCloseable {
-    /** Null if the memory tables do not decide it. */
+    /** If so, {@link #findRecent} may wait for the disk, and the cache of latest values may be out of date. */
+    boolean hasRecentParcelAt(Key key) {
+        boolean found = open.parcels().covers(key);
+        for (int i = 0; !found && i < frozen.size(); i++) {
+            found = frozen.get(i).parcels().covers(key);
+        }
+        return found;
+    }
+
+    /** Null if the memory tables, and the parcels beneath them, do not decide it. */
     @Nullable
     Version findRecent(Key key, long hash, long asOf) {
         Version version = open.find(key, hash, asOf);
@@ -38,6 +47,9 @@ record Layers(Recent open, List<Recent> frozen, Stored stored) implements AutoCl
         for (Recent recent : recent()) {
             recent.sources(stretch, selection).forEach(source -> sources.add(UnclearedRows.of(source, cleared)));
             cleared.addAll(recent.clearedSpans());
+            if (!recent.parcels().slices().isEmpty()) {
+                sources.add(UnclearedRows.of(new RunRows(recent.parcels(), stretch, selection), cleared));
+            }
         }
         for (Run run : stored.runs()) {
             sources.add(UnclearedRows.of(new RunRows(run, stretch, selection), cleared));

@@ -3,17 +3,15 @@ package io.stillframe.storage;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Snapshot;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The store, over any engine and folder. This class only joins its parts; {@link Layers} describes the layout. */
 final class MvccStore implements Store {
     private static final Logger LOG = LoggerFactory.getLogger(MvccStore.class);
-    private static final byte[] FORMAT_ROW = Rows.bookkeeping("format");
-    private static final byte[] FORMAT = {3};
 
     private final Engine engine;
     private final SegmentFolder folder;
@@ -21,18 +19,21 @@ final class MvccStore implements Store {
     private final FreezePolicy policy = new FreezePolicy();
     private final GcThreshold threshold;
     private final LatestCache cache;
+    private final Segments segments;
+    private final ParcelFiles parcels;
     private final Front front;
     private final Maintenance maintenance;
 
     MvccStore(Engine engine, SegmentFolder folder, StoreSizes sizes, Background background) {
-        checkFormat(engine, folder);
+        StoreFormat.check(engine, folder);
         this.engine = engine;
         this.folder = folder;
         this.background = background;
         threshold = new GcThreshold(engine.live());
         cache = new LatestCache(sizes.cacheBytes());
-        Segments segments = new Segments(folder, sizes.indexBytes());
+        segments = new Segments(folder, sizes.indexBytes());
         Catalog catalog = new Catalog(engine, segments, sizes, threshold);
+        parcels = new ParcelFiles(folder, sizes, catalog.unlistedParcels());
         front = new Front(catalog.stored(), sizes.tableBytes(), policy, threshold);
         maintenance = new Maintenance(front, catalog, cache, sizes, policy, threshold, background);
         maintenance.start();
@@ -45,11 +46,19 @@ final class MvccStore implements Store {
     }
 
     @Override
+    public ParcelFiles parcels() {
+        return parcels;
+    }
+
+    @Override
     public Version latest(Key key) {
         long hash = Row.hash(key);
         // The ticket comes before the layers: a table that is drained in between is then either read or noticed.
         long ticket = cache.ticket(hash);
         try (Layers layers = front.pin()) {
+            if (layers.hasRecentParcelAt(key)) {
+                return layers.find(key, Long.MAX_VALUE);
+            }
             Version version = inMemory(layers, key, hash);
             if (version == null) {
                 version = layers.stored().find(key, hash, Long.MAX_VALUE);
@@ -61,7 +70,8 @@ final class MvccStore implements Store {
 
     @Override
     public @Nullable Version cachedLatest(Key key) {
-        return inMemory(front.layers(), key, Row.hash(key));
+        Layers layers = front.layers();
+        return layers.hasRecentParcelAt(key) ? null : inMemory(layers, key, Row.hash(key));
     }
 
     @Override
@@ -130,8 +140,12 @@ final class MvccStore implements Store {
         }
     }
 
-    void commit(List<Change> changes, long newestTimestamp) {
-        if (front.commit(changes, newestTimestamp)) {
+    Segments segments() {
+        return segments;
+    }
+
+    void commit(List<Change> changes, List<Slice> ingested, long newestTimestamp) {
+        if (front.commit(changes, ingested, newestTimestamp)) {
             maintenance.onFrozen();
         }
     }
@@ -143,22 +157,5 @@ final class MvccStore implements Store {
     private @Nullable Version inMemory(Layers layers, Key key, long hash) {
         Version recent = layers.findRecent(key, hash, Long.MAX_VALUE);
         return recent != null ? recent : cache.get(key, hash);
-    }
-
-    private static void checkFormat(Engine engine, SegmentFolder folder) {
-        byte[] format = engine.live().get(Table.SYSTEM, FORMAT_ROW);
-        if (format == null) {
-            if (!folder.list().isEmpty()) {
-                throw new DamagedStoreException(
-                        "it has history segments, but the tables that list them are gone", null);
-            }
-            Engine.Writes writes = engine.writes();
-            writes.put(Table.SYSTEM, FORMAT_ROW, FORMAT);
-            writes.commit();
-            engine.flush();
-        } else if (!Arrays.equals(format, FORMAT)) {
-            throw new IllegalStateException("The store has format " + Arrays.toString(format)
-                    + ", which this release cannot read. Start the node with the release that wrote it.");
-        }
     }
 }

@@ -15,12 +15,16 @@ final class OpenTable {
     /** Every read of the table goes through its clears. */
     private static final int CLEARS_MAX = 32;
 
+    /** Each one copies the list of those before it. */
+    private static final int PARCELS_MAX = 256;
+
     private static final int SYSTEM_CHANGE_OVERHEAD_BYTES = 128;
 
     private final MemoryTable table;
     private long oldest = Long.MAX_VALUE;
     private long newest;
     private List<Recent.Clear> clears = List.of();
+    private Run parcels = Run.EMPTY;
     private @Nullable SystemChange system;
     private long systemBytes;
     private Run.Origin origin = new Run.Origin(0, false);
@@ -37,6 +41,23 @@ final class OpenTable {
         table.add(version);
         oldest = Math.min(oldest, version.timestamp());
         newest = Math.max(newest, version.timestamp());
+    }
+
+    /** Parcels lie beneath the table's rows and clears, so none may follow a change to its span. */
+    boolean isInTheWayOf(Slice parcel) {
+        Span span = parcel.stretch().span();
+        for (int row = 0; row < table.rows(); row++) {
+            int address = table.address(row);
+            if (Row.isWithin(table.arena().data(address), Arena.offset(address), span)) {
+                return true;
+            }
+        }
+        return !parcels.overlapping(parcel.stretch()).isEmpty()
+                || clears.stream().anyMatch(clear -> clear.span().overlaps(span));
+    }
+
+    void ingest(Slice parcel) {
+        parcels = parcels.with(parcel);
     }
 
     void clear(Span span) {
@@ -69,11 +90,14 @@ final class OpenTable {
     }
 
     boolean isFull(long bytesMax) {
-        return rowBytes() + systemBytes >= bytesMax || table.rows() >= ROWS_MAX || clears.size() >= CLEARS_MAX;
+        return rowBytes() + systemBytes >= bytesMax
+                || table.rows() >= ROWS_MAX
+                || clears.size() >= CLEARS_MAX
+                || parcels.slices().size() >= PARCELS_MAX;
     }
 
     Recent present() {
-        return new Recent(table, table.rows(), lastAddress(), oldest, newest, clears, system, origin);
+        return new Recent(table, table.rows(), lastAddress(), oldest, newest, clears, parcels, system, origin);
     }
 
     private int lastAddress() {

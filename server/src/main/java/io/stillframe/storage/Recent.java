@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param oldest the lowest timestamp of any row
  * @param newest the highest
+ * @param parcels those that were ingested meanwhile. They lie just beneath the rows and the clears
  */
 record Recent(
         MemoryTable table,
@@ -20,6 +21,7 @@ record Recent(
         long oldest,
         long newest,
         List<Clear> clears,
+        Run parcels,
         @Nullable SystemChange system,
         Run.Origin origin) {
     private static final int SAMPLES_MAX = 1024;
@@ -28,7 +30,18 @@ record Recent(
     record Clear(Span span, int throughAddress) {}
 
     boolean isEmpty() {
-        return rows == 0 && clears.isEmpty() && system == null;
+        return rows == 0 && !changesSpans() && system == null;
+    }
+
+    /** Whether it has clears or parcels, which are worth draining soon although they take no memory. */
+    boolean changesSpans() {
+        return !clears.isEmpty() || !parcels.slices().isEmpty();
+    }
+
+    /** Whether a clear or a parcel may have changed the key. */
+    boolean changesSpanOf(Key key) {
+        return parcels.covers(key)
+                || clears.stream().anyMatch(clear -> clear.span().contains(key));
     }
 
     /** The key's newest version at or before the timestamp, or null if only older layers can tell. */
@@ -41,9 +54,10 @@ record Recent(
                 return Version.absent(key);
             }
         }
-        return address == MemoryTable.NONE
-                ? null
-                : Row.version(table.arena().data(address), Arena.offset(address), key);
+        if (address != MemoryTable.NONE) {
+            return Row.version(table.arena().data(address), Arena.offset(address), key);
+        }
+        return parcels.slices().isEmpty() ? null : parcels.find(new Cursor(key, asOf), hash);
     }
 
     boolean isCleared(int address) {
@@ -89,6 +103,6 @@ record Recent(
                 bytes += Row.bytes(data, Arena.offset(address));
             }
         }
-        return bytes * stride;
+        return bytes * stride + parcels.estimateBytes(Stretch.of(span));
     }
 }

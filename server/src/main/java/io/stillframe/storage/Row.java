@@ -38,6 +38,10 @@ final class Row {
         }
     }
 
+    static void stamp(byte[] data, int at, long timestamp) {
+        Fields.putLong(data, at + TIMESTAMP_OFFSET, timestamp);
+    }
+
     static int keyLength(byte[] data, int at) {
         return Fields.getChar(data, at);
     }

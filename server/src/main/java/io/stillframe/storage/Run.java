@@ -1,6 +1,8 @@
 package io.stillframe.storage;
 
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param newest no row has a higher timestamp
  */
 record Run(long id, Origin origin, List<Slice> slices, long bytes, long newest) {
+    static final Run EMPTY = of(0, new Origin(0, false), List.of());
+
     /** When the period began, and whether a backup's timestamp was chosen about then. */
     record Origin(long openedAt, boolean followsBackup) {}
 
@@ -23,6 +27,20 @@ record Run(long id, Origin origin, List<Slice> slices, long bytes, long newest) 
             newest = Math.max(newest, slice.segment().newest());
         }
         return new Run(id, origin, List.copyOf(slices), bytes, newest);
+    }
+
+    /** This run and a slice that overlaps none of its own. */
+    Run with(Slice slice) {
+        List<Slice> all = new ArrayList<>(slices);
+        all.add(firstEndingAfter(slice.stretch().start()), slice);
+        return of(id, origin, all);
+    }
+
+    /** Whether some slice reaches over the key. Reads nothing. */
+    boolean covers(Key key) {
+        return !slices.isEmpty()
+                && !overlapping(new Stretch(Cursor.at(key), new Cursor(key, Long.MAX_VALUE)))
+                        .isEmpty();
     }
 
     /** The key's newest version at or before the target, if this run has one. */

@@ -114,6 +114,9 @@ final class Segment {
         read(summary.indexOffset(), bytes, bytes.length);
         verify(bytes, 0, bytes.length, summary.indexChecksum());
         SegmentIndex loaded = new SegmentIndex(bytes);
+        if (loaded.isUnstamped()) {
+            loaded.stamp(summary.newest());
+        }
         owner.keepIndex(this, loaded);
         return loaded;
     }

@@ -1,11 +1,12 @@
 package io.stillframe.storage;
 
+import java.nio.ByteBuffer;
 import java.util.Map;
 
 /** Numbered files that are written once. Any thread may use it. */
 interface SegmentFolder extends AutoCloseable {
-    /** Returns once the file is durable. */
-    void write(long id, byte[] bytes, int length);
+    /** Makes a file if the offset is 0, or else adds to its end. After the last part, the file is durable. */
+    void write(long id, int offset, ByteBuffer part, boolean last);
 
     void read(long id, int offset, byte[] into, int length);
 

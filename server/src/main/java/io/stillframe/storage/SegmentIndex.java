@@ -13,7 +13,11 @@ import io.stillframe.runtime.Invariants;
  * </pre>
  */
 final class SegmentIndex {
-    private static final int FORMAT = 1;
+    static final int STAMPED_FORMAT = 1;
+
+    /** A {@link Parcel}'s. Its timestamps are all stored as 0, and are filled in as they are read. */
+    static final int UNSTAMPED_FORMAT = 2;
+
     private static final int BLOCKS_OFFSET = 4;
     private static final int WORDS_OFFSET = 8;
     private static final int HEADER_BYTES = 16;
@@ -33,12 +37,28 @@ final class SegmentIndex {
     private final int firstsAt;
 
     SegmentIndex(byte[] bytes) {
-        Invariants.check(Fields.getInt(bytes, 0) == FORMAT, "a segment has the format that goes with its store's");
+        int format = Fields.getInt(bytes, 0);
+        Invariants.check(
+                format == STAMPED_FORMAT || format == UNSTAMPED_FORMAT,
+                "a segment has a format that goes with its store's");
         this.bytes = bytes;
         blocks = Fields.getInt(bytes, BLOCKS_OFFSET);
         words = Fields.getInt(bytes, WORDS_OFFSET);
         entriesAt = HEADER_BYTES + words * Long.BYTES;
         firstsAt = entriesAt + (blocks + 1) * ENTRY_BYTES;
+    }
+
+    boolean isUnstamped() {
+        return Fields.getInt(bytes, 0) == UNSTAMPED_FORMAT;
+    }
+
+    /** Gives every block the timestamp, before the index is first used. */
+    void stamp(long timestamp) {
+        for (int block = 0; block < blocks; block++) {
+            Fields.putLong(bytes, entriesAt + block * ENTRY_BYTES + OLDEST, timestamp);
+            Fields.putLong(bytes, entriesAt + block * ENTRY_BYTES + NEWEST, timestamp);
+            Row.stamp(bytes, firstRowAt(block), timestamp);
+        }
     }
 
     KeyFilter filter() {
@@ -102,8 +122,14 @@ final class SegmentIndex {
         private final Bytes hashes = new Bytes();
         private final Bytes entries = new Bytes();
         private final Bytes firsts = new Bytes();
+        private final int format;
         private int fileBytes;
         private int rowBytes;
+
+        Builder(int format, int firstBlockOffset) {
+            this.format = format;
+            this.fileBytes = firstBlockOffset;
+        }
 
         void addKey(long hash) {
             if (hashes.size() == 0 || Fields.getLong(hashes.array(), hashes.size() - Long.BYTES) != hash) {
@@ -127,7 +153,7 @@ final class SegmentIndex {
             int words = KeyFilter.wordsFor(hashes.size() / Long.BYTES);
             int entriesAt = HEADER_BYTES + words * Long.BYTES;
             byte[] index = new byte[entriesAt + entries.size() + firsts.size()];
-            Fields.putInt(index, 0, FORMAT);
+            Fields.putInt(index, 0, format);
             Fields.putInt(index, BLOCKS_OFFSET, blocks);
             Fields.putInt(index, WORDS_OFFSET, words);
             KeyFilter filter = new KeyFilter(index, HEADER_BYTES, words);

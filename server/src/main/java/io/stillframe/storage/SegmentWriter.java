@@ -1,5 +1,8 @@
 package io.stillframe.storage;
 
+import io.stillframe.protocol.Version;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
 
@@ -13,10 +16,11 @@ final class SegmentWriter {
     private final StoreSizes sizes;
     private final Bytes file;
     private final Bytes block = new Bytes();
-    private final SegmentIndex.Builder index = new SegmentIndex.Builder();
+    private final SegmentIndex.Builder index;
     private Cursor start = Stretch.END;
     private int lastRowAt;
     private int rowBytes;
+    private int takenBytes;
     private long oldest = Long.MAX_VALUE;
     private long newest;
     private long blockOldest = Long.MAX_VALUE;
@@ -24,9 +28,22 @@ final class SegmentWriter {
 
     /** Borrows the buffer until it has finished. */
     SegmentWriter(StoreSizes sizes, Bytes buffer) {
+        this(sizes, buffer, new SegmentIndex.Builder(SegmentIndex.STAMPED_FORMAT, 0));
+    }
+
+    private SegmentWriter(StoreSizes sizes, Bytes buffer, SegmentIndex.Builder index) {
         this.sizes = sizes;
         this.file = buffer;
+        this.index = index;
         buffer.truncate(0);
+    }
+
+    /** For a {@link Parcel}, whose file starts with a header. */
+    static SegmentWriter unstamped(StoreSizes sizes, byte[] header) {
+        SegmentWriter writer = new SegmentWriter(
+                sizes, new Bytes(), new SegmentIndex.Builder(SegmentIndex.UNSTAMPED_FORMAT, header.length));
+        writer.file.append(header, 0, header.length);
+        return writer;
     }
 
     boolean isEmpty() {
@@ -43,31 +60,62 @@ final class SegmentWriter {
         int bytes = source.rowBytes();
         if (isEmpty()) {
             start = source.position();
-        } else if (block.size() + bytes
-                > Math.max(sizes.blockBytes(), BLOCK_BYTES_PER_KEY_BYTE * Row.keyLength(block.array(), 0))) {
-            endBlock();
         }
-        lastRowAt = block.size();
-        block.append(source.data(), source.at(), bytes);
-        index.addKey(Row.hashOfKey(source.data(), source.at()));
-        blockOldest = Math.min(blockOldest, source.timestamp());
-        blockNewest = Math.max(blockNewest, source.timestamp());
-        rowBytes += bytes;
+        makeRoom(bytes);
+        System.arraycopy(source.data(), source.at(), block.array(), lastRowAt, bytes);
+        indexLastRow();
+    }
+
+    void addUnstamped(Version version) {
+        makeRoom(Row.bytesOf(version));
+        Row.write(block.array(), lastRowAt, version);
+        Row.stamp(block.array(), lastRowAt, 0);
+        indexLastRow();
     }
 
     /** Returns the whole segment, once it is durable. There must be a row in it. */
     Slice finish(long id, Segments segments) {
         Cursor end = new Cursor(Row.key(block.array(), lastRowAt), Row.timestamp(block.array(), lastRowAt));
-        endBlock();
-        int indexOffset = file.size();
-        byte[] built = index.build();
-        file.append(built, 0, built.length);
-        segments.folder().write(id, file.array(), file.size());
-        int checksum = Fields.checksum(built, 0, built.length);
-        Segment segment = new Segment(
-                new Segment.Summary(id, rowBytes, oldest, newest, indexOffset, file.size(), checksum), segments);
+        Segment segment = new Segment(seal(id), segments);
+        byte[] built = Arrays.copyOfRange(file.array(), segment.summary().indexOffset(), file.size());
+        segments.folder().write(id, 0, takeBytes(), true);
         segments.keepIndex(segment, new SegmentIndex(built));
         return new Slice(segment, new Stretch(start, end), rowBytes);
+    }
+
+    /** Ends the last block, and adds the index. */
+    Segment.Summary seal(long id) {
+        endBlock();
+        int indexOffset = takenBytes + file.size();
+        byte[] built = index.build();
+        file.append(built, 0, built.length);
+        int checksum = Fields.checksum(built, 0, built.length);
+        return new Segment.Summary(id, rowBytes, oldest, newest, indexOffset, indexOffset + built.length, checksum);
+    }
+
+    /** The file's bytes since the last call. They are valid until a row is added. */
+    ByteBuffer takeBytes() {
+        ByteBuffer bytes = ByteBuffer.wrap(file.array(), 0, file.size());
+        takenBytes += file.size();
+        file.truncate(0);
+        return bytes;
+    }
+
+    private void makeRoom(int bytes) {
+        if (!isEmpty()
+                && block.size() + bytes
+                        > Math.max(sizes.blockBytes(), BLOCK_BYTES_PER_KEY_BYTE * Row.keyLength(block.array(), 0))) {
+            endBlock();
+        }
+        lastRowAt = block.extend(bytes);
+        rowBytes += bytes;
+    }
+
+    private void indexLastRow() {
+        long timestamp = Row.timestamp(block.array(), lastRowAt);
+        index.addKey(Row.hashOfKey(block.array(), lastRowAt));
+        blockOldest = Math.min(blockOldest, timestamp);
+        blockNewest = Math.max(blockNewest, timestamp);
     }
 
     private void endBlock() {

@@ -16,6 +16,9 @@ public interface Store extends AutoCloseable {
     /** Starts the writer's next batch. Only one is open at a time. */
     Batch batch();
 
+    /** The files that wait to be {@linkplain Batch#ingest ingested}. */
+    ParcelFiles parcels();
+
     /** The newest version, which may be a delete. Once GC has collected a delete, it is {@link Version#absent}. */
     Version latest(Key key);
 
@@ -67,6 +70,12 @@ public interface Store extends AutoCloseable {
     interface Batch {
         /** Adds a version. Each key's versions arrive in rising order, but may be below the GC threshold. */
         void put(Version version);
+
+        /**
+         * Adds the rows of a parcel whose file is durable here, at a timestamp above every version in its span. The
+         * file is the store's from then on. Nothing else in this batch may read or change that span.
+         */
+        void ingest(Parcel parcel, long timestamp);
 
         /** The newest version, counting this batch. */
         Version latest(Key key);

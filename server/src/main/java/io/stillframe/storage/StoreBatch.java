@@ -13,6 +13,7 @@ import java.util.Map;
 final class StoreBatch implements Store.Batch {
     private final MvccStore store;
     private final List<Change> changes = new ArrayList<>();
+    private final List<Slice> ingested = new ArrayList<>();
     private long newestTimestamp;
     private boolean committed;
 
@@ -32,6 +33,13 @@ final class StoreBatch implements Store.Batch {
         Invariants.check(version.key().length() <= Character.MAX_VALUE, "a key's length fits in a row");
         add(new Change.Put(version));
         newestTimestamp = Math.max(newestTimestamp, version.timestamp());
+    }
+
+    @Override
+    public void ingest(Parcel parcel, long timestamp) {
+        checkOpen();
+        ingested.add(parcel.stamp(timestamp, store.segments()));
+        newestTimestamp = Math.max(newestTimestamp, timestamp);
     }
 
     @Override
@@ -85,8 +93,8 @@ final class StoreBatch implements Store.Batch {
     public void commit() {
         checkOpen();
         committed = true;
-        if (!changes.isEmpty()) {
-            store.commit(changes, newestTimestamp);
+        if (!changes.isEmpty() || !ingested.isEmpty()) {
+            store.commit(changes, ingested, newestTimestamp);
         }
     }
 

@@ -20,6 +20,11 @@ record Stretch(Cursor start, Cursor end) {
         return byKey != 0 ? byKey < 0 : first.afterTimestamp() < second.afterTimestamp();
     }
 
+    /** The inverse of {@link #of}. */
+    Span span() {
+        return new Span(start.key(), end.key());
+    }
+
     boolean isEmpty() {
         return !isBefore(start, end);
     }

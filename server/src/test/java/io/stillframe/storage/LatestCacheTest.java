@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +32,7 @@ class LatestCacheTest {
     @Test
     void aReadOvertakenByAClearIsNotCached() {
         long ticket = cache.ticket(hash);
-        cache.forget(List.of(Span.ALL));
+        cache.forget(Span.ALL::contains);
         cache.fill(old, hash, ticket);
         assertThat(get(0)).isNull();
     }
@@ -42,7 +41,7 @@ class LatestCacheTest {
     void aClearEvictsOnlyItsSpan() {
         fill(old);
         fill(new Version(key(1), 1, new byte[100]));
-        cache.forget(List.of(new Span(key(1), key(2))));
+        cache.forget(new Span(key(1), key(2))::contains);
         assertThat(get(0)).isEqualTo(old);
         assertThat(get(1)).isNull();
     }

@@ -1,32 +1,48 @@
 package io.stillframe.storage;
 
 import io.stillframe.runtime.Invariants;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Segments in memory. Every write is durable at once, as {@link SegmentFolder} promises. */
+/** Segments in memory. A file is durable once it has its last part, as {@link SegmentFolder} promises. */
 final class MemoryFolder implements SegmentFolder {
     private final Map<Long, byte[]> files = new ConcurrentHashMap<>();
 
+    private final Set<Long> unfinished = ConcurrentHashMap.newKeySet();
     private final AtomicLong bytesWritten = new AtomicLong();
 
     long bytesWritten() {
         return bytesWritten.get();
     }
 
+    /** What a crash leaves. Of an unfinished file that is some part, which depends only on its number. */
     MemoryFolder copy() {
         MemoryFolder copy = new MemoryFolder();
         copy.files.putAll(files);
+        for (long id : unfinished) {
+            copy.files.computeIfPresent(id, (_, bytes) -> Arrays.copyOf(bytes, bytes.length >> (id % 12)));
+        }
         return copy;
     }
 
     @Override
-    public void write(long id, byte[] bytes, int length) {
-        bytesWritten.addAndGet(length);
-        Invariants.check(files.put(id, Arrays.copyOf(bytes, length)) == null, "a segment is written once");
+    public void write(long id, int offset, ByteBuffer part, boolean last) {
+        bytesWritten.addAndGet(part.remaining());
+        byte[] before = files.getOrDefault(id, new byte[0]);
+        Invariants.check(before.length == offset, "a segment is written once, from its start to its end");
+        byte[] after = Arrays.copyOf(before, offset + part.remaining());
+        part.duplicate().get(after, offset, part.remaining());
+        files.put(id, after);
+        if (last) {
+            unfinished.remove(id);
+        } else {
+            unfinished.add(id);
+        }
     }
 
     @Override

@@ -13,9 +13,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Random writes, late writes, clears, single steps of GC and crashes, with every kind of read checked against a model. */
+/** Random writes, late writes, parcels, clears, single steps of GC and crashes, with every kind of read checked against a model. */
 class StoreModelTest {
     @Test
     void theStoreInMemoryAnswersLikeTheModel() {
@@ -58,8 +59,9 @@ class StoreModelTest {
 
         void play() {
             for (int step = 0; step < STEPS; step++) {
-                switch (random.nextInt(20)) {
+                switch (random.nextInt(23)) {
                     case 0, 1, 2, 3, 4, 5 -> commitBatch();
+                    case 14, 15, 16 -> ingestParcel();
                     case 6, 7, 8, 9, 10 -> subject.runtime.runTasks(random.nextInt(1, 8));
                     case 11 -> subject.store.raiseGcThreshold(randomRetainedTimestamp());
                     case 12 -> rareEvent();
@@ -107,6 +109,29 @@ class StoreModelTest {
                 batch.put(version);
                 model.put(version);
             }
+            commit(batch, model);
+        }
+
+        private void ingestParcel() {
+            Model model = history.getLast().copy();
+            now++;
+            List<Version> rows = Stream.generate(this::randomKey)
+                    .limit(200)
+                    .distinct()
+                    .sorted()
+                    .dropWhile(_ -> random.nextInt(20) > 0)
+                    .limit(random.nextInt(1, 40))
+                    .map(key -> new Version(key, now, randomValue()))
+                    .toList();
+            if (!rows.isEmpty()) {
+                rows.forEach(model::put);
+                Store.Batch batch = subject.store.batch();
+                batch.ingest(subject.deliver(rows, random), now);
+                commit(batch, model);
+            }
+        }
+
+        private void commit(Store.Batch batch, Model model) {
             subject.runtime.runTasks(random.nextInt(2));
             batch.putSystem(
                     BATCH_NUMBER, ByteBuffer.allocate(4).putInt(history.size()).array());

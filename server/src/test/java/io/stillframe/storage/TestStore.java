@@ -6,6 +6,7 @@ import io.stillframe.protocol.Version;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -98,6 +99,22 @@ final class TestStore implements AutoCloseable {
 
     void put(Version version) {
         put(List.of(version));
+    }
+
+    /** Writes a parcel's file, in many small parts. */
+    Parcel deliver(List<Version> rows, RandomGenerator random) {
+        long id = Parcel.newId(random);
+        ParcelWriter writer = store.parcels().newWriter(id, new byte[] {1});
+        int offset = 0;
+        for (Version row : rows) {
+            writer.add(row);
+            ByteBuffer part = writer.takePart();
+            store.parcels().write(id, offset, part, false);
+            offset += part.remaining();
+        }
+        Parcel parcel = writer.finish();
+        store.parcels().write(id, offset, writer.takePart(), true);
+        return parcel;
     }
 
     void collectThrough(long threshold) {

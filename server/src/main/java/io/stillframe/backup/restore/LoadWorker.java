@@ -1,7 +1,6 @@
 package io.stillframe.backup.restore;
 
 import io.stillframe.backup.admission.ByteRate;
-import io.stillframe.backup.restore.RowSource.Chunk;
 import io.stillframe.backup.work.Assignment;
 import io.stillframe.backup.work.Extent;
 import io.stillframe.backup.work.Output;
@@ -20,10 +19,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One restore's writes on one node. Each lane reads a chunk of its extent, waits for the rate, and loads it. */
+/** One restore's writes on one node. Each lane waits for the rate, and then moves a little more of its extent. */
 final class LoadWorker implements Worker {
-    /** One log entry. Larger ones would hold up other ranges' writes on the same nodes. */
-    private static final int CHUNK_BYTES_MAX = 512 << 10;
+    /** Of rows. It bounds a lane's memory, and how long its bytes hold up other calls to the same node. */
+    private static final int STEP_BYTES_MAX = 1 << 20;
 
     private static final Duration CHECKPOINT_PERIOD = Duration.ofSeconds(2);
     private static final Duration STALL = Duration.ofSeconds(60);
@@ -31,7 +30,7 @@ final class LoadWorker implements Worker {
     /** So that a change of the rate soon reaches a lane that is waiting. */
     private static final Duration RATE_WAIT_MAX = Duration.ofMillis(100);
 
-    record Plan(Fence fence, int lanes, CompletableFuture<Function<Span, RowSource>> sources) {}
+    record Plan(int lanes, CompletableFuture<Function<Span, Feed>> feeds) {}
 
     private final Loop loop;
     private final ByteRate rate;
@@ -39,7 +38,7 @@ final class LoadWorker implements Worker {
     private final Plan plan;
     private final Runnable onStop;
     private final List<Lane> lanes = new ArrayList<>();
-    private @Nullable Function<Span, RowSource> sources;
+    private @Nullable Function<Span, Feed> feeds;
 
     LoadWorker(Loop loop, ByteRate rate, Assignment assignment, Plan plan, Runnable onStop) {
         this.loop = loop;
@@ -47,22 +46,22 @@ final class LoadWorker implements Worker {
         this.assignment = assignment;
         this.plan = plan;
         this.onStop = onStop;
-        then(plan.sources(), "the collection", ready -> {
-            sources = ready;
+        then(plan.feeds(), "the collection", ready -> {
+            feeds = ready;
             advance();
         });
     }
 
     @Override
     public void advance() {
-        while (sources != null && lanes.size() < plan.lanes()) {
+        while (feeds != null && lanes.size() < plan.lanes()) {
             Extent extent = assignment.take();
             if (extent == null) {
                 return;
             }
-            Lane lane = new Lane(extent, sources.apply(extent.span()));
+            Lane lane = new Lane(extent, feeds.apply(extent.span()));
             lanes.add(lane);
-            lane.read();
+            lane.step();
         }
     }
 
@@ -73,7 +72,7 @@ final class LoadWorker implements Worker {
 
     @Override
     public @Nullable String waitingFor() {
-        if (sources == null) {
+        if (feeds == null) {
             return "the collection";
         }
         return lanes.stream().anyMatch(lane -> lane.throttled) ? "the rate limit (restore.rate)" : null;
@@ -98,7 +97,7 @@ final class LoadWorker implements Worker {
     }
 
     private final class Lane {
-        private final RowSource source;
+        private final Feed feed;
 
         /** The part of the extent that has not been reported. */
         private Extent unreported;
@@ -107,40 +106,39 @@ final class LoadWorker implements Worker {
         private long reportedAtNanos = loop.nanoTime();
         private boolean throttled;
 
-        Lane(Extent extent, RowSource source) {
+        Lane(Extent extent, Feed feed) {
             this.unreported = extent;
-            this.source = source;
+            this.feed = feed;
         }
 
-        void read() {
-            then(source.next(Math.clamp(rate.burstBytes(), 1, CHUNK_BYTES_MAX)), "the rows", this::load);
-        }
-
-        private void load(Chunk chunk) {
+        void step() {
             Duration delay = rate.delayFor(0);
             throttled = !delay.isZero();
             if (throttled) {
                 Duration wait = delay.compareTo(RATE_WAIT_MAX) < 0 ? delay : RATE_WAIT_MAX;
-                then(Futures.delay(loop, wait), "the rate", _ -> load(chunk));
+                then(Futures.delay(loop, wait), "the rate", _ -> step());
                 return;
             }
-            Totals added = Totals.of(chunk.rows(), 0);
-            rate.charge(added.logicalBytes());
-            then(Futures.attempt(() -> plan.fence().load(chunk.rows())), "a range", _ -> onLoaded(chunk, added));
+            int bytes = Math.clamp(rate.burstBytes(), 1, STEP_BYTES_MAX);
+            rate.charge(bytes);
+            then(Futures.attempt(() -> feed.next(bytes)), "the collection or a range", step -> {
+                rate.charge(step.movedBytes() - bytes);
+                onStep(step);
+            });
         }
 
-        private void onLoaded(Chunk chunk, Totals added) {
-            totals = totals.plus(added);
-            if (chunk.resume() == null) {
+        private void onStep(Feed.Step step) {
+            totals = totals.plus(step.committed());
+            if (step.resume() == null) {
                 assignment.finish(Output.of(List.of(unreported), totals, null));
                 lanes.remove(this);
                 advance();
                 return;
             }
-            if (loop.nanoTime() - reportedAtNanos >= CHECKPOINT_PERIOD.toNanos()) {
-                checkpoint(Cursor.at(chunk.resume()));
+            if (totals.versions() > 0 && loop.nanoTime() - reportedAtNanos >= CHECKPOINT_PERIOD.toNanos()) {
+                checkpoint(Cursor.at(step.resume()));
             }
-            read();
+            step();
         }
 
         private void checkpoint(Cursor reached) {

@@ -5,14 +5,21 @@ import io.stillframe.archive.Chain;
 import io.stillframe.backup.admission.ByteRate;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.backup.work.Assignment;
+import io.stillframe.backup.work.Blocking;
 import io.stillframe.backup.work.Work;
 import io.stillframe.backup.work.Worker;
+import io.stillframe.meta.Cluster;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import io.stillframe.range.ParcelPost;
 import io.stillframe.runtime.Loop;
+import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 
 /** The restores on one node. They share one byte rate, and never wait in the export queue. */
 public final class Loader {
@@ -22,15 +29,31 @@ public final class Loader {
     private static final int OPEN_BACKUPS_MAX = 400;
 
     private final Loop loop;
+    private final Cluster cluster;
+    private final ParcelPost post;
+    private final RandomGenerator random;
     private final Archives archives;
     private final Function<Request, CompletableFuture<Response>> sender;
     private final ByteRate rate;
 
-    public Loader(Archives archives, Function<Request, CompletableFuture<Response>> sender) {
+    public Loader(
+            Cluster cluster,
+            ParcelPost post,
+            RandomGenerator random,
+            Archives archives,
+            Function<Request, CompletableFuture<Response>> sender) {
+        this.cluster = cluster;
+        this.post = post;
+        this.random = random;
         this.loop = archives.blocking().loop();
         this.archives = archives;
         this.sender = sender;
         this.rate = new ByteRate(loop);
+    }
+
+    /** Takes other nodes' parcels, and this one's, from now on. */
+    public void acceptParcels(BooleanSupplier diskIsFull) {
+        ParcelCalls.serve(cluster, post, diskIsFull);
     }
 
     public void setRate(long bytesPerSecond) {
@@ -39,23 +62,30 @@ public final class Loader {
 
     public Worker start(Work.Load load, Assignment assignment) {
         CompletableFuture<Archive> opened = archives.open(load.location());
-        CompletableFuture<Function<Span, RowSource>> sources = opened.thenCompose(archive -> archives.blocking()
+        CompletableFuture<Function<Span, Feed>> feeds = opened.thenCompose(archive -> archives.blocking()
                 .call(() -> archive.chain(load.chain(), load.asOf()))
-                .thenApply(chain -> rowsOf(archive, chain)));
+                .thenApply(chain -> feedsOf(archive, chain, load.fence())));
         int lanes = Math.clamp(OPEN_BACKUPS_MAX / load.chain().size(), 1, LANES);
-        LoadWorker.Plan plan = new LoadWorker.Plan(new Fence(sender, load.fence()), lanes, sources);
+        LoadWorker.Plan plan = new LoadWorker.Plan(lanes, feeds);
         return new LoadWorker(loop, rate, assignment, plan, () -> archives.close(opened));
     }
 
     public Worker start(Work.Erase erase, Assignment assignment) {
         Fence fence = new Fence(sender, erase.fence());
         LoadWorker.Plan plan = new LoadWorker.Plan(
-                fence, LANES, CompletableFuture.completedFuture(span -> new DeleteRows(fence, span)));
+                LANES, CompletableFuture.completedFuture(span -> new LogFeed(fence, new DeleteRows(fence, span))));
         // Unthrottled, since the span is of no use to anyone until it is empty.
         return new LoadWorker(loop, new ByteRate(loop), assignment, plan, () -> {});
     }
 
-    private Function<Span, RowSource> rowsOf(Archive archive, Chain chain) {
-        return span -> new BackupRows(archives.blocking(), archive, chain, span);
+    private Function<Span, Feed> feedsOf(Archive archive, Chain chain, long job) {
+        Blocking blocking = archives.blocking();
+        Courier courier = new Courier(cluster, post, random, job);
+        Function<Span, Iterator<Version>> liveKeys = span -> archive.liveKeys(chain, span);
+        return extent -> new BackupFeed(
+                loop,
+                extent,
+                span -> new ParcelFeed(courier, blocking, liveKeys, span),
+                span -> new LogFeed(new Fence(sender, job), new BackupRows(blocking, archive, chain, span)));
     }
 }

@@ -8,12 +8,29 @@ import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Version;
 import io.stillframe.raft.Entry;
+import io.stillframe.storage.Parcel;
 import java.util.List;
 
 /** The payload of a log entry. A leader proposes a control command only when it is valid, and one at a time. */
 public sealed interface Command {
     /** An attempt at a write, or a restore's fence, load or unfence. */
     record Client(Request request) implements Command {}
+
+    /** Adds a parcel's rows behind a restore's fence. Every member of this generation has the file on its disk. */
+    record Ingest(long job, long generation, Parcel parcel) implements Command {
+        private static final int TAG = 7;
+
+        public static boolean isIn(Entry entry) {
+            return entry.kind() == Entry.Kind.DATA && entry.payload().length > 0 && entry.payload()[0] == TAG;
+        }
+
+        /** If not, the entry has no effect, and needs no file. */
+        public boolean fits(RangeShape shape) {
+            return shape.generation() == generation
+                    && !shape.isFrozen()
+                    && shape.fences().admitLoad(job, parcel.span());
+        }
+    }
 
     /** Sets and deletes rows of the metadata group. */
     record SetRows(List<Version> rows) implements Command {}
@@ -28,7 +45,9 @@ public sealed interface Command {
     record Merge(long rightId, long freezeIndex) implements Command {}
 
     default Entry.Kind kind() {
-        return this instanceof Client || this instanceof SetRows ? Entry.Kind.DATA : Entry.Kind.CONTROL;
+        return this instanceof Client || this instanceof Ingest || this instanceof SetRows
+                ? Entry.Kind.DATA
+                : Entry.Kind.CONTROL;
     }
 
     default byte[] encode() {
@@ -38,6 +57,8 @@ public sealed interface Command {
                 return PackedLoads.pack(6, load);
             }
             case Client(Request request) -> Codec.writeRequest(out.writeByte(1), request);
+            case Ingest(long job, long generation, Parcel parcel) ->
+                parcel.write(out.writeByte(Ingest.TAG).writeVarint(job).writeVarint(generation));
             case SetRows(List<Version> rows) -> out.writeByte(2).writeList(rows, ByteWriter::writeVersion);
             case Split split ->
                 out.writeByte(3)
@@ -68,6 +89,7 @@ public sealed interface Command {
             case 4 -> new TakeRole(MergeRole.read(in));
             case 5 -> new Merge(in.readVarint(), in.readVarint());
             case 6 -> new Client(PackedLoads.unpack(in));
+            case Ingest.TAG -> new Ingest(in.readVarint(), in.readVarint(), Parcel.read(in));
             default -> throw ByteReader.malformed("unknown command");
         };
     }

@@ -68,6 +68,12 @@ final class EntryApplier {
             case Command.Client(Request request) -> {
                 return serve(request);
             }
+            case Command.Ingest ingest -> {
+                if (!ingest.fits(state.shape)) {
+                    return NOT_SERVED;
+                }
+                batch.ingest(ingest.parcel(), timestamp);
+            }
             case Command.SetRows(List<Version> rows) -> MetaRows.write(rows, batch);
             case Command.Split split -> split(split);
             case Command.TakeRole(MergeRole role) -> takeRole(role);

@@ -56,13 +56,32 @@ public final class Fences {
                 .anyMatch(fence -> fence.hides(asOf, reader) && fence.span().overlaps(span));
     }
 
+    /** Whether the job's fence at this key was lifted or taken over, so that it can never load there again. */
+    public boolean haveEnded(long job, Key key) {
+        return fences.stream()
+                .filter(fence -> fence.span().contains(key))
+                .anyMatch(fence -> fence.job() == -job || (fence.job() == job && !fence.stands()));
+    }
+
     boolean admitLoad(long job, Key key) {
+        return standing(job, key) != null;
+    }
+
+    /** After a merge, a job's fence is in several pieces. */
+    boolean admitLoad(long job, Span span) {
+        Fence first = standing(job, span.start());
+        return first != null
+                && (first.span().contains(span)
+                        || admitLoad(job, span.withStart(first.span().end())));
+    }
+
+    private @Nullable Fence standing(long job, Key key) {
         for (Fence fence : fences) {
             if (fence.job() == job && fence.stands() && fence.span().contains(key)) {
-                return true;
+                return fence;
             }
         }
-        return false;
+        return null;
     }
 
     /** Null if another job's fence is in the way, or this job's was lifted or taken over. */

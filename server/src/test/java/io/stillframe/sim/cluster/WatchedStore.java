@@ -1,14 +1,20 @@
 package io.stillframe.sim.cluster;
 
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import io.stillframe.storage.Cursor;
 import io.stillframe.storage.PageLimits;
+import io.stillframe.storage.Parcel;
+import io.stillframe.storage.Selection;
 import io.stillframe.storage.Store;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A store that tells the ledger of each version that it commits, and ends its pages early. Copies, exports and scans
@@ -24,23 +30,42 @@ final class WatchedStore {
     static Store wrap(Store store, World world) {
         WatchedStore watcher = new WatchedStore(world);
         return proxy(Store.class, (_, method, arguments) -> switch (forward(store, method, arguments)) {
-            case Store.Batch batch -> watcher.record(batch);
+            case Store.Batch batch -> watcher.record(batch, store);
             case Store.Snapshot snapshot -> watcher.shortenPages(snapshot);
             case null -> null;
             case Object other -> other;
         });
     }
 
-    private Store.Batch record(Store.Batch batch) {
+    private Store.Batch record(Store.Batch batch, Store store) {
         List<Version> versions = new ArrayList<>();
+        Map<Parcel, Long> ingestedAt = new LinkedHashMap<>();
         return proxy(Store.Batch.class, (_, method, arguments) -> {
             if (method.getName().equals("put")) {
                 versions.add((Version) arguments[0]);
+            } else if (method.getName().equals("ingest")) {
+                ingestedAt.put((Parcel) arguments[0], (Long) arguments[1]);
             } else if (method.getName().equals("commit")) {
                 versions.forEach(world.ledger()::add);
+                batch.commit();
+                ingestedAt.forEach((parcel, timestamp) -> recordRows(store, parcel.span(), timestamp));
+                return null;
             }
             return forward(batch, method, arguments);
         });
+    }
+
+    /** A parcel's rows can be seen only through the store, where they have just become the newest. */
+    private void recordRows(Store store, Span span, long timestamp) {
+        PageLimits everything = new PageLimits(Integer.MAX_VALUE, Integer.MAX_VALUE);
+        try (Store.Snapshot snapshot = store.snapshot()) {
+            snapshot
+                    .read(Cursor.at(span.start()), span.end(), Selection.stateAt(Long.MAX_VALUE), everything)
+                    .versions()
+                    .stream()
+                    .filter(version -> version.timestamp() == timestamp)
+                    .forEach(world.ledger()::add);
+        }
     }
 
     private Store.Snapshot shortenPages(Store.Snapshot snapshot) {

@@ -1,0 +1,59 @@
+package io.stillframe.backup.restore;
+
+import io.stillframe.backup.restore.ParcelCalls.IngestParcel;
+import io.stillframe.backup.restore.ParcelCalls.StoreParcel;
+import io.stillframe.meta.Cluster;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Route;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.range.ParcelPost;
+import io.stillframe.range.ParcelPost.Waybill;
+import io.stillframe.runtime.Futures;
+import io.stillframe.storage.Parcel;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** Takes one restore's parcels from this node to their ranges. Any refusal or silence fails the step. */
+record Courier(Cluster cluster, ParcelPost post, RandomGenerator random, long job) {
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration LEADER_SEARCH = Duration.ofSeconds(2);
+    private static final Duration LEADER_PAUSE = Duration.ofMillis(10);
+
+    /** The range that a parcel for this key would go to. Fails if some member could not take one. */
+    Route route(Key key) {
+        Route route = post.routeIfWhole(key);
+        if (route == null) {
+            throw new StillframeException(ErrorCode.UNAVAILABLE, "a member of the range is missing or being built");
+        }
+        return route;
+    }
+
+    Waybill newWaybill(Key key, RangeDescriptor range) {
+        return new Waybill(Parcel.newId(random), job, key, range.generation());
+    }
+
+    CompletableFuture<?> store(RangeDescriptor range, StoreParcel part) {
+        return Futures.all(range.voters().stream()
+                .map(member -> cluster.call(member, part, TIMEOUT))
+                .toList());
+    }
+
+    /** Follows the lease if it moves. */
+    CompletableFuture<Call.Ok> ingest(Waybill waybill, Parcel parcel) {
+        return Futures.retry(
+                cluster.loop(),
+                LEADER_SEARCH,
+                LEADER_PAUSE,
+                failure -> Futures.codeOf(failure) == ErrorCode.NOT_HERE,
+                () -> {
+                    int leader = route(waybill.key()).leader();
+                    return leader == RangeDescriptor.NO_NODE
+                            ? Futures.failed(ErrorCode.NOT_HERE, "the range has no leader")
+                            : cluster.call(leader, new IngestParcel(waybill, parcel), TIMEOUT);
+                });
+    }
+}

@@ -1,0 +1,19 @@
+package io.stillframe.backup.restore;
+
+import io.stillframe.backup.work.Totals;
+import io.stillframe.protocol.Step;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends rows through their range's log. That is slow, but needs only a majority of its members, of any release. */
+record LogFeed(Fence fence, RowSource source) implements Feed {
+    /** One log entry. Larger ones would hold up other ranges' writes on the same nodes. */
+    private static final int CHUNK_BYTES_MAX = 512 << 10;
+
+    @Override
+    public CompletableFuture<Step> next(int bytes) {
+        return source.next(Math.min(bytes, CHUNK_BYTES_MAX)).thenCompose(chunk -> {
+            Totals totals = Totals.of(chunk.rows(), 0);
+            return fence.load(chunk.rows()).thenApply(_ -> new Step(totals.logicalBytes(), totals, chunk.resume()));
+        });
+    }
+}

@@ -1,0 +1,34 @@
+package io.stillframe.storage;
+
+import java.util.Arrays;
+
+/** The store's format number. A store keeps the older one until it needs the newer, so an upgrade can be undone. */
+final class StoreFormat {
+    private static final byte[] ROW = Rows.bookkeeping("format");
+    private static final byte[] WITHOUT_PARCELS = {3};
+    private static final byte[] WITH_PARCELS = {4};
+
+    private StoreFormat() {}
+
+    /** Numbers a new store, and refuses one that this release cannot read. */
+    static void check(Engine engine, SegmentFolder folder) {
+        byte[] format = engine.live().get(Table.SYSTEM, ROW);
+        if (format == null) {
+            if (!folder.list().isEmpty()) {
+                throw new DamagedStoreException(
+                        "it has history segments, but the tables that list them are gone", null);
+            }
+            Engine.Writes writes = engine.writes();
+            writes.put(Table.SYSTEM, ROW, WITHOUT_PARCELS);
+            writes.commit();
+            engine.flush();
+        } else if (!Arrays.equals(format, WITHOUT_PARCELS) && !Arrays.equals(format, WITH_PARCELS)) {
+            throw new IllegalStateException("The store has format " + Arrays.toString(format)
+                    + ", which this release cannot read. Start the node with the release that wrote it.");
+        }
+    }
+
+    static void noteParcels(Engine.Writes writes) {
+        writes.put(Table.SYSTEM, ROW, WITH_PARCELS);
+    }
+}
