@@ -23,7 +23,6 @@ import java.util.function.Supplier;
 final class Leader implements MetaLeader {
     private static final String CURRENT = "current";
     private static final Duration HISTORY_PERIOD = Duration.ofMillis(250);
-    private static final Duration PLACEMENT_PERIOD = Duration.ofMillis(25);
 
     private final MetaLease lease;
     private final Loop loop;
@@ -52,10 +51,10 @@ final class Leader implements MetaLeader {
             first.commit();
         }
         Operations operations = new Operations(cluster, catalog, members, () -> !ended.isDone());
-        Placer placer = new Placer(loop, catalog, members, operations, this::settings);
+        Placer placer = new Placer(loop, catalog, members, operations, this::settings, this::isLeading);
         nodeCommands = new NodeCommands(catalog.directory(), members, this::settings);
         rangeCommands = new RangeCommands(loop, catalog.directory(), members, operations, placer);
-        repeat(PLACEMENT_PERIOD, placer::tick);
+        repeat(Placer.IDLE_PAUSE, placer::tick);
         repeat(
                 HISTORY_PERIOD,
                 () -> History.advance(rows, settings().get(Setting.HISTORY_RETENTION), clock.getAsLong()));

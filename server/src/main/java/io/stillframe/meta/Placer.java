@@ -12,13 +12,16 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,22 +32,27 @@ import org.slf4j.LoggerFactory;
  * news come first; the rest are swept at a fixed pace, which bounds the leader's work however many there are.
  */
 final class Placer {
+    static final Duration IDLE_PAUSE = Duration.ofMillis(250);
+
     private static final Logger LOG = LoggerFactory.getLogger(Placer.class);
 
     private static final int SWEPT_PER_SECOND = 10_000;
-    private static final int SWEPT_PER_SECOND_MIN = 1_000;
+    private static final int SWEPT_PER_SECOND_MIN = 250;
+    private static final int SECONDS_PER_PASS_AT_REST = 30;
     private static final int NEWS_PER_ROUND = 1_000;
     private static final int RUNNING_MAX = 512;
     private static final Duration REST_AFTER_MOVE = Duration.ofSeconds(10);
     private static final Duration REST_AFTER_OPERATOR = Duration.ofMinutes(10);
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
-    private static final Duration IDLE_PAUSE = Duration.ofMillis(250);
+    private static final long BUSY_PAUSE_NANOS = 25_000_000;
+    private static final long BUSY_PAUSE_NANOS_PER_NODE = 250_000;
 
     private final Loop loop;
     private final Directory directory;
     private final Members members;
     private final Operations operations;
     private final Supplier<Settings> settings;
+    private final BooleanSupplier leading;
     private final Planner planner;
     private final MoveBudget budget = new MoveBudget();
     private final SequencedSet<Long> news = new LinkedHashSet<>();
@@ -54,6 +62,7 @@ final class Placer {
     private long lastRoundNanos;
     private long lastBusyNanos;
     private int balanceHolds;
+    private boolean planningSoon;
 
     private record Running(Move move, CompletableFuture<Void> done) {
         void end(String reason) {
@@ -64,7 +73,14 @@ final class Placer {
     /** A rest always holds off balancing; a complete one also holds off splits and repairs. */
     private record Rest(long untilNanos, boolean complete) {}
 
-    Placer(Loop loop, Catalog catalog, Members members, Operations operations, Supplier<Settings> settings) {
+    Placer(
+            Loop loop,
+            Catalog catalog,
+            Members members,
+            Operations operations,
+            Supplier<Settings> settings,
+            BooleanSupplier leading) {
+        this.leading = leading;
         this.loop = loop;
         this.directory = catalog.directory();
         this.members = members;
@@ -73,24 +89,41 @@ final class Placer {
         planner = new Planner(directory);
         lastRoundNanos = loop.nanoTime();
         lastBusyNanos = lastRoundNanos;
-        catalog.onNews(news::add);
+        catalog.onNews(rangeId -> {
+            news.add(rangeId);
+            planSoon();
+        });
     }
 
-    /** Called often. Plans a round at once while there is work, and less often in a larger or an idle cluster. */
+    /** Call this every {@link #IDLE_PAUSE}. While there is work, the placer adds rounds in between. */
     void tick() {
-        long elapsedNanos = loop.nanoTime() - lastRoundNanos;
-        long pauseNanos = running.isEmpty() && news.isEmpty()
-                ? IDLE_PAUSE.toNanos()
-                : Math.min(IDLE_PAUSE.toNanos(), members.all().size() * 250_000L);
-        if (elapsedNanos >= pauseNanos) {
-            lastRoundNanos = loop.nanoTime();
-            planRound((int) (Math.min(elapsedNanos, IDLE_PAUSE.toNanos()) * sweptPerSecond() / 1_000_000_000));
+        long elapsedNanos = Math.min(loop.nanoTime() - lastRoundNanos, IDLE_PAUSE.toNanos());
+        lastRoundNanos = loop.nanoTime();
+        planRound((int) (elapsedNanos * sweptPerSecond() / 1_000_000_000));
+        if (!running.isEmpty() || !news.isEmpty()) {
+            planSoon();
+        }
+    }
+
+    /** A round's cost grows with the number of nodes, so a larger cluster waits longer, or for the next tick. */
+    private void planSoon() {
+        long pauseNanos = Math.max(BUSY_PAUSE_NANOS, members.all().size() * BUSY_PAUSE_NANOS_PER_NODE);
+        if (!planningSoon && pauseNanos < IDLE_PAUSE.toNanos()) {
+            planningSoon = true;
+            loop.schedule(Duration.ofNanos(pauseNanos), () -> {
+                planningSoon = false;
+                if (leading.getAsBoolean()) {
+                    tick();
+                }
+            });
         }
     }
 
     private int sweptPerSecond() {
         boolean atRest = running.isEmpty() && loop.nanoTime() - lastBusyNanos > REST_AFTER_MOVE.toNanos();
-        return atRest ? Math.clamp(directory.size() / 8, SWEPT_PER_SECOND_MIN, SWEPT_PER_SECOND) : SWEPT_PER_SECOND;
+        return atRest
+                ? Math.clamp(directory.size() / SECONDS_PER_PASS_AT_REST, SWEPT_PER_SECOND_MIN, SWEPT_PER_SECOND)
+                : SWEPT_PER_SECOND;
     }
 
     /** Whether nothing has moved for long enough that every range with news has been looked at. */
@@ -136,10 +169,18 @@ final class Placer {
         for (int i = 0; i < NEWS_PER_ROUND && !news.isEmpty(); i++) {
             consider(directory.get(news.removeFirst()), round);
         }
-        List<RangeState> swept =
-                directory.from(sweepAt).stream().limit(Math.max(1, sweepCount)).toList();
+        sweep(Math.max(1, sweepCount)).forEach(state -> consider(state, round));
+    }
+
+    /** The next ranges in turn. A stream would first count all the later ones, by walking them. */
+    private List<RangeState> sweep(int count) {
+        List<RangeState> swept = new ArrayList<>();
+        Iterator<RangeState> later = directory.from(sweepAt).iterator();
+        while (swept.size() < count && later.hasNext()) {
+            swept.add(later.next());
+        }
         sweepAt = swept.isEmpty() ? Key.EMPTY : swept.getLast().span().end();
-        swept.forEach(state -> consider(state, round));
+        return swept;
     }
 
     /** Counts on a running move, or ends it so that a better one can be planned. */

@@ -28,9 +28,9 @@ final class Reporter {
     private static final long REST_NANOS_PER_NODE = 500_000;
 
     /** An idle node with thousands of replicas lists them only for every few reports. */
-    private static final long IDLE_LIST_NANOS_PER_REPLICA = 1_000_000;
+    private static final long IDLE_LIST_NANOS_PER_REPLICA = 4_000_000;
 
-    private static final long IDLE_LIST_NANOS_MAX = Duration.ofSeconds(4).toNanos();
+    private static final long IDLE_LIST_NANOS_MAX = Duration.ofSeconds(16).toNanos();
 
     private final AgentConfig config;
     private final LeaderLink link;
@@ -44,6 +44,7 @@ final class Reporter {
     private long lastReportNanos;
     private long restNanos;
     private long nextListNanos;
+    private long reportedRequests;
     private long digest;
     private long term;
 
@@ -85,7 +86,9 @@ final class Reporter {
         if (!urgent && sinceNanos < PERIOD_NANOS && !config.roster().takeMissedAddress()) {
             return;
         }
-        boolean list = urgent || gauges.load() > 0 || nowNanos - nextListNanos >= 0;
+        long requests = config.ranges().requestCount();
+        boolean list = urgent || requests != reportedRequests || gauges.load() > 0 || nowNanos - nextListNanos >= 0;
+        reportedRequests = requests;
         reporting = true;
         urgent = false;
         lastReportNanos = nowNanos;

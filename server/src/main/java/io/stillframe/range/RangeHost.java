@@ -188,6 +188,15 @@ public final class RangeHost implements Ranges, AutoCloseable {
                 () -> node.replicas.all().stream().map(RangeHost::statusOf).toList(), node.loop);
     }
 
+    @Override
+    public long requestCount() {
+        long requests = 0;
+        for (Replica replica : node.replicas.inKeyOrder()) {
+            requests += replica.load.requests();
+        }
+        return requests;
+    }
+
     private static ReplicaStatus statusOf(Replica replica) {
         Leadership leadership = replica.raft.leadership();
         List<Integer> lagging = leadership == null

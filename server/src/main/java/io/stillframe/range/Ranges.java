@@ -49,6 +49,9 @@ public interface Ranges {
     /** Every replica on this node, the metadata group's included. */
     CompletableFuture<List<ReplicaStatus>> replicas();
 
+    /** The requests that the present replicas have had. It is only an estimate, but far cheaper than listing them. */
+    long requestCount();
+
     /**
      * Offers the directory's descriptor for the start key of one of this node's replicas (or the metadata group's).
      * If that proves the replica removed or merged away, its data is deleted.
