@@ -3,17 +3,16 @@ package io.stillframe.client;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
-import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Validation;
 import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * Reads keys of any ranges from one snapshot. If two rounds of reads agree, every key had its version in the instant
@@ -33,24 +32,6 @@ final class MultiGet {
     private final List<Key> asked;
     private final List<Key> sorted;
 
-    /** Versions in key order, and how many requests they came from. */
-    private record Round(List<Version> versions, int requests) {
-        long newest() {
-            return versions.stream().mapToLong(Version::timestamp).max().orElseThrow();
-        }
-    }
-
-    /** Each range limits only its own part, and reads a repeated key once. */
-    private static final class ReplySize {
-        private long bytes;
-
-        List<Version> add(List<Version> versions) {
-            bytes += versions.stream().mapToLong(Version::logicalBytes).sum();
-            Validation.checkReply(bytes);
-            return versions;
-        }
-    }
-
     MultiGet(Dispatcher dispatcher, SnapshotClock clock, List<Key> keys) {
         this.dispatcher = dispatcher;
         this.clock = clock;
@@ -59,17 +40,26 @@ final class MultiGet {
     }
 
     CompletableFuture<List<Version>> read(long asOf) {
-        CompletableFuture<Round> round = asOf == Request.LATEST ? readLatest(TRIES_MAX) : readAll(asOf, asOf);
-        return round.thenApply(found -> new ReplySize()
-                .add(asked.stream()
-                        .map(key -> found.versions.get(Collections.binarySearch(sorted, key)))
-                        .toList()));
+        CompletableFuture<ReadRound> round = asOf == Request.LATEST ? readLatest(TRIES_MAX) : readAll(asOf, asOf);
+        return round.thenApply(this::asAsked);
     }
 
-    private CompletableFuture<Round> readLatest(int triesLeft) {
+    /** A repeated key was read once, but counts each time towards the size of the answer. */
+    private List<Version> asAsked(ReadRound round) {
+        List<Version> versions = new ArrayList<>(asked.size());
+        long bytes = 0;
+        for (Key key : asked) {
+            versions.add(round.versions[Collections.binarySearch(sorted, key)]);
+            bytes += versions.getLast().logicalBytes();
+        }
+        Validation.checkReply(bytes);
+        return Collections.unmodifiableList(versions);
+    }
+
+    private CompletableFuture<ReadRound> readLatest(int triesLeft) {
         long startNanos = dispatcher.loop.nanoTime();
         return readAll(Request.LATEST, 0)
-                .thenCompose(first -> first.requests == 1
+                .thenCompose(first -> first.cameFromOneRequest()
                         ? CompletableFuture.completedFuture(first)
                         : readAll(Request.LATEST, 0).thenCompose(second -> settle(first, second, startNanos)))
                 .exceptionallyCompose(failure -> Futures.codeOf(failure) == ErrorCode.TOOOLD && triesLeft > 1
@@ -77,66 +67,35 @@ final class MultiGet {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private CompletableFuture<Round> settle(Round first, Round second, long startNanos) {
+    private CompletableFuture<ReadRound> settle(ReadRound first, ReadRound second, long startNanos) {
         if (dispatcher.loop.nanoTime() - startNanos > AGREEMENT_NANOS_MAX) {
             return readAtClockTime();
         }
         if (agree(first.versions, second.versions)) {
             return CompletableFuture.completedFuture(second);
         }
-        return readAll(Math.max(first.newest(), second.newest()), 0);
+        return readAll(Math.max(newest(first), newest(second)), 0);
     }
 
-    private CompletableFuture<Round> readAtClockTime() {
+    private CompletableFuture<ReadRound> readAtClockTime() {
         Span span = new Span(sorted.getFirst(), sorted.getLast().next());
         return clock.now(span).thenCompose(timestamp -> readAll(timestamp, 0));
     }
 
-    private static boolean agree(List<Version> first, List<Version> second) {
-        for (int i = 0; i < first.size(); i++) {
-            if (first.get(i).timestamp() != second.get(i).timestamp()) {
+    private static boolean agree(Version[] first, Version[] second) {
+        for (int i = 0; i < first.length; i++) {
+            if (first[i].timestamp() != second[i].timestamp()) {
                 return false;
             }
         }
         return true;
     }
 
-    private CompletableFuture<Round> readAll(long asOf, long usersTimestamp) {
-        return read(sorted, asOf, usersTimestamp, new ReplySize());
+    private static long newest(ReadRound round) {
+        return Arrays.stream(round.versions).mapToLong(Version::timestamp).max().orElseThrow();
     }
 
-    /** Sends one request for each run of keys that the cache puts in one range, and divides again if it was wrong. */
-    private CompletableFuture<Round> read(List<Key> keys, long asOf, long usersTimestamp, ReplySize size) {
-        List<CompletableFuture<Round>> parts = new ArrayList<>();
-        for (List<Key> run : runsOf(keys)) {
-            Request get = new Request.Get(run, asOf);
-            parts.add(dispatcher
-                    .submit(new RepeatableOperation<>(dispatcher, get, usersTimestamp, Function.identity()))
-                    .thenCompose(response -> response instanceof Response.Values(var versions)
-                            ? CompletableFuture.completedFuture(new Round(size.add(versions), 1))
-                            : read(run, asOf, usersTimestamp, size)));
-        }
-        return parts.size() == 1 ? parts.getFirst() : Futures.all(parts).thenApply(MultiGet::join);
-    }
-
-    private List<List<Key>> runsOf(List<Key> keys) {
-        List<List<Key>> runs = new ArrayList<>();
-        int start = 0;
-        while (start < keys.size()) {
-            CachedRange range = dispatcher.routes.find(keys.get(start));
-            int end = start + 1;
-            while (end < keys.size() && dispatcher.routes.find(keys.get(end)) == range) {
-                end++;
-            }
-            runs.add(keys.subList(start, end));
-            start = end;
-        }
-        return runs;
-    }
-
-    private static Round join(List<Round> parts) {
-        return new Round(
-                parts.stream().flatMap(part -> part.versions.stream()).toList(),
-                parts.stream().mapToInt(Round::requests).sum());
+    private CompletableFuture<ReadRound> readAll(long asOf, long usersTimestamp) {
+        return ReadRound.read(dispatcher, sorted, asOf, usersTimestamp);
     }
 }

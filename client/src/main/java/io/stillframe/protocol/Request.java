@@ -12,7 +12,10 @@ public sealed interface Request {
 
     Key routingKey();
 
-    /** Reads keys of one range from one snapshot. Answered with {@link Response.Values}. */
+    /**
+     * Reads keys of one range from one snapshot. For the newest state they may lie in any ranges that the node leads.
+     * Answered with {@link Response.Values}.
+     */
     record Get(List<Key> keys, long asOf) implements Request {
         @Override
         public Key routingKey() {

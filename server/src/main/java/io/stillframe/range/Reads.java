@@ -1,14 +1,11 @@
 package io.stillframe.range;
 
-import static java.util.Objects.requireNonNullElseGet;
-
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
-import io.stillframe.protocol.Validation;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.state.Fences;
 import io.stillframe.storage.Cursor;
@@ -16,7 +13,6 @@ import io.stillframe.storage.Page;
 import io.stillframe.storage.PageLimits;
 import io.stillframe.storage.Selection;
 import io.stillframe.storage.Store;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -102,32 +98,21 @@ final class Reads {
 
     private void get(Replica replica, ReplicaView view, Span span, Request.Get get, Consumer<Response> reply) {
         replica.load.add(get.routingKey());
-        if (get.keys().size() > Limits.ORDINARY_KEYS_MAX) {
-            Supplier<Response> checkAndRead =
-                    () -> requireNonNullElseGet(refusal(view, span, get), () -> getFromSnapshot(get));
-            read(largeReaders, replica, view, keyBytes(get), checkAndRead, reply);
+        if (get.keys().size() == 1 && get.asOf() == Request.LATEST) {
+            getLatest(replica, view, get.routingKey(), reply);
             return;
         }
-        Response refusal = refusal(view, span, get);
-        if (refusal != null) {
-            reply.accept(refusal);
-        } else if (get.keys().size() > 1 || get.asOf() != Request.LATEST) {
-            read(readers, replica, view, keyBytes(get), () -> getFromSnapshot(get), reply);
+        SnapshotGet read = new SnapshotGet(node, get, replica, view, span);
+        if (get.keys().size() > Limits.ORDINARY_KEYS_MAX) {
+            read(largeReaders, replica, view, keyBytes(get), read::pastTheCache, reply);
+            return;
+        }
+        Response atOnce = read.fromMemory();
+        if (atOnce == null) {
+            read(readers, replica, view, keyBytes(get), read::fromStore, reply);
         } else {
-            getLatest(replica, view, get.routingKey(), reply);
+            reply.accept(ifStillOwned(replica, view, atOnce));
         }
-    }
-
-    private static @Nullable Response refusal(ReplicaView view, Span span, Request.Get get) {
-        for (Key key : get.keys()) {
-            if (!span.contains(key)) {
-                return new Response.Redirect(view.route());
-            }
-            if (view.shape().fences().hide(key, get.asOf())) {
-                return Fences.REFUSAL;
-            }
-        }
-        return null;
     }
 
     private static int keyBytes(Request.Get get) {
@@ -135,6 +120,10 @@ final class Reads {
     }
 
     private void getLatest(Replica replica, ReplicaView view, Key key, Consumer<Response> reply) {
+        if (view.shape().fences().hide(key, Request.LATEST)) {
+            reply.accept(Fences.REFUSAL);
+            return;
+        }
         Version cached = node.store.cachedLatest(key);
         if (cached == null) {
             read(
@@ -147,20 +136,6 @@ final class Reads {
         } else {
             reply.accept(ifStillOwned(replica, view, new Response.Values(List.of(cached))));
         }
-    }
-
-    private Response getFromSnapshot(Request.Get get) {
-        long asOf = get.asOf() == Request.LATEST ? Long.MAX_VALUE : get.asOf();
-        List<Version> versions = new ArrayList<>(get.keys().size());
-        long bytes = 0;
-        try (Store.Snapshot snapshot = node.store.snapshot()) {
-            for (Key key : get.keys()) {
-                versions.add(snapshot.get(key, asOf));
-                bytes += versions.getLast().logicalBytes();
-                Validation.checkReply(bytes);
-            }
-        }
-        return new Response.Values(versions);
     }
 
     private void scan(Replica replica, ReplicaView view, Span span, Request.Scan scan, Consumer<Response> reply) {

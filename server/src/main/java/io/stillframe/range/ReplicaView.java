@@ -32,6 +32,11 @@ record ReplicaView(
         return lease != null && lease.isValid();
     }
 
+    /** Whether the replica has led the same keys since the earlier view, and still has the lease. */
+    boolean continues(ReplicaView earlier) {
+        return term == earlier.term && shape == earlier.shape && served.equals(earlier.served) && holdsLease();
+    }
+
     boolean serves(Key key) {
         return served.contains(key) && holdsLease();
     }

@@ -67,6 +67,23 @@ class ClientReadTest extends ModelTestBase {
     }
 
     @Test
+    void aMultiGetAsksEachNodeOnceARoundAndGoesByRangeIfItIsRedirected() {
+        cluster.split("h", 2);
+        cluster.split("p", 1);
+        List<Key> keys = keys("a", "i", "z");
+        keys.forEach(key -> cluster.put(key.toString(), key.toString()));
+        await(client.multiGet(keys));
+        cluster.received.clear();
+
+        // The model's nodes answer only for one range at a time, as those of the first release do.
+        assertThat(await(client.multiGet(keys))).map(ModelTestBase::text).containsExactly("a", "i", "z");
+
+        assertThat(cluster.received)
+                .map(request -> ((Request.Get) request).keys())
+                .contains(keys("a", "z"), keys("i"), keys("a"), keys("z"));
+    }
+
+    @Test
     void aMultiGetNeverSeesALaterWriteWithoutAnEarlierOne() {
         cluster.split("m", 2);
         int[] step = {0};

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
@@ -50,7 +51,7 @@ class LargeRequestTest {
 
     @Test
     void aLargeWriteIsAppliedOnceIfItsLeaderDiesWhileWorkingItOut() {
-        cluster.put("warm", "up");
+        cluster.eventually("a known leader", () -> cluster.ranges().getLast().leader() != RangeDescriptor.NO_NODE);
         TestNode leader = cluster.withId(cluster.ranges().getLast().leader());
         leader.stall("large-write", LONG);
         CompletableFuture<Response.Written> large = cluster.client().write(INCREMENT_ALL);

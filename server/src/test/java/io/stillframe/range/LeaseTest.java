@@ -1,14 +1,18 @@
 package io.stillframe.range;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.sim.SimFolder;
 import io.stillframe.storage.MemoryDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class LeaseTest {
@@ -49,6 +53,26 @@ class LeaseTest {
                 cluster.simulator.runUntil(() -> cluster.holdsLease(cluster.node(1), "k"), Duration.ofSeconds(5));
 
         assertThat(revived).isFalse();
+    }
+
+    @Test
+    void aGetAcrossRangesIsAnsweredOnlyByANodeThatLeadsThemAllThroughout() {
+        cluster.put("a", "old");
+        cluster.put("z", "old");
+        cluster.change("", cluster.splitAt("m"));
+        cluster.put("z", "new");
+        Request both = new Request.Get(List.of(Key.of("a"), Key.of("z")), Request.LATEST);
+        assertThat(((Response.Values) cluster.ask(both)).versions())
+                .map(version -> new String(version.value(), UTF_8))
+                .containsExactly("old", "new");
+
+        cluster.node(1).process.stall("read", Duration.ofSeconds(2).toNanos());
+        Request uncached = new Request.Get(List.of(Key.of("b"), Key.of("z")), Request.LATEST);
+        CompletableFuture<Response> overtaken = cluster.send(cluster.node(1), uncached);
+        cluster.moveLease("z", 2);
+
+        assertThat(cluster.await(overtaken)).isInstanceOf(Response.Redirect.class);
+        assertThat(cluster.await(cluster.send(cluster.node(1), both))).isInstanceOf(Response.Redirect.class);
     }
 
     @Test

@@ -134,6 +134,7 @@ class SealTest {
     @Test
     void aReadThatWaitedWhileItsReplicaLostItsKeysIsRedirected() {
         long timestamp = cluster.put("k", "v");
+        cluster.put("k", "a later version, so that the read cannot be answered at once");
         cluster.run(100);
         cluster.cutOff(2);
         TestNode node = cluster.node(2);
