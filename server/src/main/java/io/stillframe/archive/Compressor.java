@@ -1,5 +1,9 @@
 package io.stillframe.archive;
 
+import com.github.luben.zstd.ZstdCompressCtx;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import com.github.luben.zstd.Zstd;
 
 /**
@@ -16,16 +20,28 @@ final class Compressor {
 
     private static final double QUICK_GROWTH_MAX = 1.03;
 
+    /** Setting one up is a quarter of the work for a block. There are as many as threads ever compressed at once. */
+    private static final Deque<ZstdCompressCtx> IDLE_CONTEXTS = new ConcurrentLinkedDeque<>();
+
     private int level = THOROUGH_LEVEL;
     private long blocks;
 
     byte[] compress(byte[] raw) {
         if (blocks++ % BLOCKS_PER_TRIAL != FIRST_TRIAL_BLOCK) {
-            return Zstd.compress(raw, level);
+            return compress(raw, level);
         }
-        byte[] thorough = Zstd.compress(raw, THOROUGH_LEVEL);
-        boolean quickIsEnough = Zstd.compress(raw, QUICK_LEVEL).length <= QUICK_GROWTH_MAX * thorough.length;
+        byte[] thorough = compress(raw, THOROUGH_LEVEL);
+        boolean quickIsEnough = compress(raw, QUICK_LEVEL).length <= QUICK_GROWTH_MAX * thorough.length;
         level = quickIsEnough ? QUICK_LEVEL : THOROUGH_LEVEL;
         return thorough;
+    }
+
+    private static byte[] compress(byte[] raw, int level) {
+        ZstdCompressCtx context = Objects.requireNonNullElseGet(IDLE_CONTEXTS.poll(), ZstdCompressCtx::new);
+        try {
+            return context.setLevel(level).compress(raw);
+        } finally {
+            IDLE_CONTEXTS.push(context);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.stillframe.node;
 
+import io.stillframe.archive.NativeCalls;
 import com.sun.management.OperatingSystemMXBean;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.ErrorCode;
@@ -60,6 +61,7 @@ public final class NodeProcess implements AutoCloseable {
         try {
             NodeProcess process = new NodeProcess(
                     options, endpoints, DataDirectory.open(options.dir(), MEMO_FOLDER, memoryBytes(options)));
+            Thread.ofPlatform().name("rehearsal").daemon().start(() -> NativeCalls.rehearse(options.dir()));
             Thread.ofPlatform().name("supervisor").start(process::supervise);
             return process;
         } catch (IOException failure) {

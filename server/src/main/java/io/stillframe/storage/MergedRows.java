@@ -39,6 +39,23 @@ final class MergedRows extends RowSource {
         rebuild();
     }
 
+    /** Each source passes its own versions of the key, so the heap is used once for each source and not for each row. */
+    @Override
+    long skipOverwritten(Cursor position) {
+        long passedBytes = heap[0].skipOverwritten(position);
+        while (size > 1 && runnerUp().isBehind(position)) {
+            if (runnerUp().precedes(heap[0])) {
+                sink(0);
+            } else {
+                passedBytes += heap[0].scannedBytes();
+                next();
+            }
+            passedBytes += heap[0].skipOverwritten(position);
+        }
+        landOnTop();
+        return passedBytes;
+    }
+
     @Override
     RowSource whole() {
         return heap[0].whole();
@@ -54,12 +71,16 @@ final class MergedRows extends RowSource {
         if (size < 2) {
             return Stretch.END;
         }
-        return (size > 2 && heap[2].precedes(heap[1]) ? heap[2] : heap[1]).position();
+        return runnerUp().position();
     }
 
     @Override
     public void close() {
         sources.forEach(RowSource::close);
+    }
+
+    private RowSource runnerUp() {
+        return size > 2 && heap[2].precedes(heap[1]) ? heap[2] : heap[1];
     }
 
     private void rebuild() {

@@ -17,15 +17,13 @@ final class PageScan {
     /** A page that may hold more versions than this is bulk work, and must not evict what the foreground uses. */
     private static final int FOREGROUND_VERSIONS_MAX = 1024;
 
-    private final Layers layers;
     private final RowSource rows;
     private final Selection selection;
     private final PageLimits limits;
     private final List<Version> versions = new ArrayList<>();
     private long scannedBytes;
 
-    private PageScan(Layers layers, RowSource rows, Selection selection, PageLimits limits) {
-        this.layers = layers;
+    private PageScan(RowSource rows, Selection selection, PageLimits limits) {
         this.rows = rows;
         this.selection = selection;
         this.limits = limits;
@@ -35,7 +33,7 @@ final class PageScan {
         boolean foreground = selection.from() == selection.to() && limits.versions() <= FOREGROUND_VERSIONS_MAX;
         Engine.Caching caching = foreground ? Engine.Caching.FILL : Engine.Caching.BYPASS;
         try (RowSource rows = layers.rows(cursor, end, selection, caching)) {
-            PageScan scan = new PageScan(layers, rows, selection, limits);
+            PageScan scan = new PageScan(rows, selection, limits);
             Cursor resume = scan.readKeys();
             return new Page(scan.versions, resume, scan.scannedBytes);
         }
@@ -59,9 +57,10 @@ final class PageScan {
     /** Returns a cursor if the page fills before the key's end. */
     private @Nullable Cursor readKey(Key key) {
         int countBefore = versions.size();
-        Version base = passThrough(key, selection.from(), selection.withBase());
-        if (base != null && base.isLive()) {
-            versions.add(base);
+        if (selection.withBase()) {
+            addNewest(key, selection.from());
+        } else {
+            passThrough(key, selection.from());
         }
         while (isAt(key, selection.to())) {
             if (versions.size() > countBefore && isFull()) {
@@ -70,31 +69,41 @@ final class PageScan {
             versions.add(rows.version(key));
             step();
         }
-        passThrough(key, Long.MAX_VALUE, false);
+        passThrough(key, Long.MAX_VALUE);
         return null;
     }
 
-    /** Moves past the key's versions at or before the bound, and returns the newest of them if that is wanted. */
-    private @Nullable Version passThrough(Key key, long bound, boolean wanted) {
+    /** Moves past the key's versions at or before the bound, and adds the newest of them unless it is a delete. */
+    private void addNewest(Key key, long bound) {
         Version newest = null;
+        while (isAt(key, bound)) {
+            scannedBytes += rows.skipOverwritten(new Cursor(key, bound));
+            newest = rows.version(key);
+            step();
+        }
+        if (newest != null && newest.isLive()) {
+            versions.add(newest);
+        }
+    }
+
+    /** Moves past the key's versions at or before the bound. */
+    private void passThrough(Key key, long bound) {
         for (int steps = 0; isAt(key, bound); steps++) {
             if (steps == STEPS_BEFORE_JUMP || (steps > 1 && scannedBytes >= limits.scannedBytes())) {
                 rows.skipTo(new Cursor(key, bound));
-                return wanted ? layers.find(key, bound) : null;
+                return;
             }
-            newest = wanted ? rows.version(key) : null;
             step();
         }
-        return newest;
     }
 
     private boolean isAt(Key key, long bound) {
         return rows.hasRow() && rows.timestamp() <= bound && Row.hasKey(rows.data(), rows.at(), key);
     }
 
-    /** Each row is charged for its key, value and timestamp, whether or not it is returned. */
+    /** A row is charged for whether or not it is returned. */
     private void step() {
-        scannedBytes += rows.rowBytes() - Row.HEADER_BYTES + Long.BYTES;
+        scannedBytes += rows.scannedBytes();
         rows.next();
     }
 

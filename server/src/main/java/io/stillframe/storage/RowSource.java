@@ -15,6 +15,14 @@ abstract class RowSource implements AutoCloseable {
     /** Moves to the first row after the position, unless it is beyond that already. */
     abstract void skipTo(Cursor position);
 
+    /**
+     * Moves on to a later row of the present key, if that is cheap, but not past the position, which must lie in this
+     * key and after the present row. Gives the bytes of the rows that it had to read on the way.
+     */
+    long skipOverwritten(Cursor position) {
+        return 0;
+    }
+
     /** A source whose present row is this one's, with its value. Until this is called, the value may not have been read. */
     RowSource whole() {
         return this;
@@ -52,6 +60,11 @@ abstract class RowSource implements AutoCloseable {
 
     final int rowBytes() {
         return Row.bytes(data, at);
+    }
+
+    /** What reading the present row counts for: its key, value and timestamp. */
+    final int scannedBytes() {
+        return rowBytes() - Row.HEADER_BYTES + Long.BYTES;
     }
 
     /** The position just before the present row, or the very end if there is none. */

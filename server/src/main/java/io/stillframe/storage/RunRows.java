@@ -49,6 +49,13 @@ final class RunRows extends RowSource {
     }
 
     @Override
+    long skipOverwritten(Cursor position) {
+        long passedBytes = Objects.requireNonNull(rows).skipOverwritten(position);
+        landOn(rows);
+        return passedBytes;
+    }
+
+    @Override
     RowSource whole() {
         return Objects.requireNonNull(rows).whole();
     }

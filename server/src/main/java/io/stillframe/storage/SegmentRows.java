@@ -51,6 +51,19 @@ final class SegmentRows extends RowSource {
     }
 
     @Override
+    long skipOverwritten(Cursor position) {
+        if (block < lastBlock && !Row.isAfter(index.bytes(), index.firstRowAt(block + 1), position)) {
+            load(Math.min(lastBlock, index.blockOf(position)));
+        }
+        long passedBytes = 0;
+        while (isFollowedInBlockUpTo(position)) {
+            passedBytes += scannedBytes();
+            next();
+        }
+        return passedBytes;
+    }
+
+    @Override
     RowSource whole() {
         if (!expanded) {
             if (!reader.hasFetched(block)) {
@@ -60,6 +73,13 @@ final class SegmentRows extends RowSource {
             expanded = true;
         }
         return this;
+    }
+
+    private boolean isFollowedInBlockUpTo(Cursor position) {
+        int following = offsetInBlock + rowBytes();
+        return following < index.rowBytes(block)
+                && !Row.isAfter(whole().data(), following, position)
+                && (block < lastBlock || !Row.isAfter(data(), following, end));
     }
 
     private void stepTo(Cursor position) {

@@ -31,7 +31,22 @@ final class TableRows extends RowSource {
         }
     }
 
+    @Override
+    long skipOverwritten(Cursor position) {
+        if (index + 1 < addresses.length && !isAfter(addresses[index + 1], position)) {
+            moveBeyond(position);
+            index--;
+            settle();
+        }
+        return 0;
+    }
+
     private void search(Cursor position) {
+        moveBeyond(position);
+        settle();
+    }
+
+    private void moveBeyond(Cursor position) {
         for (int limit = addresses.length; index < limit; ) {
             int middle = (index + limit) >>> 1;
             if (isAfter(addresses[middle], position)) {
@@ -40,7 +55,6 @@ final class TableRows extends RowSource {
                 index = middle + 1;
             }
         }
-        settle();
     }
 
     /** A key's cleared rows sort before its others, though they may be the newer, so they count as before. */

@@ -32,6 +32,13 @@ final class UnclearedRows extends RowSource {
     }
 
     @Override
+    long skipOverwritten(Cursor position) {
+        long passedBytes = source.skipOverwritten(position);
+        landOn(source);
+        return passedBytes;
+    }
+
+    @Override
     RowSource whole() {
         return source.whole();
     }

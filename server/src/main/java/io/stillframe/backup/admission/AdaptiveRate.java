@@ -15,12 +15,16 @@ import org.HdrHistogram.Recorder;
 final class AdaptiveRate {
     static final Duration PERIOD = Duration.ofMillis(250);
 
-    /** Reads 40 TB on 60 nodes in six hours. */
+    /** Saves 40 TB on 60 nodes in six hours. */
     static final long FLOOR_BYTES_PER_SECOND = 31_000_000;
 
     /** Exports lose time between pages, so the bucket must fill a little faster to deliver the floor. */
     private static final double LOWEST_RATE = FLOOR_BYTES_PER_SECOND * 1.05;
 
+    /** The floor makes up for versions that are scanned and not saved, but a span of garbage must not lift it far. */
+    private static final double SCANNED_PER_SAVED_MAX = 6;
+
+    private static final double LEARNING_WEIGHT_OF_YIELD = 0.3;
     private static final double BACK_OFF = 0.6;
     private static final double SPEED_UP = 1.15;
     private static final double TOLERATED_RISE = 1.25;
@@ -35,6 +39,9 @@ final class AdaptiveRate {
     private Histogram interval = recorder.getIntervalHistogram();
     private int periodsSampled;
     private double usualMicros;
+    private double scannedPerSaved = 1;
+
+    /** In bytes saved. */
     private double rate = ByteRate.UNLIMITED;
 
     /** Any thread may call this. */
@@ -42,17 +49,22 @@ final class AdaptiveRate {
         recorder.recordValue(Math.max(0, TimeUnit.NANOSECONDS.toMicros(nanos)));
     }
 
+    /** In bytes scanned. */
     long bytesPerSecond() {
-        return (long) rate;
+        return (long) (rate * scannedPerSaved);
     }
 
-    /** Ends a period in which exports ran, or waited, and scanned this many bytes. */
-    void endPeriod(boolean exporting, long scannedBytes) {
+    /** Ends a period in which exports ran, or waited, and scanned and saved this many bytes. */
+    void endPeriod(boolean exporting, long scannedBytes, long savedBytes) {
+        if (scannedBytes > 0) {
+            double lately = Math.clamp((double) scannedBytes / Math.max(1, savedBytes), 1, SCANNED_PER_SAVED_MAX);
+            scannedPerSaved += LEARNING_WEIGHT_OF_YIELD * (lately - scannedPerSaved);
+        }
         interval = recorder.getIntervalHistogram(interval);
         samples.add(interval);
         periodsSampled++;
         if (samples.getTotalCount() >= SAMPLES_MIN) {
-            adapt(samples.getValueAtPercentile(99), exporting, scannedBytes * 1e9 / PERIOD.toNanos());
+            adapt(samples.getValueAtPercentile(99), exporting, scannedBytes / scannedPerSaved * 1e9 / PERIOD.toNanos());
         } else if (periodsSampled >= QUIET_PERIODS) {
             // With next to no writes, there is nobody to disturb.
             rate = ByteRate.UNLIMITED;
@@ -63,16 +75,16 @@ final class AdaptiveRate {
         periodsSampled = 0;
     }
 
-    private void adapt(long p99Micros, boolean exporting, double scannedPerSecond) {
+    private void adapt(long p99Micros, boolean exporting, double savedPerSecond) {
         if (!exporting) {
             learn(p99Micros, LEARNING_WEIGHT_IDLE);
             // The next export starts gently, because there is traffic.
             rate = LOWEST_RATE;
         } else if (p99Micros <= Math.max(usualMicros * TOLERATED_RISE, usualMicros + TOLERATED_RISE_MICROS)) {
             // Never far above what is in use, or the first steps back would change nothing.
-            rate = Math.max(LOWEST_RATE, Math.min(rate * SPEED_UP, 2 * scannedPerSecond));
+            rate = Math.max(LOWEST_RATE, Math.min(rate * SPEED_UP, 2 * savedPerSecond));
         } else if (rate > LOWEST_RATE) {
-            rate = Math.max(LOWEST_RATE, Math.min(rate, scannedPerSecond) * BACK_OFF);
+            rate = Math.max(LOWEST_RATE, Math.min(rate, savedPerSecond) * BACK_OFF);
         } else {
             learn(p99Micros, LEARNING_WEIGHT_AT_FLOOR);
         }

@@ -45,6 +45,7 @@ public final class Admission implements AutoCloseable {
     private Loop.@Nullable Timer wakeUp;
     private long scannedBytes;
     private long scannedBytesBeforePeriod;
+    private long savedBytesInPeriod;
 
     public Admission(Loop loop, Executor workers, SealedData data, ExportLimits limits) {
         this.loop = loop;
@@ -134,7 +135,8 @@ public final class Admission implements AutoCloseable {
     private void adapt() {
         long scanned = scannedBytes - scannedBytesBeforePeriod;
         scannedBytesBeforePeriod = scannedBytes;
-        adaptive.endPeriod(scanned > 0 || running() > 0 || !turns.isEmpty(), scanned);
+        adaptive.endPeriod(scanned > 0 || running() > 0 || !turns.isEmpty(), scanned, savedBytesInPeriod);
+        savedBytesInPeriod = 0;
         applyRate();
     }
 
@@ -180,6 +182,7 @@ public final class Admission implements AutoCloseable {
             loop.execute(() -> {
                 runningSinceNanos.remove(sinceNanos);
                 scannedBytes += scanned;
+                savedBytesInPeriod += permit.savedBytes();
                 rate.charge(scanned - budgetBytes);
                 answer.run();
                 admit();

@@ -1,5 +1,6 @@
 package io.stillframe.backup.admission;
 
+import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Key;
 import io.stillframe.range.SealedData;
 import io.stillframe.runtime.Invariants;
@@ -20,6 +21,7 @@ public final class Permit {
     private final int budgetBytes;
     private boolean spent;
     private long scannedBytes;
+    private long savedBytes;
 
     Permit(SealedData data, int budgetBytes) {
         this.data = data;
@@ -32,7 +34,13 @@ public final class Permit {
         spent = true;
         Page page = data.read(cursor, end, selection, new PageLimits(budgetBytes, PAGE_VERSIONS_MAX));
         scannedBytes = page.scannedBytes();
+        savedBytes = page.versions().stream().mapToLong(Version::logicalBytes).sum();
         return page;
+    }
+
+    /** The keys and values that the page returned. */
+    long savedBytes() {
+        return savedBytes;
     }
 
     /** Ends the permit, and gives the bytes that it scanned. */

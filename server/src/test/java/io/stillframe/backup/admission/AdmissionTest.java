@@ -1,5 +1,8 @@
 package io.stillframe.backup.admission;
 
+import java.util.Collections;
+import io.stillframe.protocol.Version;
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,18 +30,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest {
     private static final int MIB = 1 << 20;
+    private static final byte[] VALUE = new byte[1000];
     private static final long MILLISECOND = 1_000_000;
 
     private final Simulator simulator = new Simulator(1);
     private final SimProcess node = simulator.newMachine("node").start();
     private final Loop loop = node.newLoop("control");
-    private final Garbage data = new Garbage();
+    private final Endless data = new Endless();
     private final Map<Long, Integer> pagesByJob = new HashMap<>();
     private final Admission admission =
             new Admission(loop, node.newWorkers("export", 8), data, fixed(ByteRate.UNLIMITED));
 
-    /** A range in which every page scans its limit, and a little more, and finds nothing to return. */
-    private static final class Garbage implements SealedData {
+    /** A range in which every page scans its limit, and a little more, and returns a share of that. */
+    private static final class Endless implements SealedData {
+        int savedPercent = 100;
         long scannedBytes;
         int lastLimit;
 
@@ -46,7 +51,8 @@ class AdmissionTest {
         public Page read(Cursor cursor, Key end, Selection selection, PageLimits limits) {
             lastLimit = limits.scannedBytes();
             scannedBytes += lastLimit + 100;
-            return new Page(List.of(), cursor, lastLimit + 100);
+            int versions = (lastLimit + 100) / 100 * savedPercent / VALUE.length;
+            return new Page(Collections.nCopies(versions, new Version(Key.EMPTY, 1, VALUE)), cursor, lastLimit + 100);
         }
 
         @Override
@@ -154,6 +160,15 @@ class AdmissionTest {
         startAdaptiveExport(rate -> rate > 0 ? simulator.nowNanos() / 10 : MILLISECOND);
 
         assertThat(scannedInASecond()).isBetween(AdaptiveRate.FLOOR_BYTES_PER_SECOND, 36_000_000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"25, 4", "0, 6"})
+    void theFloorCountsBytesSavedUpToALimit(int savedPercent, int timesTheFloor) {
+        data.savedPercent = savedPercent;
+        startAdaptiveExport(rate -> rate > 0 ? simulator.nowNanos() / 10 : MILLISECOND);
+
+        assertThat(scannedInASecond() / timesTheFloor).isBetween(AdaptiveRate.FLOOR_BYTES_PER_SECOND, 36_000_000L);
     }
 
     /** Runs writes, whose latency depends on the export rate, for a while without an export and then with one. */
