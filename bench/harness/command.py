@@ -52,7 +52,16 @@ class Options(argparse.ArgumentParser):
         options.client_cores = options.client_cores or ",".join(allowed[9:15])
         if options.cores.count("/") != 2:
             self.error("--cores needs three lists, such as 0-2/3-5/6-8")
+        # Commands stay off the servers' cores, as they would on an operator's machine.
+        spare = set(allowed) - cores_in(options.cores.replace("/", ","))
+        options.command_cores = ",".join(sorted(spare)) or options.client_cores
         return options
+
+
+def cores_in(text):
+    """The cores of a list such as 0-2,5."""
+    ranges = [part.split("-") for part in text.split(",")]
+    return {str(core) for ends in ranges for core in range(int(ends[0]), int(ends[-1]) + 1)}
 
 
 def note(message):

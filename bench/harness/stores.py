@@ -91,7 +91,7 @@ class Stillframe(Store):
         self.address = self.running.enter_context(cluster(self.options, self.directory / "cluster"))
 
     def command(self, *arguments):
-        return stillframe(*arguments, *self.address)
+        return stillframe(*arguments, *self.address, cores=self.options.command_cores)
 
     def redis_target(self):
         return {"store": "stillframe_redis", "addr": ",".join(self.addresses(1)), **self.pipelines}
@@ -103,7 +103,7 @@ class Stillframe(Store):
         self.command("backup", "create", self.backup)
 
     def delete_backup(self):
-        shutil.rmtree(self.backup, ignore_errors=True)
+        """A collection holds any number of backups, and a restore takes the newest."""
 
     def restore(self):
         self.close()

@@ -56,12 +56,16 @@ public final class DataFileWriter {
         return storedBytes >= STORED_BYTES_FULL || (section != null && section.isFull());
     }
 
-    /** Makes the pieces durable, and returns them in the order given. After a failure it may be called again. */
     public List<Piece> upload() {
+        return upload(Long.MAX_VALUE);
+    }
+
+    /** Makes the pieces durable, and returns them in the order given. After a failure it may be called again. */
+    public List<Piece> upload(long bytesPerSecond) {
         check(section == null, "every version belongs to a piece");
         uploading = true;
         if (storedBytes > 0) {
-            destination.put(name, parts);
+            destination.put(name, parts, bytesPerSecond);
         }
         return pieces.stream().map(this::withFileSize).toList();
     }

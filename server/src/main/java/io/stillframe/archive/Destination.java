@@ -12,6 +12,11 @@ public interface Destination extends AutoCloseable {
     /** Stores the parts, joined, as one file. It replaces a file of the same name. */
     void put(String name, List<byte[]> parts);
 
+    /** The same, but spread out to about this rate if a burst could delay the node's own disk. */
+    default void put(String name, List<byte[]> parts, long bytesPerSecond) {
+        put(name, parts);
+    }
+
     /** Stores a file unless the name is taken, and says whether it did. Of racing calls, at most one succeeds. */
     boolean putIfAbsent(String name, byte[] content);
 

@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A directory that every node has mounted. Files are written under a temporary name, synced, and then renamed. */
 final class DirectoryDestination implements Destination {
-    /** Another fsync on the same disk, such as the log's, waits behind about this much of each file being written. */
-    private static final int UNSYNCED_BYTES_MAX = 1 << 20;
-
     /** The JDK keeps a native buffer as large as each thread's largest read. */
     private static final int READ_BYTES_MAX = 1 << 20;
 
@@ -39,9 +36,14 @@ final class DirectoryDestination implements Destination {
 
     @Override
     public void put(String name, List<byte[]> parts) {
+        put(name, parts, Long.MAX_VALUE);
+    }
+
+    @Override
+    public void put(String name, List<byte[]> parts, long bytesPerSecond) {
         Path target = root.resolve(name);
         try (Draft draft = new Draft(target)) {
-            draft.write(parts);
+            draft.write(parts, bytesPerSecond);
             Files.move(draft.path, target, StandardCopyOption.ATOMIC_MOVE);
             syncFoldersAbove(target);
         } catch (IOException e) {
@@ -53,7 +55,7 @@ final class DirectoryDestination implements Destination {
     public boolean putIfAbsent(String name, byte[] content) {
         Path target = root.resolve(name);
         try (Draft draft = new Draft(target)) {
-            draft.write(List.of(content));
+            draft.write(List.of(content), Long.MAX_VALUE);
             boolean created = link(target, draft.path);
             // Also when the name was taken: its writer may have died before syncing.
             syncFoldersAbove(target);
@@ -179,19 +181,9 @@ final class DirectoryDestination implements Destination {
             path = target.resolveSibling("%s.%016x%s".formatted(target.getFileName(), unique, Layout.DRAFT_SUFFIX));
         }
 
-        void write(List<byte[]> parts) throws IOException {
+        void write(List<byte[]> parts, long bytesPerSecond) throws IOException {
             try (FileChannel file = FileChannel.open(path, CREATE_NEW, WRITE)) {
-                long unsyncedBytes = 0;
-                for (byte[] part : parts) {
-                    ByteBuffer rest = ByteBuffer.wrap(part);
-                    while (rest.hasRemaining()) {
-                        unsyncedBytes += file.write(rest);
-                    }
-                    if (unsyncedBytes >= UNSYNCED_BYTES_MAX) {
-                        file.force(false);
-                        unsyncedBytes = 0;
-                    }
-                }
+                new PacedWriter(file, bytesPerSecond).write(parts);
                 file.force(true);
                 if (file.size() >= PageCache.WORTH_DROPPING_BYTES) {
                     PageCache.drop(path);

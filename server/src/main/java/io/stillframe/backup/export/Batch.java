@@ -55,9 +55,9 @@ final class Batch {
     }
 
     /** May wait for the destination, and may be repeated after a failure. */
-    Output finish() {
+    Output finish(long bytesPerSecond) {
         endExtent();
-        return sink.finish(totals);
+        return sink.finish(totals, bytesPerSecond);
     }
 
     private void endExtent() {

@@ -20,7 +20,7 @@ interface Sink {
     boolean isFull();
 
     /** Makes the versions durable. Only this may wait for the destination, and after a failure it may be repeated. */
-    Output finish(Totals totals);
+    Output finish(Totals totals, long bytesPerSecond);
 
     record ToFile(DataFileWriter writer) implements Sink {
         @Override
@@ -39,8 +39,8 @@ interface Sink {
         }
 
         @Override
-        public Output finish(Totals totals) {
-            List<Piece> pieces = writer.upload();
+        public Output finish(Totals totals, long bytesPerSecond) {
+            List<Piece> pieces = writer.upload(bytesPerSecond);
             long storedBytes = pieces.stream()
                     .map(Piece::section)
                     .mapToLong(section -> section == null ? 0 : section.storedBytes())
@@ -69,7 +69,7 @@ interface Sink {
         }
 
         @Override
-        public Output finish(Totals totals) {
+        public Output finish(Totals totals, long bytesPerSecond) {
             return Output.of(extents, totals, hash.build());
         }
     }

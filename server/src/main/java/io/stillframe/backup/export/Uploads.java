@@ -19,6 +19,9 @@ final class Uploads {
     private static final Duration RETRY_FOR = Duration.ofSeconds(2);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
+    /** Uploads share the export rate, so that they flow as evenly as pages. But a file must not delay its checkpoint. */
+    private static final long BYTES_PER_SECOND_MIN = 16 << 20;
+
     private record Upload(long job, long sinceNanos) {}
 
     private final Blocking blocking;
@@ -45,12 +48,13 @@ final class Uploads {
     CompletableFuture<Output> store(long job, Batch batch) {
         Upload upload = new Upload(job, blocking.loop().nanoTime());
         running.add(upload);
+        long bytesPerSecond = Math.max(BYTES_PER_SECOND_MIN, admission.bytesPerSecond() / admission.limits().slots());
         return Futures.retry(
                         blocking.loop(),
                         RETRY_FOR,
                         RETRY_PAUSE,
                         failure -> !Trouble.of(failure).fatal(),
-                        () -> blocking.call(batch::finish))
+                        () -> blocking.call(() -> batch.finish(bytesPerSecond)))
                 .whenComplete((_, _) -> running.remove(upload));
     }
 
