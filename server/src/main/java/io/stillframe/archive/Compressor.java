@@ -4,7 +4,6 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import com.github.luben.zstd.Zstd;
 
 /**
  * Compresses a run of blocks. Level 1 entropy-codes what it cannot match, which shrinks text a good deal but

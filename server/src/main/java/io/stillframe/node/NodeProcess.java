@@ -1,7 +1,7 @@
 package io.stillframe.node;
 
-import io.stillframe.archive.NativeCalls;
 import com.sun.management.OperatingSystemMXBean;
+import io.stillframe.archive.NativeCalls;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;

@@ -1,7 +1,7 @@
 package io.stillframe.backup.admission;
 
-import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
 import io.stillframe.range.SealedData;
 import io.stillframe.runtime.Invariants;
 import io.stillframe.storage.Cursor;

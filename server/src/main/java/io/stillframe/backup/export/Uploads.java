@@ -48,7 +48,9 @@ final class Uploads {
     CompletableFuture<Output> store(long job, Batch batch) {
         Upload upload = new Upload(job, blocking.loop().nanoTime());
         running.add(upload);
-        long bytesPerSecond = Math.max(BYTES_PER_SECOND_MIN, admission.bytesPerSecond() / admission.limits().slots());
+        long bytesPerSecond = Math.max(
+                BYTES_PER_SECOND_MIN,
+                admission.bytesPerSecond() / admission.limits().slots());
         return Futures.retry(
                         blocking.loop(),
                         RETRY_FOR,

@@ -1,8 +1,5 @@
 package io.stillframe.backup.admission;
 
-import java.util.Collections;
-import io.stillframe.protocol.Version;
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
 import io.stillframe.range.SealedData;
 import io.stillframe.runtime.Loop;
 import io.stillframe.sim.SimProcess;
@@ -19,6 +17,7 @@ import io.stillframe.storage.Page;
 import io.stillframe.storage.PageLimits;
 import io.stillframe.storage.Selection;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest {
