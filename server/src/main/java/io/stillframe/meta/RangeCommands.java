@@ -74,8 +74,18 @@ final class RangeCommands {
                 .distinct()
                 .sorted()
                 .toList();
-        return scatter(sorted, SCATTERED_PER_NODE * members.all().size())
-                .thenCompose(_ -> placer.holdBalanceDuring(operations.splitAll(sorted, pinned)));
+        // A restore's ranges are unpinned. Any replica can load them, so it need not wait for leases to move.
+        CompletableFuture<Void> scattered = !pinned && isOnEveryNode(sorted)
+                ? CompletableFuture.allOf()
+                : scatter(sorted, SCATTERED_PER_NODE * members.all().size());
+        return scattered.thenCompose(_ -> placer.holdBalanceDuring(operations.splitAll(sorted, pinned)));
+    }
+
+    private boolean isOnEveryNode(List<Key> keys) {
+        return keys.stream()
+                .map(directory::at)
+                .allMatch(state ->
+                        state != null && state.voters().size() == members.all().size());
     }
 
     /** In a large cluster this goes in stages, or all the copies would have to come from the first range's nodes. */

@@ -112,7 +112,7 @@ public final class Dispatcher {
         if (stopped || finishIfDone()) {
             return;
         }
-        preferLeaders = work.writes() || !leader.settings().get(Setting.EXPORT_FROM_FOLLOWERS);
+        preferLeaders = work instanceof Work.Erase || !leader.settings().get(Setting.EXPORT_FROM_FOLLOWERS);
         for (Crew crew : List.copyOf(crews.values())) {
             if (!leader.isLive(crew.node())) {
                 dismiss(crew, "it has stopped reporting");
@@ -196,10 +196,12 @@ public final class Dispatcher {
         return node != avoid && leader.isLive(node) && !bench.contains(node);
     }
 
+    /** A restore sends its parcels to every replica, so any of them may as well pack them. */
     private long cost(int node, Route route) {
         Crew crew = crews.get(node);
         long load = crew == null ? 0 : crew.load();
-        return (load + 1) * ((node == route.leader()) == preferLeaders ? 1 : WRONG_KIND_COST);
+        boolean rightKind = work instanceof Work.Load || (node == route.leader()) == preferLeaders;
+        return (load + 1) * (rightKind ? 1 : WRONG_KIND_COST);
     }
 
     /** Takes work back from a node when another replica of that work has run out, or nearly. */

@@ -5,11 +5,6 @@ import java.util.List;
 
 /** What a node does with each extent that it is given. */
 public sealed interface Work {
-    /** Whether it changes the extent's keys, and so is best done at their leaders. */
-    default boolean writes() {
-        return this instanceof Load || this instanceof Erase;
-    }
-
     /** Writes the selected versions to files of a backup. */
     record Export(Location location, String backupId, Selection selection) implements Work {}
 
