@@ -97,6 +97,29 @@ doubt until it has caught up with a leader, also across restarts, and says so in
 of sure votes, or else every voter's. Never voting while in doubt would be simpler, but a whole cluster could then not
 be moved to new disks. `LeaseTest` has the story, and lost an acknowledged write before the fix.
 
+## The first 100,000 seeds
+
+Cluster seeds 1,000,000 to 1,099,999 at 93a8798 were 719 simulated hours. None lost a write or gave a wrong answer. Five
+never healed, for three reasons. Each has a scripted test that fails without its fix, since a seed tells another story
+once the code changes.
+
+**A drain that never ended** (1005421, 1005600, 1025895). A move or merge keeps its target for up to an hour. Here the
+target's nodes had since begun to drain, so none would take the lease, and placement starts nothing else on a range that
+is moving. A move now ends when a target with fewer leaving nodes can be had (`node.MembershipTest`).
+
+**A copy that was too old** (1085559). A range had four voters: one gone, and one that had thrown its data away. The new
+leader needed that one to commit anything, so it could not learn that its last entries were committed, and offered a copy
+from before them. The receiver had applied those entries and released its log, and rightly refused, for ever. It now
+tells the leader its commit index (`range.MembershipTest`).
+
+**A split that only the other node knew of** (1081952). One voter was gone. The second had the split in its log but did
+not know it to be committed. The third had only the right half, by a copy. Each refused the other's copy as overlapping.
+The refusal now names the newer range, whose id proves the split committed.
+
+Our first version of the last two fixes believed such news at once. That is Raft's trap of committing an earlier term's
+entry: a leader between this one and the one that committed it may lack the entry. A leader now believes it only while it
+holds the lease, or once it has been elected again since it heard.
+
 ## Cost
 
 After warm-up, on a busy shared machine, a cluster seed took 0.22 to 0.33 CPU-seconds for about 25 simulated seconds. A

@@ -43,6 +43,9 @@ rule for copies, "a majority of sure votes, or everyone's", had never met a whol
 We also guessed that a member which had missed a split was withholding its vote. No seed that we read showed it, but it
 could happen, so such a member now votes in doubt.
 
+Seed 1002690 then found a voter that waited for a peer which had been away when it joined, and so had no address to answer
+to, while the metadata group waited for both. A node now introduces itself to its silent peers.
+
 Three more holes came from reading the design again, not from a failure:
 
 - **A twin.** A node is moved by copying its directory, and later the original starts again on the old machine, whose

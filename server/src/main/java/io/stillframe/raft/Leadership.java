@@ -204,6 +204,11 @@ public final class Leadership {
         if (member.mode == Mode.PROBING && member.match == member.next - 1) {
             member.mode = Mode.STREAMING;
         }
+        // The member may have heard more from an earlier leader, and may need that much before it can take any entry.
+        // The lease shows that it was not a later leader, whose log could differ from this one.
+        if (reply.commit() > raft.commit() && lease.isValid()) {
+            raft.commitThrough(Math.min(reply.commit(), log.lastIndex()));
+        }
         advanceCommit();
     }
 

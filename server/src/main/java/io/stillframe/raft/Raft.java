@@ -125,6 +125,26 @@ public final class Raft {
         host.wake();
     }
 
+    /**
+     * The host has known by other means, since the given term, that the entry at this index is committed. A leader
+     * takes that in once it is sure that no later term committed it, since a leader between the two could lack it.
+     */
+    public void onProvenCommitted(long index, long knownSinceTerm) {
+        if (leadership != null
+                && (leadership.term() > knownSinceTerm || leadership.lease().isValid())) {
+            commitThrough(index);
+            host.wake();
+        }
+    }
+
+    /** Tells the leader how much is committed, when its copy is too old to replace what was applied here. */
+    public void reportCommit() {
+        if (leader != NO_NODE && leadership == null) {
+            long known = Math.max(commit, log.baseIndex());
+            host.sendWhenDurable(leader, new Appended(log.term(), Promises.NO_EPOCH, 0, known, host.appliedIndex()));
+        }
+    }
+
     /** Stops leading or standing, and frees the followers to elect another. */
     public void resign() {
         follow(NO_NODE);

@@ -4,6 +4,7 @@ import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.raft.Promises;
 import io.stillframe.raft.RaftLog;
 import io.stillframe.range.Peers.Lane;
+import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.range.peer.PeerMessage.CopyOffer;
 import io.stillframe.range.peer.PeerMessage.CopyPart;
 import io.stillframe.range.peer.PeerMessage.CopyReply;
@@ -69,6 +70,8 @@ final class CopyReceiver {
             verdict = judge(state);
             if (verdict == Verdict.SEND_NEXT) {
                 begin(from, offer, state);
+            } else if (verdict == Verdict.REFUSED) {
+                tellWhatIsNewer(from, state.shape().descriptor());
             }
         }
         reply(from, new CopyReply(offer.rangeId(), offer.copyId(), 0, verdict));
@@ -85,6 +88,19 @@ final class CopyReceiver {
                 && (existing == null ? !node.diskInDoubt : mayReplace(existing, offered))
                 && copies.values().stream().filter(copy -> !copy.hasAllParts).count() < RECEIVING_MAX;
         return acceptable && mayClear(range) ? Verdict.SEND_NEXT : Verdict.REFUSED;
+    }
+
+    /** A leader that cannot commit without this node would otherwise offer the same old state for ever. */
+    private void tellWhatIsNewer(int leader, RangeDescriptor offered) {
+        Replica existing = node.replicas.get(offered.id());
+        if (existing != null && existing.vouchedFor && !existing.hasData()) {
+            existing.raft.reportCommit();
+        }
+        for (Replica other : node.replicas.overlapping(offered)) {
+            if (other.shape().generation() > offered.generation()) {
+                node.send(leader, new PeerMessage.Obsolete(offered.id(), other.descriptor()));
+            }
+        }
     }
 
     private static boolean leadsTo(RaftLog log, LogPosition position) {

@@ -202,6 +202,8 @@ final class Lifecycle implements Replica.Events, Applier.Listener {
             }
         } else if (hasTakenIn(current, replica) && !isAwaitedByLeft(replica)) {
             destroy(replica, RangeStore.MERGED_AWAY);
+        } else {
+            SplitProof.commitBirthOf(current, replica);
         }
     }
 

@@ -67,6 +67,9 @@ final class Replica implements RaftHost {
     @Nullable
     RangeDescriptor newerDescriptor;
 
+    @Nullable
+    SplitProof splitProof;
+
     private final NodeContext node;
     private final Events events;
     private final Waiters waiters;

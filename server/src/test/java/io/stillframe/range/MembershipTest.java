@@ -10,6 +10,8 @@ import io.stillframe.range.peer.PeerMessage;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
+    private static final long MIDDLE_RANGE = 3;
+
     private final TestCluster cluster = new TestCluster();
 
     @Test
@@ -47,6 +49,52 @@ class MembershipTest {
 
         assertThat(cluster.node(4).ranges.route(Key.of("k")).range().learners()).containsExactly(4);
         assertThat(cluster.get("k")).isEqualTo("v");
+    }
+
+    @Test
+    void aNewLeaderLearnsWhatIsCommittedFromAVoterThatNeedsACopy() {
+        cluster.addVoter("k", 4);
+        cluster.lose((to, message) -> to != 4 && isBareAppend(message));
+        cluster.put("k", "applied on nodes 1 and 4 only");
+        cluster.run(100);
+        cluster.cutOff(1);
+        cluster.node(4).store.flush();
+        cluster.restart(4);
+        cluster.node(4).ranges.discardData(2);
+        cluster.lose((_, _) -> false);
+
+        assertThat(cluster.get("k")).isEqualTo("applied on nodes 1 and 4 only");
+    }
+
+    @Test
+    void aNewLeaderLearnsThatASplitIsCommittedFromAVoterThatHasOnlyItsRightHalf() {
+        cluster.put("k", "in the middle range");
+        cluster.cutOff(3);
+        cluster.change("k", cluster.splitAt("g"));
+        cluster.node(3).ranges.discardData(2);
+        cluster.heal();
+        cluster.lose((to, message) -> to == 3 && isAbout(MIDDLE_RANGE, message));
+        cluster.run(2000);
+
+        cluster.lose((to, message) -> isAbout(MIDDLE_RANGE, message) && (to == 3 || isBareAppend(message)));
+        cluster.change("k", cluster.splitAt("m"));
+        cluster.put("z", "in the right range");
+        cluster.cutOff(1);
+        cluster.lose((_, _) -> false);
+
+        assertThat(cluster.node(2).ranges.route(Key.of("z")).range().id()).isEqualTo(MIDDLE_RANGE);
+        assertThat(cluster.get("k")).isEqualTo("in the middle range");
+        assertThat(cluster.get("z")).isEqualTo("in the right range");
+    }
+
+    private static boolean isAbout(long rangeId, PeerMessage message) {
+        return message instanceof PeerMessage.ForRange about && about.rangeId() == rangeId;
+    }
+
+    private static boolean isBareAppend(PeerMessage message) {
+        return message instanceof PeerMessage.ForRaft raft
+                && raft.message() instanceof RaftMessage.Append append
+                && append.entries().isEmpty();
     }
 
     private static boolean changesMembers(PeerMessage message) {
