@@ -87,8 +87,8 @@ final class Members {
             settleAt(new Member(known.id(), known.token(), report.address(), report.zone(), state, 0));
         }
         Heard last = heard.get(known.id());
-        boolean wasReady = last != null && isLive(known.id()) && last.figures().takesLeases();
-        long readySinceNanos = wasReady ? last.readySinceNanos() : loop.nanoTime();
+        boolean wasReady = figures(known.id()).takesLeases();
+        long readySinceNanos = last != null && wasReady ? last.readySinceNanos() : loop.nanoTime();
         heard.put(known.id(), new Heard(loop.nanoTime(), readySinceNanos, report.figures()));
     }
 
