@@ -37,14 +37,16 @@ def stillframe(*arguments, cores=None):
 
 
 @contextlib.contextmanager
-def cluster(options, directory):
+def cluster(options, directory, tls=False):
     """Runs a cluster, and gives the arguments that name it."""
     settings = ["--nodes", options.nodes, "--base-port", options.base_port]
     settings += ["--heap", options.heap, "--memory", options.memory]
     settings += ["--cores", options.cores] if options.cores else []
+    settings += ["--tls"] if tls else []
+    certificates = ["--certs", directory / "certs"] if tls else []
     try:
         nodes = stillframe("local", "start", "--dir", directory, *settings)["nodes"]
-        yield ["--addr", ",".join(node["addr"] for node in nodes)]
+        yield ["--addr", ",".join(node["addr"] for node in nodes), *certificates]
     finally:
         subprocess.run([STILLFRAME, "local", "stop", "--dir", directory], stdout=subprocess.DEVNULL)
         shutil.rmtree(directory, ignore_errors=True)

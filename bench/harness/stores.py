@@ -78,6 +78,7 @@ class Stillframe(Store):
     # Replies come in order, so a read is in flight for as long as the writes before it. Four times the commands in
     # flight then hold about as many writes as the Java client's.
     pipelines = {"connections": 48, "in_flight": 16384}
+    tls = False
 
     @staticmethod
     def install():
@@ -88,7 +89,7 @@ class Stillframe(Store):
         self.command("workload", "split", "--keys", self.options.keys, "--ranges", self.options.ranges)
 
     def start_empty(self):
-        self.address = self.running.enter_context(cluster(self.options, self.directory / "cluster"))
+        self.address = self.running.enter_context(cluster(self.options, self.directory / "cluster", self.tls))
 
     def command(self, *arguments):
         return stillframe(*arguments, *self.address, cores=self.options.command_cores)

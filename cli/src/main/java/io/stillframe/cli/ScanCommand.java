@@ -1,11 +1,10 @@
 package io.stillframe.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.stillframe.client.ScanPage;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Printable;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
@@ -13,6 +12,7 @@ import io.stillframe.runtime.Futures;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "scan", description = "Print keys and values in order, from one snapshot, with a tab between them.")
 final class ScanCommand extends ClusterAction {
-    private static final int PAGE_ROWS = 1000;
+    private static final int PAGE_ROWS = 4000;
 
     @Parameters(index = "0", arity = "0..1", paramLabel = "START", description = "The first key. " + Arguments.KEY_HELP)
     Key start = Key.EMPTY;
@@ -38,6 +38,8 @@ final class ScanCommand extends ClusterAction {
     @Option(names = "--limit", paramLabel = "N", description = "Stop after N keys. Default: no limit.")
     long limit = Long.MAX_VALUE;
 
+    private byte[] line = new byte[0];
+
     private interface RowPrinter {
         void print(Version row) throws IOException;
     }
@@ -52,7 +54,7 @@ final class ScanCommand extends ClusterAction {
             throw badUsage("no key can lie within these bounds. Check START, END and --prefix.");
         }
         Span span = bounds.intersect(Span.ofPrefix(prefix));
-        ScanPage first = read(span, asOf == null ? Request.LATEST : timestampOf(asOf), limit);
+        ScanPage first = Futures.await(read(span, asOf == null ? Request.LATEST : timestampOf(asOf), limit));
         if (json) {
             printJson(span, first);
         } else {
@@ -62,12 +64,20 @@ final class ScanCommand extends ClusterAction {
 
     private void printText(Span span, ScanPage first) throws IOException {
         try (OutputStream out = streamAnswer()) {
-            printRows(span, first, row -> out.write(line(row).getBytes(UTF_8)));
+            printRows(span, first, row -> printLine(row, out));
         }
     }
 
-    private static String line(Version row) {
-        return row.key() + "\t" + Key.of(Objects.requireNonNull(row.value())) + "\n";
+    private void printLine(Version row, OutputStream out) throws IOException {
+        int room = Printable.BYTES_PER_BYTE_MAX * row.logicalBytes() + 2;
+        if (line.length < room) {
+            line = new byte[room];
+        }
+        int length = Printable.write(row.key().bytes(), line, 0);
+        line[length++] = '\t';
+        length = Printable.write(Objects.requireNonNull(row.value()), line, length);
+        line[length++] = '\n';
+        out.write(line, 0, length);
     }
 
     private void printJson(Span span, ScanPage first) throws IOException {
@@ -85,24 +95,26 @@ final class ScanCommand extends ClusterAction {
         }
     }
 
-    /** Returns the key to go on from if the limit cut the scan short. */
+    /** Reads each page while it prints the one before. Returns the key to go on from if the limit cut the scan short. */
     private @Nullable Key printRows(Span span, ScanPage first, RowPrinter printer) throws IOException {
         ScanPage page = first;
         long left = limit;
         while (true) {
+            left -= page.rows().size();
+            Key resume = page.resume();
+            CompletableFuture<ScanPage> next =
+                    resume == null || left == 0 ? null : read(span.withStart(resume), first.timestamp(), left);
             for (Version row : page.rows()) {
                 printer.print(row);
             }
-            left -= page.rows().size();
-            Key resume = page.resume();
-            if (resume == null || left == 0) {
+            if (next == null) {
                 return resume;
             }
-            page = read(span.withStart(resume), first.timestamp(), left);
+            page = Futures.await(next);
         }
     }
 
-    private ScanPage read(Span span, long timestamp, long rowsLeft) {
-        return Futures.await(cluster().client().scan(span, timestamp, (int) Math.min(rowsLeft, PAGE_ROWS)));
+    private CompletableFuture<ScanPage> read(Span span, long timestamp, long rowsLeft) {
+        return cluster().client().scan(span, timestamp, (int) Math.min(rowsLeft, PAGE_ROWS));
     }
 }

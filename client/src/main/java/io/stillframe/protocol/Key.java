@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** Bytes in unsigned order. The array is shared, not copied, so nobody may change it. */
@@ -80,17 +79,9 @@ public final class Key implements Comparable<Key> {
         return hash;
     }
 
-    /** Printable ASCII as it is, and other bytes as {@code \xNN}. */
+    /** See {@link Printable}. */
     @Override
     public String toString() {
-        StringBuilder text = new StringBuilder();
-        for (byte b : bytes) {
-            if (b >= ' ' && b <= '~' && b != '\\') {
-                text.append((char) b);
-            } else {
-                HexFormat.of().toHexDigits(text.append("\\x"), b);
-            }
-        }
-        return text.toString();
+        return Printable.text(bytes);
     }
 }

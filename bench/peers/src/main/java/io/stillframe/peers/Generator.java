@@ -1,5 +1,11 @@
 package io.stillframe.peers;
 
+import org.jspecify.annotations.Nullable;
+
+import io.stillframe.net.Tls;
+
+import java.nio.file.Path;
+
 import io.stillframe.workload.Driver;
 import io.stillframe.workload.NativeDriver;
 import io.stillframe.workload.Part;
@@ -21,6 +27,10 @@ final class Generator {
 
     @Option(names = "--addr", required = true, split = ",")
     List<String> addresses;
+
+    @Option(names = "--certs")
+    @Nullable
+    Path certs;
 
     @Option(names = "--load")
     boolean load;
@@ -56,7 +66,7 @@ final class Generator {
     }
 
     private Object execute() throws IOException, InterruptedException {
-        try (Workload workload = new Workload(data, null, drivers())) {
+        try (Workload workload = new Workload(data, certs == null ? null : Tls.load(certs), drivers())) {
             if (load) {
                 workload.load(Part.WHOLE, _ -> {});
                 return data.keys;
