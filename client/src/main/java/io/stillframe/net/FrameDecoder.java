@@ -46,6 +46,19 @@ final class FrameDecoder extends ByteToMessageDecoder {
         watchForStall(context);
     }
 
+    /** The channel may move to another loop, and the timer must go with it. */
+    @Override
+    public void channelUnregistered(ChannelHandlerContext context) {
+        stopWatching();
+        context.fireChannelUnregistered();
+    }
+
+    @Override
+    public void channelRegistered(ChannelHandlerContext context) {
+        watchForStall(context);
+        context.fireChannelRegistered();
+    }
+
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
         while (in.readableBytes() >= Integer.BYTES) {
@@ -72,8 +85,13 @@ final class FrameDecoder extends ByteToMessageDecoder {
     @Override
     protected void handlerRemoved0(ChannelHandlerContext context) {
         hold(0);
+        stopWatching();
+    }
+
+    private void stopWatching() {
         if (stallCheck != null) {
             stallCheck.cancel(false);
+            stallCheck = null;
         }
     }
 

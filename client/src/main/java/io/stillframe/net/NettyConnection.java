@@ -1,6 +1,7 @@
 package io.stillframe.net;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
@@ -22,11 +23,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     /** A reader that stops would otherwise hold its share of the send buffers for ever. */
     private static final Duration WRITE_STALL_MAX = Duration.ofSeconds(30);
 
-    private final NettyLoop loop;
     private final SendQueue queue;
     private final @Nullable Function<Connection, Network.Receiver> acceptor;
     private final AtomicBoolean flushPending = new AtomicBoolean();
     private final Runnable flush = this::flush;
+    private volatile NettyLoop loop;
     private volatile boolean closing;
     private volatile Role peerRole = Role.READ;
 
@@ -37,6 +38,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private boolean established;
     private boolean heard;
     private boolean ended;
+    private Loop preferredLoop;
 
     private NettyConnection(
             NettyLoop loop,
@@ -44,6 +46,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             Network.@Nullable Receiver receiver,
             @Nullable Function<Connection, Network.Receiver> acceptor) {
         this.loop = loop;
+        this.preferredLoop = loop;
         this.queue = new SendQueue(unsent);
         this.receiver = receiver;
         this.acceptor = acceptor;
@@ -74,13 +77,22 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
 
     @Override
+    public void preferLoop(Loop preferred) {
+        if (preferred != preferredLoop && preferredLoop == loop && channel != null) {
+            preferredLoop = preferred;
+            channel.deregister()
+                    .addListener((ChannelFutureListener) left -> moveTo((NettyLoop) preferred, left.channel()));
+        }
+    }
+
+    @Override
     public void close() {
         close("closed by this end");
     }
 
     void close(String reason) {
         closing = true;
-        loop.execute(() -> {
+        onLoop(() -> {
             flush();
             end(reason);
         });
@@ -166,7 +178,26 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     /** Even on the loop the flush is a separate task, so that everything sent meanwhile shares one system call. */
     private void requestFlush() {
         if (!flushPending.get() && flushPending.compareAndSet(false, true)) {
-            loop.execute(flush);
+            onLoop(flush);
+        }
+    }
+
+    /** A task that was queued before a move follows the connection to its new loop. */
+    private void onLoop(Runnable task) {
+        NettyLoop queuedOn = loop;
+        queuedOn.execute(() -> {
+            if (queuedOn == loop) {
+                task.run();
+            } else {
+                onLoop(task);
+            }
+        });
+    }
+
+    private void moveTo(NettyLoop target, Channel unregistered) {
+        if (unregistered.isOpen()) {
+            target.eventLoop().register(unregistered);
+            loop = target;
         }
     }
 

@@ -8,7 +8,7 @@ public interface Network {
     /** Returns at once; frames sent meanwhile wait. The receiver runs on the loop, and hears of a failure to connect. */
     Connection connect(String address, Loop loop, Receiver receiver);
 
-    /** Accepts connections until closed. Each receiver runs on one of the network's own loops. */
+    /** Accepts connections until closed. Each receiver runs on one of the network's loops, until it prefers another. */
     AutoCloseable listen(String address, Function<Connection, Receiver> acceptor);
 
     /** Gets one connection's frames, in order. */

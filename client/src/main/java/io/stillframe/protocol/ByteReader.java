@@ -3,25 +3,25 @@ package io.stillframe.protocol;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link ByteWriter} wrote. Malformed input throws {@link StillframeException} and allocates little. */
 public final class ByteReader {
-    private final ByteBuffer buffer;
+    private final byte[] buffer;
+    private int position;
 
     public ByteReader(byte[] bytes) {
-        this(ByteBuffer.wrap(bytes));
-    }
-
-    private ByteReader(ByteBuffer buffer) {
-        this.buffer = buffer;
+        buffer = bytes;
     }
 
     /** A reader at the same position, for looking ahead. */
     public ByteReader copy() {
-        return new ByteReader(buffer.duplicate());
+        ByteReader copy = new ByteReader(buffer);
+        copy.position = position;
+        return copy;
     }
 
     public static StillframeException malformed(String what) {
@@ -29,11 +29,11 @@ public final class ByteReader {
     }
 
     public boolean hasMore() {
-        return buffer.hasRemaining();
+        return position < buffer.length;
     }
 
     public int readByte() {
-        return require(1).get() & 0xff;
+        return buffer[take(1)] & 0xff;
     }
 
     public boolean readBoolean() {
@@ -41,7 +41,7 @@ public final class ByteReader {
     }
 
     public long readLong() {
-        return require(Long.BYTES).getLong();
+        return (long) ByteWriter.LONGS.get(buffer, take(Long.BYTES));
     }
 
     public long readVarint() {
@@ -76,10 +76,8 @@ public final class ByteReader {
 
     public byte[] readBytes() {
         int length = readInt();
-        require(length);
-        byte[] bytes = new byte[length];
-        buffer.get(bytes);
-        return bytes;
+        int start = take(length);
+        return Arrays.copyOfRange(buffer, start, start + length);
     }
 
     public byte @Nullable [] readNullableBytes() {
@@ -88,9 +86,8 @@ public final class ByteReader {
 
     /** All that is left, not copied. */
     public ByteBuffer readRest() {
-        ByteBuffer rest = buffer.slice();
-        buffer.position(buffer.limit());
-        return rest;
+        int length = buffer.length - position;
+        return ByteBuffer.wrap(buffer).slice(take(length), length);
     }
 
     public String readString() {
@@ -130,10 +127,16 @@ public final class ByteReader {
         return items;
     }
 
-    private ByteBuffer require(int bytes) {
-        if (buffer.remaining() < bytes) {
+    /** Moves past this many bytes, and returns where they start. */
+    private int take(int bytes) {
+        require(bytes);
+        position += bytes;
+        return position - bytes;
+    }
+
+    private void require(int bytes) {
+        if (buffer.length - position < bytes) {
             throw malformed("it ends early");
         }
-        return buffer;
     }
 }

@@ -1,6 +1,8 @@
 package io.stillframe.protocol;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
@@ -9,16 +11,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the binary form that {@link ByteReader} reads. */
 public final class ByteWriter {
+    static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int VARINT_BYTES_MAX = 10;
 
-    private ByteBuffer buffer;
+    private byte[] buffer;
+    private int size;
 
     public ByteWriter(int expectedBytes) {
-        buffer = ByteBuffer.allocate(expectedBytes);
+        buffer = new byte[expectedBytes];
     }
 
     public ByteWriter writeByte(int value) {
-        reserve(1).put((byte) value);
+        reserve(1);
+        buffer[size++] = (byte) value;
         return this;
     }
 
@@ -28,7 +33,9 @@ public final class ByteWriter {
 
     /** Eight bytes, most significant first. */
     public ByteWriter writeLong(long value) {
-        reserve(Long.BYTES).putLong(value);
+        reserve(Long.BYTES);
+        LONGS.set(buffer, size, value);
+        size += Long.BYTES;
         return this;
     }
 
@@ -37,15 +44,17 @@ public final class ByteWriter {
         reserve(VARINT_BYTES_MAX);
         long rest = value;
         while ((rest & ~0x7fL) != 0) {
-            buffer.put((byte) (rest | 0x80));
+            buffer[size++] = (byte) (rest | 0x80);
             rest >>>= 7;
         }
-        buffer.put((byte) rest);
+        buffer[size++] = (byte) rest;
         return this;
     }
 
     public ByteWriter writeBytes(byte[] bytes) {
-        writeVarint(bytes.length).reserve(bytes.length).put(bytes);
+        writeVarint(bytes.length).reserve(bytes.length);
+        System.arraycopy(bytes, 0, buffer, size, bytes.length);
+        size += bytes.length;
         return this;
     }
 
@@ -79,23 +88,21 @@ public final class ByteWriter {
     }
 
     public int size() {
-        return buffer.position();
+        return size;
     }
 
     public byte[] toBytes() {
-        return Arrays.copyOf(buffer.array(), buffer.position());
+        return Arrays.copyOf(buffer, size);
     }
 
     /** Empties the writer and keeps its memory. */
     public void clear() {
-        buffer.clear();
+        size = 0;
     }
 
-    private ByteBuffer reserve(int bytes) {
-        if (buffer.remaining() < bytes) {
-            int capacity = Math.max(2 * buffer.capacity(), buffer.position() + bytes + 64);
-            buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
+    private void reserve(int bytes) {
+        if (buffer.length - size < bytes) {
+            buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, size + bytes + 64));
         }
-        return buffer;
     }
 }

@@ -11,6 +11,7 @@ import io.stillframe.protocol.Response;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.ByteBudget;
 import io.stillframe.runtime.Environment;
+import io.stillframe.runtime.Loop;
 import java.nio.ByteBuffer;
 import java.util.Locale;
 import java.util.Map;
@@ -48,6 +49,7 @@ public final class RpcServer implements AutoCloseable {
     private volatile BiConsumer<Request, Consumer<Response>> requestHandler =
             (_, reply) -> reply.accept(new Response.Failure(ErrorCode.UNAVAILABLE, "the node is not serving data yet"));
     private volatile Consumer<byte[]> peerHandler = _ -> {};
+    private volatile @Nullable Loop peerLoop;
     private volatile @Nullable AutoCloseable listener;
 
     private record CallHandler(
@@ -65,8 +67,12 @@ public final class RpcServer implements AutoCloseable {
         return this;
     }
 
-    /** The handler gets only frames that a node of this cluster meant for this node. */
-    public RpcServer onPeerFrame(Consumer<byte[]> handler) {
+    /**
+     * The handler gets only frames that a node of this cluster meant for this node. Most arrive on the given loop, so
+     * that they do not wait behind clients' requests.
+     */
+    public RpcServer onPeerFrame(Loop loop, Consumer<byte[]> handler) {
+        peerLoop = loop;
         peerHandler = handler;
         return this;
     }
@@ -113,7 +119,11 @@ public final class RpcServer implements AutoCloseable {
         requestHandler.accept(request, reply);
     }
 
-    void receive(byte[] peerFrame) {
+    void receive(Connection link, byte[] peerFrame) {
+        Loop loop = peerLoop;
+        if (loop != null) {
+            link.preferLoop(loop);
+        }
         peerHandler.accept(peerFrame);
     }
 

@@ -57,7 +57,7 @@ final class ServerConnection implements Network.Receiver {
             switch (phase) {
                 case GREETING -> greet(Hello.read(frame));
                 case REQUESTS -> onRequestOrCall(frame);
-                case PEER_FRAMES -> server.receive(frame);
+                case PEER_FRAMES -> server.receive(connection, frame);
                 case CLOSED -> {}
             }
         } catch (StillframeException e) {

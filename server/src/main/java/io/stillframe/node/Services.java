@@ -82,7 +82,7 @@ final class Services implements AgentConfig.Host {
         silentPeers = new SilentPeers(config, loop, caller, replicas, agent::introduceTo);
         frontDoor = new FrontDoor(
                 identity.nodeId(), ranges, loop, backups.writeLatencyNanos().andThen(onWriteNanos));
-        server.onPeerFrame(ranges::receive).onRequest(frontDoor::serve);
+        server.onPeerFrame(replicas.rangeLoop(), ranges::receive).onRequest(frontDoor::serve);
         loop.repeat(DISK_CHECK_PERIOD, this::checkDisk);
         loop.repeat(LATENCY_WINDOW, frontDoor::endWindow);
     }

@@ -26,7 +26,7 @@ final class Flusher {
 
     Flusher(NodeContext node) {
         this.node = node;
-        this.worker = node.config.environment().newWorkers("flush", 1);
+        this.worker = node.config.environment().newBackgroundWorkers("flush", 1);
         this.flushedNanos = node.loop.nanoTime();
     }
 

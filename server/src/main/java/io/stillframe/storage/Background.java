@@ -19,7 +19,7 @@ final class Background {
     Background(Environment environment, Loop timers) {
         this.environment = environment;
         this.timers = timers;
-        this.maintainer = environment.newWorkers("store-upkeep", 1);
+        this.maintainer = environment.newBackgroundWorkers("store-upkeep", 1);
         this.housekeeper = environment.newWorkers("store-tidy", 1);
     }
 

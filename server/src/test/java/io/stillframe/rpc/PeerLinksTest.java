@@ -45,7 +45,9 @@ class PeerLinksTest {
 
     private SimProcess receiveAs(Self self) {
         SimProcess process = receiver.start();
-        new RpcServer(process, self).onPeerFrame(received::add).listen("n2:7000");
+        new RpcServer(process, self)
+                .onPeerFrame(process.newLoop("peers"), received::add)
+                .listen("n2:7000");
         return process;
     }
 
