@@ -34,15 +34,16 @@ def run_local(options):
     if options.isolate:
         isolation.enter()
     elif set(kinds) & set(nemesis.ISOLATED_FAULTS):
-        sys.exit("Partitions and full disks need --isolate.")
+        sys.exit("Partitions, power cuts, volume snapshots and full disks need --isolate.")
     keep = options.dir is not None
     options.dir = (options.dir or Path(tempfile.mkdtemp(prefix="stillframe-faults-"))).resolve()
     print(f"The record and the nodes' logs are in {options.dir}", flush=True)
     events = record.Writer(options.dir, "run")
-    cluster = Cluster(options.stillframe, options.dir, options.nodes, options.isolate, options.tls)
+    first_program = options.upgrade_from or options.stillframe
+    cluster = Cluster(first_program, options.dir, options.nodes, options.isolate, options.tls)
     try:
-        cluster.start(options.replicas)
-        faults = nemesis.Nemesis(cluster, kinds, events)
+        cluster.start(options.replicas, options.memory)
+        faults = nemesis.Nemesis(cluster, kinds, events, options.stillframe)
         recording = recorder.Recorder(cluster.cli, str(options.dir / "backups"), events, options)
         recording.run(faults.run, cluster.await_health)
     finally:
@@ -67,7 +68,9 @@ def parse_options():
     local.add_argument("--nodes", type=int, default=4, help="drains need more nodes than replicas")
     local.add_argument("--replicas", type=int, default=3, choices=[3, 5], help="of each range")
     local.add_argument("--tls", action="store_true", help="use certificates")
-    local.add_argument("--isolate", action="store_true", help="add partitions and full disks; needs root and nftables")
+    local.add_argument("--isolate", action="store_true", help="add network and volume faults; needs root and nft")
+    local.add_argument("--memory", default="32MiB", help="of each node: little, so that the store is always at work")
+    local.add_argument("--upgrade-from", metavar="COMMAND", help="start on this older build, and upgrade under load")
     local.add_argument("--faults", nargs="+", choices=nemesis.FAULTS + nemesis.ISOLATED_FAULTS, metavar="FAULT",
                        help="only these of: %(choices)s")
 

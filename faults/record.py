@@ -6,7 +6,8 @@ request   `connection`, `node`, `start`, `end`, `command`, and `reply` or `error
           same `start`. A transaction is ["EXEC", command...], and `watched` is what it read under WATCH.
 backup    `start`, `id`, `kind` (full, history or incremental), `after`, `as_of`, `latest` (no time was asked for), and
           `versions`: the [key, timestamp, value] that `backup dump` printed.
-restore   `prefix`, `as_of`, `complete`, and `rows`: the [key, value] that a scan found, during the job or after it.
+restore   `prefix`, `as_of`, the job's `state` (running, complete or cancelled), its `start` and `end`, and `rows`: the
+          [key, value] that a scan found then.
 fault     `kind`, `nodes` (their Redis addresses), `start`, `end`, and `tolerated`: other nodes must give no errors.
 note      `what`: something that was done, to be counted.
 failure   `time`, `what`, `detail`: something that had to work and did not. If it was a job, `job` is its `job show`.

@@ -22,8 +22,12 @@ def check_backup(backup, ledger, findings):
 def check_restore(restore, ledger, findings):
     keys = [key for key in ledger.keys() if key.startswith(restore["prefix"])]
     expected = [(key, value) for key, _, value in _state(ledger, keys, restore["as_of"])]
-    wrong = _differences(expected, restore["rows"]) if restore["complete"] or restore["rows"] else ""
-    findings.expect(Promise.RESTORE, not wrong, lambda: f"{restore['prefix']} as of {restore['as_of']} {wrong}")
+    cancelled = restore["state"] == "cancelled"
+    if cancelled or (restore["state"] == "running" and not restore["rows"]):
+        expected = []
+    wrong = _differences(expected, restore["rows"])
+    promise = Promise.CANCELLED_RESTORE if cancelled else Promise.RESTORE
+    findings.expect(promise, not wrong, lambda: f"{restore['prefix']} as of {restore['as_of']} {wrong}")
 
 
 def _state(ledger, keys, timestamp):

@@ -20,6 +20,7 @@ class Promise(enum.Enum):
     FULL_BACKUP = "A full backup holds exactly the state at its timestamp"
     INCREMENTAL_BACKUP = "An incremental backup holds exactly the changes in its window"
     RESTORE = "A restore brings back exactly the state at its timestamp, all at once"
+    CANCELLED_RESTORE = "A cancelled restore leaves its span empty"
     NO_ERRORS = "While a minority is faulty, the other nodes give no errors"
     RECOVERY = "Jobs finish, nodes keep running, and the cluster heals"
 

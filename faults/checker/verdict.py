@@ -12,13 +12,17 @@ EXAMPLES_SHOWN = 5
 
 
 class Verdict:
-    def __init__(self, events):
+    def __init__(self, events, not_attempted=()):
+        self._required = [promise for promise in Promise if promise not in not_attempted]
         by_type = collections.defaultdict(list)
         for event in events:
             by_type[event["type"]].append(operations.parse(event) if event["type"] == "request" else event)
         # The sort is stable, so a pipeline stays together and in order.
         self._requests = sorted(by_type["request"], key=lambda request: (request.start, request.connection))
         self._notes = by_type["note"]
+        self._restores_during_faults = sum(
+            any(fault["start"] <= restore["end"] and restore["start"] <= fault["end"] for fault in by_type["fault"])
+            for restore in by_type["restore"] if restore["state"] != "running")
         self.findings = findings = Findings()
 
         self._ledger = ledger = Ledger(attribution.place_writes(self._requests, by_type["backup"], findings), findings)
@@ -35,7 +39,7 @@ class Verdict:
 
     def passed(self):
         """A promise that the record never put to the test is not shown to hold."""
-        return not self.findings.broken and all(self.findings.checked[promise] for promise in Promise)
+        return not self.findings.broken and all(self.findings.checked[promise] for promise in self._required)
 
     def report(self):
         return "\n".join([*self._activity(), "", *self._stalls(), "", *self._promises(), "",
@@ -47,7 +51,7 @@ class Verdict:
         yield (f"{len(self._requests):,} requests; {len(placed):,} writes took effect; of {len(unknown):,} "
                f"with an unknown outcome, {sum(write in placed for write in unknown):,} did")
         yield "Errors: " + _counts(collections.Counter(item.error.split()[0] for item in self._requests if item.error))
-        done = collections.Counter()
+        done = collections.Counter({"restores during faults": self._restores_during_faults})
         for note in self._notes:
             done[note["what"]] += note.get("count", 1)
         yield "Also: " + _counts(done)
@@ -61,7 +65,7 @@ class Verdict:
                    f"{sum(impact.errors for impact in impacts):>8}")
 
     def _promises(self):
-        for promise in Promise:
+        for promise in self._required:
             broken, checked = self.findings.broken.get(promise, []), self.findings.checked[promise]
             state = f"BROKEN {len(broken):,} of" if broken else "held" if checked else "UNTESTED"
             yield f"{promise.value}: {state} {checked:,} times"

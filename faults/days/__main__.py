@@ -77,7 +77,7 @@ def main():
     folder = Path(tempfile.mkdtemp(prefix="stillframe-days-"))
     print(f"The record and the nodes' logs are in {folder}, which is kept if the run fails.", flush=True)
     use = live_and_restore(options, folder)
-    verdict = Verdict(record.read(folder))
+    verdict = Verdict(record.read(folder), not_attempted=[Promise.CANCELLED_RESTORE])
     verdict.findings.expect(Promise.RECOVERY, has_levelled_off(use), lambda: f"disk use did not level off: {use}")
     print(verdict.report())
     if not verdict.passed():

@@ -114,12 +114,15 @@ class Days:
         """Restores into a new cluster. Both kinds of client have kept a record, and it must equal both."""
         target = LocalCluster(self._cli.program, self._folder / f"restored-{moment}", base_port, random.randint(3, 4))
         with contextlib.closing(target):
+            start = time.monotonic()
             target.start().cli("restore", *self._collection.words, "--as-of", moment, timeout=PATIENCE_SECONDS)
+            end = time.monotonic()
             target.cli("workload", "check", "--record", self._workload_record, "--restored", "--as-of", moment)
             for prefix in CLIENT_PREFIXES:
                 scan = ("SF.SCAN", prefix, keyspace.prefix_end(prefix), "LIMIT", "5000")
                 [(_, _, rows)] = resp.ask(target.redis_addresses[0], None, [scan])
-                self._record.add("restore", prefix=prefix, as_of=moment, complete=True, rows=[row[:2] for row in rows])
+                self._record.add("restore", prefix=prefix, as_of=moment, state="complete", start=start, end=end,
+                                 rows=[row[:2] for row in rows])
         shutil.rmtree(self._folder / f"restored-{moment}")
         print(f"Restored {moment} into {len(target.nodes)} nodes.", flush=True)
 

@@ -9,7 +9,8 @@ import subprocess
 
 from faults import resp
 from faults.command_line import CommandLine, Failed, persist, redis_address
-from faults.local import isolation
+from faults.local import disks, isolation
+from faults.local.volume import Volume
 
 PORTS_PER_NODE = 3
 HEAL_SECONDS = 120
@@ -17,19 +18,31 @@ STOP_SECONDS = 60
 
 
 class Node:
-    def __init__(self, folder, ip, port, host):
+    def __init__(self, program, folder, ip, port, host):
+        self.program = program
         self.folder = folder
+        self.volume = Volume(folder) if host else None
         self.port = port
         self.host = host
         self.address = f"{ip}:{port}"
         self.redis_address = redis_address(self.address)
-        self.command = []
+        self.arguments = []
         self._process = None
 
     def start(self):
+        command = [*(self.host.launcher.split() if self.host else []), self.program, "node", "start", *self.arguments]
         with open(self.folder.with_suffix(".log"), "a") as log:
-            self._process = subprocess.Popen(self.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+            self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
                                              env={"STILLFRAME_HEAP": "1g", **os.environ})
+
+    def await_listening(self):
+        def connect():
+            try:
+                socket.create_connection(self.address.split(":"), timeout=1).close()
+            except OSError as failure:
+                raise Failed(f"{self.address}: {failure}") from None
+
+        persist(connect, HEAL_SECONDS)
 
     def is_running(self):
         return self._process is not None and self._process.poll() is None
@@ -48,11 +61,10 @@ class Cluster:
         self.nodes = []
         for number, port in enumerate(_free_ports(size), start=1):
             host = isolation.Host(number) if isolated else None
-            self.nodes.append(Node(folder / f"node-{number}", host.ip if host else "127.0.0.1", port, host))
-        self.small_disk = isolation.SmallDisk(self.nodes[-1].folder) if isolated else None
+            self.nodes.append(Node(program, folder / f"node-{number}", host.ip if host else "127.0.0.1", port, host))
         self.cli = CommandLine(program, [node.address for node in self.nodes], folder / "certs" if tls else None)
 
-    def start(self, replicas):
+    def start(self, replicas, memory):
         self.replicas = replicas
         security = ["--insecure"]
         if self.cli.certs:
@@ -60,9 +72,8 @@ class Cluster:
             self.cli.offline("cert", "create", "--dir", self.cli.certs, "--hosts", hosts)
             security = ["--certs", self.cli.certs]
         for node in self.nodes:
-            node.command = [*(node.host.launcher.split() if node.host else []), self.cli.program, "node", "start",
-                            "--dir", node.folder, "--listen", node.address, "--join", ",".join(self.cli.addresses),
-                            "--memory", "128MiB", *security]
+            node.arguments = ["--dir", node.folder, "--listen", node.address, "--join", ",".join(self.cli.addresses),
+                              "--memory", memory, *security]
             node.start()
         persist(lambda: self.cli("init"), HEAL_SECONDS)
         persist(lambda: self.cli("config", "set", "replication.factor", replicas), HEAL_SECONDS)
@@ -71,8 +82,9 @@ class Cluster:
     def stop(self):
         for node in self.nodes:
             node.stop()
-        if self.small_disk:
-            self.small_disk.unmount()
+            disks.forget_position(node.folder)
+            if node.volume:
+                node.volume.unmount()
 
     def status(self):
         return persist(lambda: self.cli("status"), HEAL_SECONDS)

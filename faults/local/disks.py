@@ -1,12 +1,35 @@
-"""Things that happen to the disk of a node that is stopped."""
+"""Things that happen to a node's files."""
 
 import random
 import shutil
+import time
+from pathlib import Path
 
 TABLES = ("data/store/*.sst", "data/store/history/*.seg")
+LOGS = "data/log/*.log"
+
+
+def await_file_change(folder, seconds):
+    """Returns as a segment, table or log file appears or goes: that is, during a flush, a merge or a truncation."""
+    pattern = random.choice([*TABLES, LOGS])
+    before, deadline = set(folder.glob(pattern)), time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        if set(folder.glob(pattern)) != before:
+            return pattern
+        time.sleep(0.001)
+    return None
+
+
+def forget_position(folder):
+    """Removes the note of the log's position that a node keeps in the machine's memory, as a reboot would."""
+    for owner in folder.glob("data/owner"):
+        status = owner.stat()
+        for note in Path("/dev/shm").glob(f"stillframe-{status.st_dev}-{status.st_ino}-*"):
+            note.unlink()
 
 
 def erase(folder):
+    forget_position(folder)
     for path in folder.iterdir():
         _remove(path)
 
@@ -44,7 +67,7 @@ def tear_log_tail(folder):
 
 
 def _log_files(folder):
-    return [path for path in sorted(folder.glob("data/log/*.log")) if _written_length(path)]
+    return [path for path in sorted(folder.glob(LOGS)) if _written_length(path)]
 
 
 def _written_length(path):

@@ -1,6 +1,5 @@
-"""A private network and private mounts, for partitions and full disks. They vanish when the test ends."""
+"""A private network and private mounts, for partitions and volumes. They vanish when the test ends."""
 
-import contextlib
 import os
 import subprocess
 import sys
@@ -27,7 +26,7 @@ class Host:
     def __init__(self, number):
         name = f"host{number}"
         self.ip = f"{_SUBNET}.{number}"
-        self.launcher = f"ip netns exec {name}"
+        self.launcher = f"nsenter --net=/run/netns/{name}"  # `ip netns exec` would hold a copy of every mount.
         _run(f"ip netns add {name}")
         _run(f"ip link add {name} type veth peer name eth0 netns {name}")
         _run(f"ip link set {name} master switch up")
@@ -51,28 +50,5 @@ class Host:
         _run(f"{self.launcher} nft {command}")
 
 
-class SmallDisk:
-    """A file system in memory, small enough to fill."""
-
-    SIZE = "2g"
-
-    def __init__(self, folder):
-        self._folder = folder
-        self._filler = folder / "filler"
-        folder.mkdir(parents=True)
-        _run(f"mount -t tmpfs -o size={self.SIZE} tmpfs", folder)
-
-    def fill(self):
-        with contextlib.suppress(OSError), open(self._filler, "wb", buffering=0) as filler:
-            while True:
-                filler.write(bytes(16 << 20))
-
-    def free(self):
-        self._filler.unlink()
-
-    def unmount(self):
-        _run("umount", self._folder)
-
-
-def _run(command, *paths):
-    subprocess.run([*command.split(), *paths], check=True)
+def _run(command):
+    subprocess.run(command.split(), check=True)

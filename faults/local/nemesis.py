@@ -12,21 +12,23 @@ from faults.local.cluster import HEAL_SECONDS
 
 FAULTS = ["kill", "kill-coordinator", "kill-all", "freeze", "restart", "storm", "empty-disk", "copied-disk",
           "rolled-back-disk", "damaged-log", "damaged-table", "torn-tail", "drain"]
-ISOLATED_FAULTS = ["cut", "cut-one-way", "cut-one-link", "cut-all", "full-disk"]
+ISOLATED_FAULTS = ["cut", "cut-one-way", "cut-one-link", "cut-all", "full-disk", "power-cut", "power-cut-all",
+                   "rolled-back-unseen"]
 # These leave no majority, so clients may get errors. Wrong answers are never excused.
-OUTAGES = {"kill-all", "cut-all", "storm"}
+OUTAGES = {"kill-all", "cut-all", "storm", "power-cut-all", "rolled-back-unseen"}
 # Only the victim of one of these may give up its data, and join again under a new id.
-DATA_LOSSES = {"empty-disk", "copied-disk", "rolled-back-disk", "damaged-log", "damaged-table"}
+DATA_LOSSES = {"empty-disk", "copied-disk", "rolled-back-disk", "rolled-back-unseen", "damaged-log", "damaged-table"}
 
 
 class Nemesis:
-    def __init__(self, cluster, kinds, record):
+    def __init__(self, cluster, kinds, record, new_program):
+        self._new_program = new_program
         self._cluster = cluster
         self._record = record
         self._kinds = [kind for kind in kinds if kind != "drain" or len(cluster.nodes) > cluster.replicas]
 
     def run(self, stop):
-        for kind in itertools.cycle(random.sample(self._kinds, len(self._kinds))):
+        for kind in self._order():
             if stop.wait(random.uniform(1, 3)):
                 return
             victims = self._victims(kind)
@@ -43,16 +45,27 @@ class Nemesis:
             if self._cluster.ids_of(sound) != ids:
                 raise Failed(f"one of the nodes {ids} gave up sound data after {kind}")
 
+    def _order(self):
+        """While some node runs the old program, every second fault is an upgrade. So mixed versions meet faults."""
+        for kind in itertools.cycle(random.sample(self._kinds, len(self._kinds))):
+            if self._old_nodes():
+                yield "upgrade"
+            yield kind
+
+    def _old_nodes(self):
+        return [node for node in self._cluster.nodes if node.program != self._new_program]
+
     def _victims(self, kind):
         nodes = self._cluster.nodes
-        if kind in OUTAGES:
+        if kind == "upgrade":
+            return [random.choice(self._old_nodes())]
+        if kind in OUTAGES - DATA_LOSSES:
             return nodes
         if kind == "kill-coordinator":
             return [self._cluster.metadata_leader()]
-        if kind == "full-disk":
-            return nodes[-1:]
         minority = self._cluster.replicas // 2
-        return random.sample(nodes, random.randint(1, minority) if kind in ("kill", "freeze", "cut") else 1)
+        several = kind in ("kill", "freeze", "cut", "power-cut")
+        return random.sample(nodes, random.randint(1, minority) if several else 1)
 
     def kill(self, victims, change_disk=lambda folder: None):
         for node in victims:
@@ -66,6 +79,22 @@ class Nemesis:
 
     kill_coordinator = kill_all = kill
 
+    def power_cut(self, victims):
+        for node in victims:
+            disks.forget_position(node.folder)
+        if pattern := disks.await_file_change(random.choice(victims).folder, seconds=5):
+            self._record.add("note", what=f"power cut at a change of {pattern}")
+        for node in victims:
+            node.send_signal(signal.SIGKILL)
+            node.volume.cut_power()
+        for node in victims:
+            node.stop()
+            node.volume.unmount()
+            node.volume.mount()
+        self.kill(victims)
+
+    power_cut_all = power_cut
+
     def freeze(self, victims):
         for node in victims:
             node.send_signal(signal.SIGSTOP)
@@ -77,6 +106,13 @@ class Nemesis:
         for node in victims:
             node.stop(signal.SIGTERM)
             node.start()
+
+    def upgrade(self, victims):
+        for node in victims:
+            node.program = self._new_program
+        self.restart(victims)
+        if not self._old_nodes():
+            self._cluster.cli.program = str(self._new_program)
 
     def storm(self, victims):
         """Short freezes and kills that overlap, so that they strike during elections and recovery."""
@@ -104,6 +140,31 @@ class Nemesis:
 
     def rolled_back_disk(self, victims):
         self._old_disk(*victims, disks.roll_back)
+
+    def rolled_back_unseen(self, victims):
+        """Only one peer sees the node go past its snapshot, and that peer is down when the node returns from it."""
+        [node] = victims
+        old_id = self._cluster.id_of(node)
+        witness, *unaware = random.sample([other for other in self._cluster.nodes if other is not node],
+                                          len(self._cluster.nodes) - 1)
+        for other in unaware:
+            other.stop()
+        node.send_signal(signal.SIGSTOP)
+        node.volume.take_snapshot()
+        node.send_signal(signal.SIGCONT)
+        time.sleep(8)
+        witness.stop()
+        node.stop()
+        if random.random() < 0.5:
+            disks.forget_position(node.folder)
+        node.volume.roll_back()
+        for other in (node, *unaware):
+            other.start()
+        for other in (node, *unaware):
+            other.await_listening()
+        time.sleep(12)
+        witness.start()
+        self._cluster.await_new_id(node, old_id)
 
     def _old_disk(self, node, put_back):
         saved = node.folder.with_suffix(".saved")
@@ -137,10 +198,11 @@ class Nemesis:
             self.empty_disk([node])
 
     def full_disk(self, victims):
-        self._cluster.small_disk.fill()
+        [node] = victims
+        node.volume.fill()
         time.sleep(15)
-        self._cluster.small_disk.free()
-        self._keep_running(*victims, seconds=3)
+        node.volume.free()
+        self._keep_running(node, seconds=3)
 
     def _keep_running(self, node, seconds):
         """A node may stop over a bad disk. This starts it again, as a service manager would."""

@@ -3,23 +3,38 @@
 import json
 import subprocess
 
-from faults.command_line import Failed
+from faults.command_line import Failed, persist
 
 
 class Background:
-    def __init__(self, cli, keys, record):
+    def __init__(self, cli, options, record):
         self._cli = cli
-        self._keys = keys
+        self._options = options
         self._record = record
+        self._puts = options.dir / "background.rec"
 
     def load(self):
-        self._cli("workload", "load", "--keys", self._keys, "--ranges", 6, timeout=600)
+        self._cli("workload", "load", "--keys", self._options.background_keys, "--ranges", 6, timeout=600)
 
-    def run(self, rate, seconds):
+    def run(self):
         """It uses the Java client and checks its own answers, so a wrong one is a failure too."""
-        options = ["--keys", self._keys, "--rate", rate, "--duration", f"{seconds}s", "--warm-up", "0s", "--json"]
+        chosen = self._options
+        options = ["--keys", chosen.background_keys, "--rate", chosen.background_rate, "--mix", chosen.background_mix,
+                   "--duration", f"{chosen.seconds}s", "--warm-up", "0s", "--record", self._puts, "--json"]
         command = [self._cli.program, "workload", "run", *map(str, options), *self._cli.cluster_options()]
         done = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL)
         if done.returncode != 0:
             raise Failed(f"workload run: {done.stderr.strip()[-1000:]}")
         self._record.add("note", what="background operations", count=json.loads(done.stdout)["operations"])
+
+    def await_start(self):
+        """The command refuses to start during an outage. It makes its file once it has connected."""
+        def require_file():
+            if not self._puts.exists():
+                raise Failed("workload run did not start")
+
+        persist(require_file, 60)
+
+    def check(self, backup_uri):
+        """Each key in the newest backup must hold its last acknowledged put."""
+        self._cli.offline("workload", "check", backup_uri, "--record", self._puts)

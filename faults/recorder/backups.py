@@ -41,6 +41,13 @@ class Backups:
     def verify(self):
         self._cli.offline("backup", "verify", self.uri)
 
+    def compare_with_cluster(self, as_of):
+        """Covers every key, and not only those in the record."""
+        held = self._cli("fingerprint", "--as-of", as_of, timeout=PATIENCE_SECONDS)
+        saved = self._cli.offline("fingerprint", self.uri, "--as-of", as_of)
+        if held["fingerprint"] != saved["fingerprint"]:
+            raise Failed(f"the cluster held {held}, but its backups hold {saved}")
+
     def _start(self, kind):
         return time.monotonic(), self._cli("backup", "create", self.uri, "--detach", *OPTIONS[kind])["job"]
 

@@ -14,11 +14,11 @@ class JobFailed(Failed):
         self.job = job
 
 
-def await_job(cli, job, meanwhile=lambda: None):
+def await_job(cli, job, meanwhile=lambda: None, good_ends=("complete",)):
     deadline = time.monotonic() + PATIENCE_SECONDS
     while True:
         shown = persist(lambda: cli("job", "show", job), PATIENCE_SECONDS)
-        if shown["state"] == "complete":
+        if shown["state"] in good_ends:
             return shown
         if shown["state"] in ("failed", "cancelled") or time.monotonic() > deadline:
             raise JobFailed(shown)

@@ -28,6 +28,7 @@ def add_options(parser):
     parser.add_argument("--rate", type=int, default=600, help="recorded actions a second, at most")
     parser.add_argument("--background-keys", type=int, default=20_000, help="keys of `stillframe workload`")
     parser.add_argument("--background-rate", type=int, default=2000, help="its operations a second; 0 for none")
+    parser.add_argument("--background-mix", default="get=78,put=22", help="its kinds of operation")
     parser.add_argument("--export-rate", default="1MiB", help="slow enough that faults strike during backups")
     parser.add_argument("--retention", type=int, default=60, help="seconds: few, so that GC runs; more than an outage")
     parser.add_argument("--restores", type=int, default=3, help="random moments to restore at the end")
@@ -42,7 +43,7 @@ class Recorder:
         self._tls = tls_context(cli.certs)
         self._stop = threading.Event()
         self._timestamps = collections.deque(maxlen=20_000)
-        self._background = Background(cli, options.background_keys, record)
+        self._background = Background(cli, options, record)
         # The chain is one full backup and incrementals, so that it holds every version of the run.
         self._chain = Backups(cli, collection(backup_uri, "chain"), record)
         self._fulls = Backups(cli, collection(backup_uri, "fulls"), record)
@@ -53,6 +54,8 @@ class Recorder:
         first_as_of = self._prepare()
         print("Clients are running.", flush=True)
         threads = [self._start(*task) for task in self._tasks(first_as_of)]
+        if self._options.background_rate:
+            self._guard(self._background.await_start)
         if inject_faults:
             threads.append(self._start(inject_faults, self._stop))
         self._stop.wait(self._options.seconds)
@@ -65,6 +68,7 @@ class Recorder:
                 if thread.is_alive():
                     self._guard(self._chain.take, "incremental")
         self._guard(self._settle, first_as_of)
+        self._guard(self._require_equal_replicas)
         self._guard(check_cluster)
 
     def _prepare(self):
@@ -74,9 +78,13 @@ class Recorder:
         self._cli("config", "set", "history.retention", f"{self._options.retention}s")
         self._record.add("retention", seconds=self._options.retention)
         self._cli("config", "set", "export.page-size", "16KiB")
-        self._timestamps += self._insist([("SF.PUT", key, keyspace.unique()) for key in keyspace.RESTORED])
+        self._cli("config", "set", "replication.check-rate", "2MiB")
+        self._timestamps += self._insist([("SF.PUT", key, keyspace.unique().zfill(200)) for key in keyspace.RESTORED])
         as_of = self._chain.take("full")
         self._cli("config", "set", "export.rate", self._options.export_rate)
+        self._cli("config", "set", "restore.rate", "2KiB")  # So that even a short run has one cancel that is in time.
+        self._restores.restore(keyspace.RESTORED_PREFIX, as_of, cancel_after_seconds=0)
+        self._cli("config", "set", "restore.rate", "12KiB")  # So that faults meet half-loaded spans.
         return as_of
 
     def _tasks(self, first_as_of):
@@ -89,21 +97,31 @@ class Recorder:
                 yield self._client(node).run_idle, stop
         yield self._repeat, 2, self._chain.take, "incremental"
         yield self._repeat, 2, self._fulls.take_any_full
-        yield self._repeat, 6, self._restores.restore, keyspace.RESTORED_PREFIX, first_as_of
+        yield self._repeat, 6, self._restores.restore_or_cancel, keyspace.RESTORED_PREFIX, first_as_of
         yield self._repeat, 0.7, Reshaper(self._cli, self._record).reshape
         if self._options.background_rate:
-            yield self._background.run, self._options.background_rate, self._options.seconds
+            yield (self._background.run,)
 
     def _settle(self, first_as_of):
-        persist(lambda: self._cli("config", "set", "export.rate", "unlimited"), PATIENCE_SECONDS)
+        for setting in ("export.rate", "restore.rate"):
+            persist(lambda: self._cli("config", "set", setting, "unlimited"), PATIENCE_SECONDS)
         self._insist([("SF.SCAN", prefix, keyspace.prefix_end(prefix), "LIMIT", "5000") for prefix in CLIENT_PREFIXES])
         last_as_of = self._chain.take("incremental")
+        self._guard(self._chain.compare_with_cluster, last_as_of)
         self._fulls.take("full")
         self._chain.verify()
         self._fulls.verify()
+        if self._options.background_rate:
+            self._guard(self._background.check, self._fulls.uri)
         self._restores.restore(CLIENT_PREFIXES[0], last_as_of)
         for prefix in itertools.islice(itertools.cycle(CLIENT_PREFIXES[::-1]), self._options.restores):
             self._restores.restore_some_moment(prefix, first_as_of, last_as_of)
+
+    def _require_equal_replicas(self):
+        """A follower that lost a write may never be read, and the cluster's own comparison would quietly mend it."""
+        for warning in persist(lambda: self._cli("status"), PATIENCE_SECONDS)["warnings"]:
+            if "differed" in warning:
+                raise Failed(warning)
 
     def _client(self, node):
         return Client(Session(node, self._tls, self._record), self._timestamps)

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import time
 
 from faults.command_line import Failed, persist
 from faults.recorder.jobs import PATIENCE_SECONDS, await_job
@@ -38,28 +39,40 @@ class Restores:
                 self._record.add("note", what="moment refused as being during a restore")
         raise Failed("every moment was refused as being during a restore")
 
-    def restore(self, prefix, as_of):
-        def look(complete):
+    def restore_or_cancel(self, prefix, as_of):
+        self.restore(prefix, as_of, random.choice([None, None, random.uniform(0, 3)]))
+
+    def restore(self, prefix, as_of, cancel_after_seconds=None):
+        def look(state):
             rows = [(key, value) for key, value, _ in self._scan(prefix)]
-            self._record.add("restore", prefix=prefix, as_of=as_of, complete=complete, rows=rows)
+            self._record.add("restore", prefix=prefix, as_of=as_of, state=state, start=start, end=end, rows=rows)
 
         def peek():
             with contextlib.suppress(Failed):
-                look(complete=False)
-
-        def start():
-            self._erase(prefix)
-            try:
-                return self._cli("restore", self._uri, "--prefix", prefix, "--as-of", as_of, "--detach")["job"]
-            except Failed as refusal:
-                if "part of a restore" in str(refusal):
-                    raise _DuringRestore(refusal) from None
-                raise
+                look("running")
 
         before = self._now()
-        await_job(self._cli, persist(start, PATIENCE_SECONDS), peek)
+        job = persist(lambda: self._start(prefix, as_of), PATIENCE_SECONDS)
+        start, end = time.monotonic(), None
+        good_ends = ["complete"]
+        if cancel_after_seconds is not None:
+            good_ends.append("cancelled")
+            time.sleep(cancel_after_seconds)
+            with contextlib.suppress(Failed):  # It may be too late.
+                self._cli("job", "cancel", job)
+        ended = await_job(self._cli, job, peek, good_ends)
+        end = time.monotonic()
         self._busy_periods.append((before, self._now()))
-        persist(lambda: look(complete=True), PATIENCE_SECONDS)
+        persist(lambda: _unfenced(look, ended["state"]), PATIENCE_SECONDS)
+
+    def _start(self, prefix, as_of):
+        self._erase(prefix)
+        try:
+            return self._cli("restore", self._uri, "--prefix", prefix, "--as-of", as_of, "--detach")["job"]
+        except Failed as refusal:
+            if "part of a restore" in str(refusal):
+                raise _DuringRestore(refusal) from None
+            raise
 
     def _now(self):
         return int(persist(lambda: self._ask([("SF.NOW",)]), PATIENCE_SECONDS)[0])
@@ -78,3 +91,13 @@ class Restores:
 
     def _ask(self, commands):
         return ask(random.choice(self._nodes), self._tls, commands)
+
+
+def _unfenced(look, state):
+    """Other errors may come from a fault and are worth another try, but not this one."""
+    try:
+        look(state)
+    except Failed as failure:
+        if "RESTORING" in str(failure):
+            raise AssertionError(f"a restore is {state}, but its fence is still up") from failure
+        raise

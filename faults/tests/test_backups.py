@@ -10,15 +10,17 @@ class BackupTest(HistoryTest):
         for key, timestamp, value in (A1, B1, A2, B_DELETED):
             self.send(f"SF.PUT {key} {value}" if value else f"SF.DEL {key}", str(timestamp))
 
-    def restore(self, as_of, rows, complete=True):
-        self.events.append({"type": "restore", "prefix": "ft/", "as_of": as_of, "complete": complete, "rows": rows})
+    def restore(self, as_of, rows, state="complete"):
+        self.events.append({"type": "restore", "prefix": "ft/", "as_of": as_of, "state": state, "start": 0, "end": 1,
+                            "rows": rows})
 
     def test_exact_backups_and_restores(self):
         self.backup("full", 0, 20, A1, B1)
         self.backup("full", 0, 40, A2, latest=True)
         self.backup("incremental", 20, 40, A2, B_DELETED)
         self.backup("history", 25, 40, A1, A2, B1, B_DELETED)
-        self.restore(35, [], complete=False)
+        self.restore(35, [], "running")
+        self.restore(35, [], "cancelled")
         self.restore(35, [(A, "3"), (B, "2")])
         self.assert_allowed()
 
@@ -63,5 +65,9 @@ class BackupTest(HistoryTest):
         self.assert_breaks(Promise.RESTORE)
 
     def test_a_read_of_half_a_restore(self):
-        self.restore(25, [(A, "1")], complete=False)
+        self.restore(25, [(A, "1")], "running")
         self.assert_breaks(Promise.RESTORE)
+
+    def test_a_cancelled_restore_that_left_its_rows(self):
+        self.restore(25, [(A, "1"), (B, "2")], "cancelled")
+        self.assert_breaks(Promise.CANCELLED_RESTORE)
