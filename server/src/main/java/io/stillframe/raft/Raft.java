@@ -6,7 +6,6 @@ import static io.stillframe.runtime.Invariants.check;
 import io.stillframe.raft.RaftMessage.Append;
 import io.stillframe.raft.RaftMessage.AppendReply;
 import io.stillframe.raft.RaftMessage.Appended;
-import io.stillframe.raft.RaftMessage.Ballot;
 import io.stillframe.raft.RaftMessage.LeaderCheck;
 import io.stillframe.raft.RaftMessage.NeedsCopy;
 import io.stillframe.raft.RaftMessage.Rejected;
@@ -14,13 +13,12 @@ import io.stillframe.raft.RaftMessage.Resigned;
 import io.stillframe.raft.RaftMessage.TakeOver;
 import io.stillframe.raft.RaftMessage.VoteReply;
 import io.stillframe.raft.RaftMessage.VoteRequest;
-import io.stillframe.raft.RaftMessage.Weight;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One member of a Raft group: following, voting and standing. Leading is in {@link Leadership}.
+ * One member of a Raft group: its term, its log and whom it follows. Voting and standing are in {@link Elections},
+ * and leading is in {@link Leadership}.
  *
  * <p>A group has no heartbeat. A follower trusts its leader for as long as its node's promise to the leader's node
  * lasts, so the host must call {@link #tick()} again whenever a promise to or from a member begins or ends.
@@ -29,23 +27,16 @@ public final class Raft {
     /** The term of a new group. Elections start above it, so only {@link #leadFirstTerm()} can lead in it. */
     public static final long FIRST_TERM = 1;
 
-    private static final long FIRST_STAND_NANOS = Duration.ofMillis(60).toNanos();
-    private static final long ELECTION_NANOS = Duration.ofMillis(100).toNanos();
-    private static final long EXPECT_LEADER_NANOS = Duration.ofMillis(400).toNanos();
-    private static final int BACKOFF_DOUBLINGS_MAX = 3;
-
     private final RaftLog log;
     private final RaftHost host;
     private final Promises promises;
     private final Allegiance allegiance;
+    private final Elections elections;
 
     private Membership members;
     private long commit;
     private int leader = NO_NODE;
     private @Nullable Leadership leadership;
-    private @Nullable Campaign campaign;
-    private long standAtNanos;
-    private int lostElections;
     private boolean logInDoubt;
 
     /** The newest entry that is not plain data. Followers hear at once that it is committed, and save that. */
@@ -60,7 +51,7 @@ public final class Raft {
         this.members = latestMembers();
         this.commit = Math.max(host.appliedIndex(), log.savedCommit());
         this.urgentIndex = log.lastIndex();
-        this.standAtNanos = host.nanoTime() + ELECTION_NANOS + host.random(EXPECT_LEADER_NANOS);
+        this.elections = new Elections(this, log, host, promises, allegiance);
     }
 
     public long term() {
@@ -103,7 +94,7 @@ public final class Raft {
 
     /** Gives a leader that is about to appear time to do so. */
     public void expectLeader() {
-        standAtNanos = host.nanoTime() + EXPECT_LEADER_NANOS + host.random(ELECTION_NANOS);
+        elections.expectLeader();
     }
 
     /** Makes a follower find out whether its leader still leads, as after that node's restart. */
@@ -118,7 +109,7 @@ public final class Raft {
         if (leadership != null) {
             resign();
         }
-        campaign = null;
+        elections.endCampaign();
         commit = Math.max(commit, host.appliedIndex());
         members = latestMembers();
         expectLeader();
@@ -169,11 +160,9 @@ public final class Raft {
         }
         if (leader != NO_NODE) {
             follow(NO_NODE);
-            standAtNanos = host.nanoTime() + host.random(FIRST_STAND_NANOS);
+            elections.standSoon();
         }
-        if (host.nanoTime() - standAtNanos >= 0) {
-            onElectionTimeout();
-        }
+        elections.tick();
         return true;
     }
 
@@ -181,9 +170,9 @@ public final class Raft {
         switch (message) {
             case Append append -> onAppend(from, append);
             case AppendReply reply -> onAppendReply(from, reply);
-            case VoteRequest request -> onVoteRequest(from, request);
-            case VoteReply reply -> onVoteReply(from, reply);
-            case TakeOver(long term) -> onTakeOver(term);
+            case VoteRequest request -> elections.onVoteRequest(from, request);
+            case VoteReply reply -> elections.onVoteReply(from, reply);
+            case TakeOver(long term) -> elections.onTakeOver(term);
             case LeaderCheck(long term) -> onLeaderCheck(from, term);
             case Resigned(long term) -> {
                 allegiance.onResigned(from, term);
@@ -200,7 +189,7 @@ public final class Raft {
         adoptTerm(append.term());
         check(leadership == null, "a term has one leader");
         follow(from);
-        lostElections = 0;
+        elections.resetBackoff();
         long epoch = allegiance.pledge(from, append.term());
         if (epoch == Promises.NO_EPOCH) {
             host.wake();
@@ -255,135 +244,17 @@ public final class Raft {
         }
     }
 
-    private void onVoteRequest(int from, VoteRequest request) {
-        if (leadership != null) {
-            leadership.probe(from);
-            return;
-        }
-        if (request.ballot() == Ballot.HANDOVER) {
-            allegiance.onHandover(request.term());
-        }
-        if (allegiance.binds()) {
-            doubtLeader();
-            return;
-        }
-        // A learner without a log may be a returning member whose earlier log is gone. One that has a log must vote,
-        // even while it is copied again: it may have been promoted without hearing of it.
-        boolean mayHaveLostLog =
-                log.lastIndex() == 0 && !host.appliedMembership().isVoter(host.self());
-        if (!promises.mayVote() || mayHaveLostLog || winsTieWith(from, request)) {
-            return;
-        }
-        if (request.ballot() != Ballot.PRE_VOTE) {
-            adoptTerm(request.term());
-        }
-        VoteReply reply = Ballots.cast(log, from, request);
-        if (reply.granted()) {
-            follow(NO_NODE);
-            standAtNanos = host.nanoTime() + ELECTION_NANOS + electionTimeout();
-        }
-        boolean standsAside = !reply.granted() && !host.hasData() && Ballots.isFree(log, from, request);
-        host.sendWhenDurable(from, reply.withWeight(standsAside ? Weight.HOLLOW : weight()));
-        host.wake();
-    }
-
-    private Weight weight() {
-        return logInDoubt ? Weight.IN_DOUBT : Weight.SURE;
-    }
-
-    /** Of two that stand at once with equal logs, the lower id goes on, so that they do not split the vote. */
-    private boolean winsTieWith(int rival, VoteRequest request) {
-        return campaign != null
-                && campaign.ballot == Ballot.PRE_VOTE
-                && request.ballot() == Ballot.PRE_VOTE
-                && request.term() == campaign.term
-                && Ballots.compareLogs(request, log) == 0
-                && host.self() < rival
-                && lostElections < BACKOFF_DOUBLINGS_MAX;
-    }
-
-    private void onVoteReply(int from, VoteReply reply) {
-        if (!reply.granted()) {
-            adoptTerm(reply.term());
-        }
-        if (campaign != null && campaign.count(from, reply)) {
-            if (campaign.ballot == Ballot.PRE_VOTE) {
-                stand(Ballot.VOTE);
-            } else {
-                lead();
-            }
-        }
-    }
-
-    private void onTakeOver(long term) {
-        if (term == log.term() && leadership == null && mayStand()) {
-            allegiance.release();
-            stand(Ballot.HANDOVER);
-        }
-    }
-
-    private void onElectionTimeout() {
-        // A node that would rather not lead still stands in the end, since its log may be the only complete one.
-        boolean willing = host.wantsToLead() || lostElections >= BACKOFF_DOUBLINGS_MAX;
-        if (!mayStand() || !reachesMajority()) {
-            follow(NO_NODE);
-            expectLeader();
-        } else if (willing) {
-            stand(Ballot.PRE_VOTE);
-            lostElections++;
-        } else {
-            resign();
-            lostElections++;
-        }
-    }
-
-    private boolean mayStand() {
-        return members.isVoter(host.self()) && host.hasData() && promises.mayVote();
-    }
-
-    private boolean reachesMajority() {
-        long reached = members.voters().stream()
-                .filter(node -> node == host.self() || promises.heldFrom(node) != Promises.NO_EPOCH)
-                .count();
-        return reached >= members.majority();
-    }
-
-    private void stand(Ballot ballot) {
-        follow(NO_NODE);
-        long term = log.term() + 1;
-        Campaign round = new Campaign(term, ballot, members, host::isLost);
-        campaign = round;
-        standAtNanos = host.nanoTime() + electionTimeout();
-        if (ballot != Ballot.PRE_VOTE) {
-            log.saveVote(term, host.self());
-            standAtNanos += EXPECT_LEADER_NANOS;
-        }
-        VoteRequest request = new VoteRequest(term, ballot, log.lastIndex(), log.termAt(log.lastIndex()));
-        host.whenDurable(() -> {
-            if (campaign == round) {
-                sendToVoters(request);
-                onVoteReply(host.self(), new VoteReply(term, ballot, true, weight()));
-            }
-        });
-        host.wake();
-    }
-
-    private long electionTimeout() {
-        long timeout = ELECTION_NANOS << Math.min(lostElections, BACKOFF_DOUBLINGS_MAX);
-        return timeout + host.random(timeout);
-    }
-
-    private void lead() {
-        campaign = null;
+    void lead() {
+        elections.endCampaign();
         logInDoubt = false;
-        lostElections = 0;
+        elections.resetBackoff();
         leader = host.self();
         leadership = new Leadership(this, log, host, promises);
         leadership.propose(Entry.Kind.EMPTY, new byte[0]);
         host.onLeadershipChanged();
     }
 
-    private void adoptTerm(long term) {
+    void adoptTerm(long term) {
         if (term > log.term()) {
             boolean led = leadership != null;
             follow(NO_NODE);
@@ -395,17 +266,17 @@ public final class Raft {
         }
     }
 
-    private void follow(int node) {
+    void follow(int node) {
         boolean changed = leader != node;
         leader = node;
         leadership = null;
-        campaign = null;
+        elections.endCampaign();
         if (changed) {
             host.onLeadershipChanged();
         }
     }
 
-    private void sendToVoters(RaftMessage message) {
+    void sendToVoters(RaftMessage message) {
         for (int voter : members.voters()) {
             if (voter != host.self()) {
                 host.send(voter, message);

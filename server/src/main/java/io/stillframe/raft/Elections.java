@@ -1,0 +1,179 @@
+package io.stillframe.raft;
+
+import static io.stillframe.protocol.RangeDescriptor.NO_NODE;
+
+import io.stillframe.raft.RaftMessage.Ballot;
+import io.stillframe.raft.RaftMessage.VoteReply;
+import io.stillframe.raft.RaftMessage.VoteRequest;
+import io.stillframe.raft.RaftMessage.Weight;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** How one member of a group votes, and when it stands. */
+final class Elections {
+    private static final long FIRST_STAND_NANOS = Duration.ofMillis(60).toNanos();
+    private static final long ELECTION_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long EXPECT_LEADER_NANOS = Duration.ofMillis(400).toNanos();
+    private static final int BACKOFF_DOUBLINGS_MAX = 3;
+
+    private final Raft raft;
+    private final RaftLog log;
+    private final RaftHost host;
+    private final Promises promises;
+    private final Allegiance allegiance;
+
+    private @Nullable Campaign campaign;
+    private long standAtNanos;
+    private int lostElections;
+
+    Elections(Raft raft, RaftLog log, RaftHost host, Promises promises, Allegiance allegiance) {
+        this.raft = raft;
+        this.log = log;
+        this.host = host;
+        this.promises = promises;
+        this.allegiance = allegiance;
+        this.standAtNanos = host.nanoTime() + ELECTION_NANOS + host.random(EXPECT_LEADER_NANOS);
+    }
+
+    void expectLeader() {
+        standAtNanos = host.nanoTime() + EXPECT_LEADER_NANOS + host.random(ELECTION_NANOS);
+    }
+
+    /** The leader is gone, and the wait for its promise has already taken long enough. */
+    void standSoon() {
+        standAtNanos = host.nanoTime() + host.random(FIRST_STAND_NANOS);
+    }
+
+    void endCampaign() {
+        campaign = null;
+    }
+
+    void resetBackoff() {
+        lostElections = 0;
+    }
+
+    void tick() {
+        if (host.nanoTime() - standAtNanos >= 0) {
+            onElectionTimeout();
+        }
+    }
+
+    void onVoteRequest(int from, VoteRequest request) {
+        Leadership leadership = raft.leadership();
+        if (leadership != null) {
+            leadership.probe(from);
+            return;
+        }
+        if (request.ballot() == Ballot.HANDOVER) {
+            allegiance.onHandover(request.term());
+        }
+        if (allegiance.binds()) {
+            raft.doubtLeader();
+            return;
+        }
+        // A learner without a log may be a returning member whose earlier log is gone. One that has a log must vote,
+        // even while it is copied again: it may have been promoted without hearing of it.
+        boolean mayHaveLostLog =
+                log.lastIndex() == 0 && !host.appliedMembership().isVoter(host.self());
+        if (!promises.mayVote() || mayHaveLostLog || winsTieWith(from, request)) {
+            return;
+        }
+        if (request.ballot() != Ballot.PRE_VOTE) {
+            raft.adoptTerm(request.term());
+        }
+        VoteReply reply = Ballots.cast(log, from, request);
+        if (reply.granted()) {
+            raft.follow(NO_NODE);
+            standAtNanos = host.nanoTime() + ELECTION_NANOS + electionTimeout();
+        }
+        boolean standsAside = !reply.granted() && !host.hasData() && Ballots.isFree(log, from, request);
+        host.sendWhenDurable(from, reply.withWeight(standsAside ? Weight.HOLLOW : weight()));
+        host.wake();
+    }
+
+    private Weight weight() {
+        return raft.isLogInDoubt() ? Weight.IN_DOUBT : Weight.SURE;
+    }
+
+    /** Of two that stand at once with equal logs, the lower id goes on, so that they do not split the vote. */
+    private boolean winsTieWith(int rival, VoteRequest request) {
+        return campaign != null
+                && campaign.ballot == Ballot.PRE_VOTE
+                && request.ballot() == Ballot.PRE_VOTE
+                && request.term() == campaign.term
+                && Ballots.compareLogs(request, log) == 0
+                && host.self() < rival
+                && lostElections < BACKOFF_DOUBLINGS_MAX;
+    }
+
+    void onVoteReply(int from, VoteReply reply) {
+        if (!reply.granted()) {
+            raft.adoptTerm(reply.term());
+        }
+        if (campaign != null && campaign.count(from, reply)) {
+            if (campaign.ballot == Ballot.PRE_VOTE) {
+                stand(Ballot.VOTE);
+            } else {
+                raft.lead();
+            }
+        }
+    }
+
+    void onTakeOver(long term) {
+        if (term == log.term() && raft.leadership() == null && mayStand()) {
+            allegiance.release();
+            stand(Ballot.HANDOVER);
+        }
+    }
+
+    private void onElectionTimeout() {
+        // A node that would rather not lead still stands in the end, since its log may be the only complete one.
+        boolean willing = host.wantsToLead() || lostElections >= BACKOFF_DOUBLINGS_MAX;
+        if (!mayStand() || !reachesMajority()) {
+            raft.follow(NO_NODE);
+            expectLeader();
+        } else if (willing) {
+            stand(Ballot.PRE_VOTE);
+            lostElections++;
+        } else {
+            raft.resign();
+            lostElections++;
+        }
+    }
+
+    private boolean mayStand() {
+        return raft.members().isVoter(host.self()) && host.hasData() && promises.mayVote();
+    }
+
+    private boolean reachesMajority() {
+        long reached = raft.members().voters().stream()
+                .filter(node -> node == host.self() || promises.heldFrom(node) != Promises.NO_EPOCH)
+                .count();
+        return reached >= raft.members().majority();
+    }
+
+    private void stand(Ballot ballot) {
+        raft.follow(NO_NODE);
+        long term = log.term() + 1;
+        Campaign round = new Campaign(term, ballot, raft.members(), host::isLost);
+        campaign = round;
+        standAtNanos = host.nanoTime() + electionTimeout();
+        if (ballot != Ballot.PRE_VOTE) {
+            log.saveVote(term, host.self());
+            standAtNanos += EXPECT_LEADER_NANOS;
+        }
+        VoteRequest request = new VoteRequest(term, ballot, log.lastIndex(), log.termAt(log.lastIndex()));
+        host.whenDurable(() -> {
+            if (campaign == round) {
+                raft.sendToVoters(request);
+                onVoteReply(host.self(), new VoteReply(term, ballot, true, weight()));
+            }
+        });
+        host.wake();
+    }
+
+    private long electionTimeout() {
+        long timeout = ELECTION_NANOS << Math.min(lostElections, BACKOFF_DOUBLINGS_MAX);
+        return timeout + host.random(timeout);
+    }
+}
