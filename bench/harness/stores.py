@@ -32,6 +32,9 @@ class Store:
     client = {}
     in_flight = 0
 
+    # The last backup's time by the store's own clock, for a store whose command takes long to start.
+    job_seconds = None
+
     def __init__(self, options, directory):
         self.options, self.directory = options, directory
         self.cores = options.cores.split("/")
@@ -101,7 +104,7 @@ class Stillframe(Store):
         self.command("config", "set", "export.rate", rate)
 
     def back_up(self):
-        self.command("backup", "create", self.backup)
+        self.job_seconds = float(self.command("backup", "create", self.backup)["elapsed_seconds"])
 
     def delete_backup(self):
         """A collection holds any number of backups, and a restore takes the newest."""

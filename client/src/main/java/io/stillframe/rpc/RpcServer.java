@@ -80,10 +80,20 @@ public final class RpcServer implements AutoCloseable {
     /** A {@link StillframeException} from the handler, thrown or in its future, reaches the caller as it is. */
     public <R, C extends Call<R>> RpcServer onCall(
             Class<C> type, Role least, Function<C, CompletableFuture<R>> handler) {
-        CallHandler added = new CallHandler(type, least, (json, cargo) -> {
-            C call = Json.fromBytes(json, type);
-            return handler.apply(call instanceof Call.WithCargo<?> laden ? type.cast(laden.withCargo(cargo)) : call);
-        });
+        return onCall(type, least, Runnable::run, handler);
+    }
+
+    /**
+     * The same, but the call is decoded and handled on the executor. Decoding the first call of a type takes tens of
+     * milliseconds, for which a network loop would serve nobody.
+     */
+    public <R, C extends Call<R>> RpcServer onCall(
+            Class<C> type, Role least, Executor executor, Function<C, CompletableFuture<R>> handler) {
+        CallHandler added = new CallHandler(
+                type,
+                least,
+                (json, cargo) -> CompletableFuture.completedFuture(json)
+                        .thenComposeAsync(_ -> handler.apply(decode(type, json, cargo)), executor));
         callHandlers.merge(type.getSimpleName(), added, (old, _) -> {
             if (old.type != type) {
                 throw new IllegalArgumentException(type + " has the same name on the wire as " + old.type);
@@ -136,6 +146,11 @@ public final class RpcServer implements AutoCloseable {
         }
         requireRole(caller, handler.least);
         return handler.answer.apply(json, cargo);
+    }
+
+    private static <C> C decode(Class<C> type, byte[] json, ByteBuffer cargo) {
+        C call = Json.fromBytes(json, type);
+        return call instanceof Call.WithCargo<?> laden ? type.cast(laden.withCargo(cargo)) : call;
     }
 
     static void requireRole(Role caller, Role least) {

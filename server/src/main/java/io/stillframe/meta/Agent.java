@@ -154,7 +154,7 @@ public final class Agent implements Cluster, AutoCloseable {
     @Override
     public <R, C extends Call<R>> void handle(Class<C> type, Role role, Function<C, CompletableFuture<R>> handler) {
         handlers.add(type, handler);
-        config.server().onCall(type, role, this::answer);
+        config.server().onCall(type, role, loop(), handlers::answer);
     }
 
     @Override

@@ -18,8 +18,8 @@ final class AdaptiveRate {
     /** Saves 40 TB on 60 nodes in six hours. */
     static final long FLOOR_BYTES_PER_SECOND = 31_000_000;
 
-    /** Exports lose time between pages, so the bucket must fill a little faster to deliver the floor. */
-    private static final double LOWEST_RATE = FLOOR_BYTES_PER_SECOND * 1.05;
+    /** A job loses time between pages and at both its ends, so the bucket must fill faster to deliver the floor. */
+    private static final double LOWEST_RATE = FLOOR_BYTES_PER_SECOND * 1.15;
 
     /** The floor makes up for versions that are scanned and not saved, but a span of garbage must not lift it far. */
     private static final double SCANNED_PER_SAVED_MAX = 6;
@@ -29,7 +29,14 @@ final class AdaptiveRate {
     private static final double SPEED_UP = 1.15;
     private static final double TOLERATED_RISE = 1.25;
     private static final long TOLERATED_RISE_MICROS = 1_000;
-    private static final double LEARNING_WEIGHT_IDLE = 0.2;
+
+    /** Writes this slow have no room to spare under the promised 50 ms, however usual that is. */
+    private static final long TOLERATED_MICROS_MAX = 10_000;
+
+    /** The usual p99 falls faster than it rises, so that an occasional spike does not excuse the exports. */
+    private static final double LEARNING_WEIGHT_FALLING = 0.3;
+
+    private static final double LEARNING_WEIGHT_RISING = 0.05;
     private static final double LEARNING_WEIGHT_AT_FLOOR = 0.02;
     private static final int SAMPLES_MIN = 20;
     private static final int QUIET_PERIODS = 4;
@@ -77,10 +84,10 @@ final class AdaptiveRate {
 
     private void adapt(long p99Micros, boolean exporting, double savedPerSecond) {
         if (!exporting) {
-            learn(p99Micros, LEARNING_WEIGHT_IDLE);
+            learn(p99Micros, p99Micros < usualMicros ? LEARNING_WEIGHT_FALLING : LEARNING_WEIGHT_RISING);
             // The next export starts gently, because there is traffic.
             rate = LOWEST_RATE;
-        } else if (p99Micros <= Math.max(usualMicros * TOLERATED_RISE, usualMicros + TOLERATED_RISE_MICROS)) {
+        } else if (p99Micros <= toleratedMicros()) {
             // Never far above what is in use, or the first steps back would change nothing.
             rate = Math.max(LOWEST_RATE, Math.min(rate * SPEED_UP, 2 * savedPerSecond));
         } else if (rate > LOWEST_RATE) {
@@ -88,6 +95,11 @@ final class AdaptiveRate {
         } else {
             learn(p99Micros, LEARNING_WEIGHT_AT_FLOOR);
         }
+    }
+
+    private double toleratedMicros() {
+        double risen = Math.max(usualMicros * TOLERATED_RISE, usualMicros + TOLERATED_RISE_MICROS);
+        return Math.min(risen, TOLERATED_MICROS_MAX);
     }
 
     private void learn(long p99Micros, double weight) {

@@ -162,6 +162,13 @@ class AdmissionTest {
         assertThat(scannedInASecond()).isBetween(AdaptiveRate.FLOOR_BYTES_PER_SECOND, 36_000_000L);
     }
 
+    @Test
+    void theAdaptiveThrottleStaysAtItsFloorWhileWritesAreSlowEvenIfTheyUsuallyAre() {
+        startAdaptiveExport(_ -> 20 * MILLISECOND);
+
+        assertThat(scannedInASecond()).isBetween(AdaptiveRate.FLOOR_BYTES_PER_SECOND, 38_000_000L);
+    }
+
     @ParameterizedTest
     @CsvSource({"25, 4", "0, 6"})
     void theFloorCountsBytesSavedUpToALimit(int savedPercent, int timesTheFloor) {
