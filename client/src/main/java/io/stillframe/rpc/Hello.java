@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Hello(Support protocol, Support format, String clusterId, int nodeId, int linkTo, long clock) {
     static final Support PROTOCOL = new Support(1, 1);
-    static final Support FORMAT = new Support(1, 1);
+    static final Support FORMAT = new Support(2, 1);
 
     /** The version that a build uses, and the oldest that it can still work with. */
     record Support(int version, int oldest) {

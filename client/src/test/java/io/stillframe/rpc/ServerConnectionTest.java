@@ -125,10 +125,10 @@ class ServerConnectionTest implements AutoCloseable {
 
     @Example
     void anIncompatibleCallerIsToldWhy() {
-        Hello.Support newer = new Hello.Support(3, 2);
+        Hello.Support newer = new Hello.Support(4, 3);
 
         assertThatThrownBy(() -> new Wire(Role.NODE).greet(new Hello(newer, Hello.FORMAT, "", 0, 0, 0)))
-                .hasMessageContaining("protocol versions 1 to 1 and the caller 2 to 3");
+                .hasMessageContaining("protocol versions 1 to 1 and the caller 3 to 4");
         assertThatThrownBy(() -> new Wire(Role.NODE).greet(new Hello(Hello.PROTOCOL, newer, "blue", 2, 0, 0)))
                 .hasMessageContaining("data format");
         assertThatThrownBy(() -> new Wire(Role.NODE).greet(Hello.of(new Identity("green", 2, 0), 0)))

@@ -22,6 +22,7 @@ final class SectionReader implements VersionSource {
     private final int readAheadBytes;
     private final ArrayDeque<byte[]> fetched = new ArrayDeque<>();
     private int nextBlock;
+    private boolean reachedSpan;
     private @Nullable ByteReader block;
     private @Nullable Version head;
     private Cursor position = Positions.EDGE;
@@ -39,11 +40,13 @@ final class SectionReader implements VersionSource {
     @Override
     public @Nullable Key peekKey() {
         Key key = upcomingKey();
-        while (key != null && key.isBefore(span.start())) {
+        while (!reachedSpan && key != null && key.isBefore(span.start())) {
             take();
             key = upcomingKey();
         }
-        return key != null && span.endsAfter(key) ? key : null;
+        reachedSpan = true;
+        // Only the last block can reach beyond the span.
+        return key != null && (nextBlock < blocks.size() || span.endsAfter(key)) ? key : null;
     }
 
     @Override

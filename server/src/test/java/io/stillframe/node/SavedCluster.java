@@ -1,8 +1,11 @@
 package io.stillframe.node;
 
 import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -31,6 +34,11 @@ final class SavedCluster implements AutoCloseable {
     static final List<Key> SPLITS = List.of(Key.of("key/020"), Key.of("key/040"));
     static final String FULL_CRON = "0 2 1 6 *";
     static final String SCHEDULE_URI = "/backups";
+
+    /** From the second fixture on, these keys hold their own names, and each came from a restore. */
+    static final String RESTORED_AND_FLUSHED = "restored/flushed";
+
+    static final String RESTORED_LAST = "restored/last";
 
     private static final int KEYS = 60;
     private static final long MEMORY_BYTES = 128 << 20;
@@ -112,6 +120,8 @@ final class SavedCluster implements AutoCloseable {
         for (int round = 0; round < ROUNDS; round++) {
             if (round == FIRST_RETAINED_ROUND) {
                 cluster.set("history.retention", "30d");
+                backUpAndDelete(List.of(RESTORED_AND_FLUSHED, RESTORED_LAST));
+                restore(RESTORED_AND_FLUSHED);
             }
             write(round);
             cluster.runFor(round < ROUNDS - 1 ? Duration.ofSeconds(90) : Duration.ZERO);
@@ -124,6 +134,23 @@ final class SavedCluster implements AutoCloseable {
         cluster.eventually(
                 "a checkpoint", () -> cluster.call(new JobCalls.ShowJob(job)).doneBytes() > 0);
         cluster.call(new JobCalls.PauseJob(job));
+        restore(RESTORED_LAST);
+    }
+
+    private void backUpAndDelete(List<String> keys) {
+        keys.forEach(key -> cluster.put(key, key));
+        awaitComplete(new JobCalls.CreateBackup(10, SCHEDULE_URI, null, false, JobCalls.NEWEST, false));
+        keys.forEach(key -> cluster.result(cluster.client().delete(Key.of(key))));
+    }
+
+    private void restore(String prefix) {
+        awaitComplete(new JobCalls.StartRestore(11, SCHEDULE_URI, null, JobCalls.NEWEST, Key.of(prefix)));
+    }
+
+    private void awaitComplete(Call<JobInfo> start) {
+        long job = cluster.call(start).job();
+        cluster.eventually(
+                "job " + job, () -> cluster.call(new JobCalls.ShowJob(job)).state() == JobState.COMPLETE);
     }
 
     private void write(int round) {

@@ -16,19 +16,21 @@ import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** If this fails, users' data no longer opens. Teach the new code the old format; never replace the fixture. */
 class SavedClusterTest {
     private TestCluster cluster;
 
     @ParameterizedTest
-    @ValueSource(strings = "data-format-1.zip")
-    void dataDirectoriesOfEveryEarlierVersionOpenWhole(String fixture, @TempDir Path folder) throws IOException {
+    @CsvSource({"data-format-1.zip, 1, false", "data-format-2.zip, 3, true"})
+    void dataDirectoriesOfEveryEarlierVersionOpenWhole(
+            String fixture, long pausedJob, boolean restored, @TempDir Path folder) throws IOException {
         try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources", fixture))) {
             SavedCluster.copy(zip.getPath("/"), folder);
         }
@@ -37,8 +39,9 @@ class SavedClusterTest {
             cluster.awaitServing();
 
             assertSameMetadata();
-            assertSameKeysOnEveryNode();
-            assertPausedJobGoesOn();
+            assertSameKeysOnEveryNode(
+                    restored ? List.of(SavedCluster.RESTORED_AND_FLUSHED, SavedCluster.RESTORED_LAST) : List.of());
+            assertPausedJobGoesOn(pausedJob);
         }
     }
 
@@ -55,11 +58,12 @@ class SavedClusterTest {
     }
 
     /** Each node leads in turn, so that each one's copy is read and written. */
-    private void assertSameKeysOnEveryNode() {
+    private void assertSameKeysOnEveryNode(List<String> restoredKeys) {
         for (int node = 1; node <= 3; node++) {
             for (Admin.RangeInfo range : cluster.ranges()) {
                 cluster.call(new Admin.MoveLease(range.start(), node));
             }
+            restoredKeys.forEach(key -> assertThat(cluster.get(key)).isEqualTo(key));
             for (int round = SavedCluster.FIRST_RETAINED_ROUND; round < SavedCluster.ROUNDS; round++) {
                 assertThat(keysAt(Long.parseLong(cluster.get(SavedCluster.endOf(round)))))
                         .isEqualTo(SavedCluster.stateAfter(round));
@@ -69,8 +73,8 @@ class SavedClusterTest {
         }
     }
 
-    private void assertPausedJobGoesOn() {
-        JobInfo paused = cluster.call(new JobCalls.ShowJob(1));
+    private void assertPausedJobGoesOn(long job) {
+        JobInfo paused = cluster.call(new JobCalls.ShowJob(job));
         assertThat(paused.state()).isEqualTo(JobState.PAUSED);
         cluster.set("export.rate", "unlimited");
         cluster.call(new JobCalls.ResumeJob(paused.job()));

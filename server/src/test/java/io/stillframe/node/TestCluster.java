@@ -2,6 +2,7 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.archive.MemoryDestination;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.meta.Admin;
@@ -30,6 +31,7 @@ final class TestCluster {
     final Simulator simulator;
     final List<TestNode> nodes = new ArrayList<>();
     private final List<String> join = List.of(TestNode.addressOf(1), TestNode.addressOf(2), TestNode.addressOf(3));
+    private final MemoryDestination destination = new MemoryDestination();
     private final SimProcess outside;
     private final Loop loop;
     private final RpcCaller caller;
@@ -63,7 +65,7 @@ final class TestCluster {
 
     /** A machine that is not started yet. */
     TestNode add(String zone) {
-        nodes.add(new TestNode(simulator, nodes.size() + 1, zone, join));
+        nodes.add(new TestNode(simulator, nodes.size() + 1, zone, join, destination));
         return nodes.getLast();
     }
 

@@ -22,9 +22,11 @@ final class TestNode implements NodeConfig.Listener {
     private final SimMachine machine;
     private final String zone;
     private final List<String> join;
+    private final MemoryDestination destination;
     private SimProcess process;
 
-    TestNode(Simulator simulator, int number, String zone, List<String> join) {
+    TestNode(Simulator simulator, int number, String zone, List<String> join, MemoryDestination destination) {
+        this.destination = destination;
         this.simulator = simulator;
         this.zone = zone;
         this.join = join;
@@ -66,7 +68,7 @@ final class TestNode implements NodeConfig.Listener {
                 join,
                 zone,
                 lostNodes,
-                _ -> new MemoryDestination(),
+                _ -> destination,
                 RequestLimits.DEFAULT,
                 this));
     }
