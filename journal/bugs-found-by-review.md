@@ -33,6 +33,15 @@ all of a group's data in memory. Both were only reasoned about.
 | `TOOLARGE` on a retry said that nothing was written. But watched keys are read before each attempt, and the first attempt can be what made them too large | It is `UNKNOWN` after an unanswered attempt | `ClientRetryTest` |
 | A node said that the data it had set aside "may be deleted". Rebuilding it reads its peers in full, and if one of those then meets damage, the two folders are the only way back to a majority | The message and [the manual](../docs/operations.md) say to keep it, and how to put it back | Tried by hand, with two of three nodes |
 
+## The changes after the first release
+
+Another reader went through every change since the first release, looking hardest at threads, real files and mixed
+releases.
+
+| Fault | Fix | Test |
+|---|---|---|
+| After a reboot, a peer's answer takes one fsync to count. If the peer began to share a range during that fsync, it was written down as owing another answer, which was never recorded. At its next start the node took its good disk for an old one, and set it aside | A peer that has answered in this run is not asked again | `DiskCheckTest` |
+
 ## Judged, and left
 
 **A fenced restore of one prefix holds up all new backups.** A backup could take the half-loaded rows as they are, and

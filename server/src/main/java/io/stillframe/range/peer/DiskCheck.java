@@ -56,7 +56,7 @@ public final class DiskCheck {
      * after another restart its length would hide that it was old.
      */
     void expectAnswer(Peer peer) {
-        if (inDoubt && !peer.vouched && !owesAnswer(peer)) {
+        if (inDoubt && !peer.answered && !owesAnswer(peer)) {
             wal.witness(askedKey(peer), startPosition + 1);
         }
     }
@@ -67,6 +67,7 @@ public final class DiskCheck {
             peer.follows |= witnessed > startPosition;
             return;
         }
+        peer.answered = true;
         long endOfLog = owesAnswer(peer) ? wal.witnessed(askedKey(peer)) - 1 : startPosition;
         if (witnessed > endOfLog) {
             stale = true;

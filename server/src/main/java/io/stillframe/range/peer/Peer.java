@@ -21,6 +21,9 @@ final class Peer {
 
     long incarnation;
 
+    /** Whether the peer has said, since this node started, how far it saw its log. It may be an fsync from vouching. */
+    boolean answered;
+
     /** Whether the peer has confirmed, since this node started, that it never saw more than this disk holds. */
     boolean vouched;
 

@@ -1,0 +1,68 @@
+package io.stillframe.range.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.runtime.Loop;
+import io.stillframe.sim.SimFolder;
+import io.stillframe.sim.SimProcess;
+import io.stillframe.sim.Simulator;
+import io.stillframe.wal.Wal;
+import io.stillframe.wal.WalOptions;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A good disk is never taken for an old one, whatever the order of a peer's answer and the node's need of it. */
+class DiskCheckTest {
+    private static final int PEER = 2;
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    private final Simulator simulator = new Simulator(1);
+    private final SimFolder folder = new SimFolder();
+    private final List<String> accusations = new ArrayList<>();
+    private SimProcess process;
+    private Wal wal;
+    private DiskCheck check;
+    private Peer peer;
+
+    @Test
+    void aPeerThatBeginsToShareARangeJustAfterItsAnswerOwesNoOther() throws IOException {
+        startInDoubt();
+        check.expectAnswer(peer);
+        check.onAnswer(peer, 0);
+        long witnessed = runOnAndStop();
+
+        startInDoubt();
+        check.onAnswer(peer, witnessed);
+        check.expectAnswer(peer);
+        witnessed = runOnAndStop();
+
+        startInDoubt();
+        check.onAnswer(peer, witnessed);
+
+        assertThat(accusations).isEmpty();
+    }
+
+    private void startInDoubt() throws IOException {
+        process = simulator.newMachine("node").start();
+        Loop loop = process.newLoop("range");
+        wal = Wal.open(process, loop, folder.mount(), WalOptions.DEFAULT);
+        Outbox outbox = new Outbox(1, 1, (_, _, _) -> {}, wal, new ClusterClock(loop));
+        check = new DiskCheck(wal, outbox, true, accusations::add);
+        peer = outbox.peers.get(PEER);
+        check.begin();
+    }
+
+    /** Returns the last position that the peer was told. */
+    private long runOnAndStop() {
+        simulator.await("the peer's word", PATIENCE, () -> check.isVouchedBy(PEER));
+        long position = wal.durablePosition() + 1;
+        wal.log(1).saveVote(position, 1);
+        wal.sync(() -> {});
+        simulator.await("a sync", PATIENCE, () -> wal.durablePosition() == position);
+        process.kill();
+        return position;
+    }
+}
