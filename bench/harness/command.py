@@ -10,6 +10,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 MB = 1e6
+COMMAND_CORES_MIN = 3
 
 
 class Failed(Exception):
@@ -52,9 +53,10 @@ class Options(argparse.ArgumentParser):
         options.client_cores = options.client_cores or ",".join(allowed[9:15])
         if options.cores.count("/") != 2:
             self.error("--cores needs three lists, such as 0-2/3-5/6-8")
-        # Commands stay off the servers' cores, as they would on an operator's machine.
-        spare = set(allowed) - cores_in(options.cores.replace("/", ","))
-        options.command_cores = ",".join(sorted(spare)) or options.client_cores
+        # A command's JVM delays whatever it starts beside, so it gets cores of its own if there are enough.
+        clients = cores_in(options.client_cores)
+        spare = set(allowed) - cores_in(options.cores.replace("/", ",")) - clients
+        options.command_cores = ",".join(spare if len(spare) >= COMMAND_CORES_MIN else spare | clients)
         return options
 
 
