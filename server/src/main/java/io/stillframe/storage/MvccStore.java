@@ -31,7 +31,7 @@ final class MvccStore implements Store {
         this.background = background;
         threshold = new GcThreshold(engine.live());
         cache = new LatestCache(sizes.cacheBytes());
-        segments = new Segments(folder, sizes.indexBytes());
+        segments = new Segments(folder, sizes.indexBytes(), sizes.newBlockCache());
         Catalog catalog = new Catalog(engine, segments, sizes, threshold);
         parcels = new ParcelFiles(folder, sizes, catalog.unlistedParcels());
         front = new Front(catalog.stored(), sizes.tableBytes(), policy, threshold);

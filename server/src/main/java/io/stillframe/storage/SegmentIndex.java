@@ -67,8 +67,23 @@ final class SegmentIndex {
 
     /** The last block that starts at or before the position, or -1. */
     int blockOf(Cursor position) {
-        int count = 0;
-        for (int limit = blocks; count < limit; ) {
+        return search(position, 0, blocks);
+    }
+
+    /** The same, for a position that is not before the given block, and usually close to it. */
+    int blockOf(Cursor position, int near) {
+        int count = near + 1;
+        int stride = 1;
+        while (count + stride <= blocks && !Row.isAfter(bytes, firstRowAt(count + stride - 1), position)) {
+            count += stride;
+            stride *= 2;
+        }
+        return search(position, count, Math.min(blocks, count + stride - 1));
+    }
+
+    private int search(Cursor position, int from, int to) {
+        int count = from;
+        for (int limit = to; count < limit; ) {
             int middle = (count + limit) >>> 1;
             if (Row.isAfter(bytes, firstRowAt(middle), position)) {
                 limit = middle;

@@ -8,6 +8,10 @@ final class SegmentRows extends RowSource {
     /** Reads start with one block, for the sake of short scans, and double up to this many bytes. */
     private static final int READ_BYTES_MAX = 128 << 10;
 
+    /** A scan that needs more blocks than this is better served by reading ahead. */
+    private static final int CACHED_BLOCKS_MAX = 4;
+
+    private final Segment segment;
     private final SegmentIndex index;
     private final BlockReader reader;
     private final Selection selection;
@@ -17,14 +21,18 @@ final class SegmentRows extends RowSource {
     private int offsetInBlock;
     private boolean expanded;
     private int bytesRead;
+    private int cachedBlocksLeft;
 
-    SegmentRows(Segment segment, Stretch stretch, Selection selection) {
+    SegmentRows(Segment segment, Stretch stretch, Selection selection, Engine.Caching caching) {
+        this.segment = segment;
         this.index = segment.index();
         this.reader = new BlockReader(segment, index);
         this.selection = selection;
         this.end = stretch.end();
-        this.lastBlock = index.blockOf(end);
-        load(Math.max(0, index.blockOf(stretch.start())));
+        this.cachedBlocksLeft = caching == Engine.Caching.FILL ? CACHED_BLOCKS_MAX : 0;
+        int firstBlock = index.blockOf(stretch.start());
+        this.lastBlock = index.blockOf(end, firstBlock);
+        load(Math.max(0, firstBlock));
         stepTo(stretch.start());
     }
 
@@ -42,7 +50,7 @@ final class SegmentRows extends RowSource {
     @Override
     void skipTo(Cursor position) {
         if (isBehind(position)) {
-            int target = index.blockOf(position);
+            int target = index.blockOf(position, block);
             if (target > block) {
                 load(target);
             }
@@ -53,7 +61,7 @@ final class SegmentRows extends RowSource {
     @Override
     long skipOverwritten(Cursor position) {
         if (block < lastBlock && !Row.isAfter(index.bytes(), index.firstRowAt(block + 1), position)) {
-            load(Math.min(lastBlock, index.blockOf(position)));
+            load(Math.min(lastBlock, index.blockOf(position, block)));
         }
         long passedBytes = 0;
         while (isFollowedInBlockUpTo(position)) {
@@ -66,13 +74,21 @@ final class SegmentRows extends RowSource {
     @Override
     RowSource whole() {
         if (!expanded) {
-            if (!reader.hasFetched(block)) {
-                fetchAhead();
-            }
-            land(reader.rows(block), 0);
+            land(expandBlock(), 0);
             expanded = true;
         }
         return this;
+    }
+
+    private byte[] expandBlock() {
+        if (cachedBlocksLeft > 0) {
+            cachedBlocksLeft--;
+            return segment.cachedBlock(index, block);
+        }
+        if (!reader.hasFetched(block)) {
+            fetchAhead();
+        }
+        return reader.rows(block);
     }
 
     private boolean isFollowedInBlockUpTo(Cursor position) {
