@@ -15,6 +15,7 @@ final class Housekeeper {
     private final Front front;
     private final Maintenance maintenance;
     private final FreezePolicy policy;
+    private final ScanDemand scans;
     private final Background background;
 
     Housekeeper(
@@ -23,12 +24,14 @@ final class Housekeeper {
             Front front,
             Maintenance maintenance,
             FreezePolicy policy,
+ ScanDemand scans,
             Background background) {
         this.engine = engine;
         this.segments = segments;
         this.front = front;
         this.maintenance = maintenance;
         this.policy = policy;
+        this.scans = scans;
         this.background = background;
     }
 
@@ -37,6 +40,7 @@ final class Housekeeper {
     }
 
     private void tidy() {
+        scans.endPeriod(PERIOD.toSeconds());
         front.freezeIf(Recent::changesSpans);
         Maintenance.Garbage garbage = maintenance.takeGarbage();
         if (!garbage.segments().isEmpty() || !garbage.clearedSpans().isEmpty()) {

@@ -52,7 +52,7 @@ record Layers(Recent open, List<Recent> frozen, Stored stored) implements AutoCl
             }
         }
         for (Run run : stored.runs()) {
-            sources.add(UnclearedRows.of(new RunRows(run, stretch, selection, caching), cleared));
+            sources.add(UnclearedRows.of(new RunRows(run, stretch, selection), cleared));
         }
         if (selection.withBase()) {
             // Last, because it alone must be closed if a later one fails to open.

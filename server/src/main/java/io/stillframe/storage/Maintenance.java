@@ -47,12 +47,13 @@ final class Maintenance {
             LatestCache cache,
             StoreSizes sizes,
             FreezePolicy policy,
+ ScanDemand scans,
             GcThreshold threshold,
             Background background) {
         this.front = front;
         this.catalog = catalog;
         this.drain = new Drain(catalog, cache);
-        this.upkeep = new Upkeep(catalog, sizes, policy, threshold, stored -> front.install(stored, 0));
+        this.upkeep = new Upkeep(catalog, sizes, policy, scans, threshold, stored -> front.install(stored, 0));
         this.threshold = threshold;
         this.background = background;
         this.runsMax = RUNS_MAX_FACTOR * sizes.runsWanted();

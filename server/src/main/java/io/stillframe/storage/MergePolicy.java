@@ -23,10 +23,10 @@ final class MergePolicy {
     private MergePolicy() {}
 
     /** Returns no runs if none should be merged. Only neighbours that are all free can be. */
-    static List<Run> choose(List<Run> runs, Predicate<Run> isFree, int runsWanted, long widthNanos) {
+    static List<Run> choose(List<Run> runs, Predicate<Run> isFree, int runsWanted, ScanDemand scans, long widthNanos) {
         long free = runs.stream().filter(isFree).count();
         List<Run> best = List.of();
-        for (int first = 0; free > runsWanted && first < runs.size(); first++) {
+        for (int first = 0; free > scans.runsWanted(runsWanted) && first < runs.size(); first++) {
             int limit = Math.min(runs.size(), first + INPUTS_MAX);
             for (int end = first + 1; end <= limit && isFree.test(runs.get(end - 1)); end++) {
                 List<Run> inputs = runs.subList(first, end);

@@ -17,6 +17,7 @@ final class MvccStore implements Store {
     private final SegmentFolder folder;
     private final Background background;
     private final FreezePolicy policy = new FreezePolicy();
+    private final ScanDemand scans = new ScanDemand();
     private final GcThreshold threshold;
     private final LatestCache cache;
     private final Segments segments;
@@ -31,13 +32,13 @@ final class MvccStore implements Store {
         this.background = background;
         threshold = new GcThreshold(engine.live());
         cache = new LatestCache(sizes.cacheBytes());
-        segments = new Segments(folder, sizes.indexBytes(), sizes.newBlockCache());
+        segments = new Segments(folder, sizes.indexBytes());
         Catalog catalog = new Catalog(engine, segments, sizes, threshold);
         parcels = new ParcelFiles(folder, sizes, catalog.unlistedParcels());
         front = new Front(catalog.stored(), sizes.tableBytes(), policy, threshold);
-        maintenance = new Maintenance(front, catalog, cache, sizes, policy, threshold, background);
+        maintenance = new Maintenance(front, catalog, cache, sizes, policy, scans, threshold, background);
         maintenance.start();
-        new Housekeeper(engine, segments, front, maintenance, policy, background).start();
+        new Housekeeper(engine, segments, front, maintenance, policy, scans, background).start();
     }
 
     @Override
@@ -76,7 +77,7 @@ final class MvccStore implements Store {
 
     @Override
     public Snapshot snapshot() {
-        return new StoreSnapshot(front, threshold);
+        return new StoreSnapshot(front, threshold, scans);
     }
 
     @Override

@@ -29,9 +29,12 @@ final class PageScan {
         this.limits = limits;
     }
 
+    static boolean isForeground(Selection selection, PageLimits limits) {
+        return selection.from() == selection.to() && limits.versions() <= FOREGROUND_VERSIONS_MAX;
+    }
+
     static Page read(Layers layers, Cursor cursor, Key end, Selection selection, PageLimits limits) {
-        boolean foreground = selection.from() == selection.to() && limits.versions() <= FOREGROUND_VERSIONS_MAX;
-        Engine.Caching caching = foreground ? Engine.Caching.FILL : Engine.Caching.BYPASS;
+        Engine.Caching caching = isForeground(selection, limits) ? Engine.Caching.FILL : Engine.Caching.BYPASS;
         try (RowSource rows = layers.rows(cursor, end, selection, caching)) {
             PageScan scan = new PageScan(rows, selection, limits);
             Cursor resume = scan.readKeys();

@@ -9,17 +9,11 @@ final class RunRows extends RowSource {
     private final List<Slice> slices;
     private final Run run;
     private final Selection selection;
-    private final Engine.Caching caching;
     private Stretch left;
     private int index;
     private @Nullable SegmentRows rows;
 
     RunRows(Run run, Stretch stretch, Selection selection) {
-        this(run, stretch, selection, Engine.Caching.BYPASS);
-    }
-
-    RunRows(Run run, Stretch stretch, Selection selection, Engine.Caching caching) {
-        this.caching = caching;
         this.run = run;
         this.slices = run.slices();
         this.left = stretch;
@@ -74,7 +68,7 @@ final class RunRows extends RowSource {
                 break;
             }
             if (selection.mayUse(segment.oldest(), segment.newest())) {
-                rows = new SegmentRows(segment, part, selection, caching);
+                rows = new SegmentRows(segment, part, selection);
                 if (rows.hasRow()) {
                     landOn(rows);
                     return;

@@ -72,24 +72,15 @@ final class Segment {
         if (block < 0) {
             return null;
         }
-        byte[] rows = readBlock(blocks, block);
+        BlockReader reader = new BlockReader(this, blocks);
+        reader.fetch(block, block + 1);
+        byte[] rows = reader.rows(block);
         int end = blocks.rowBytes(block);
         int last = 0;
         for (int at = 0; at < end && !Row.isAfter(rows, at, position); at += Row.bytes(rows, at)) {
             last = at;
         }
         return Row.hasKey(rows, last, key) ? Row.version(rows, last, key) : null;
-    }
-
-    /** A block's rows, which nobody may change. */
-    byte[] cachedBlock(SegmentIndex blocks, int block) {
-        return owner.blocks().rows(this, block, () -> readBlock(blocks, block));
-    }
-
-    private byte[] readBlock(SegmentIndex blocks, int block) {
-        BlockReader reader = new BlockReader(this, blocks);
-        reader.fetch(block, block + 1);
-        return reader.rows(block);
     }
 
     void read(int offset, byte[] into, int length) {

@@ -8,10 +8,6 @@ final class SegmentRows extends RowSource {
     /** Reads start with one block, for the sake of short scans, and double up to this many bytes. */
     private static final int READ_BYTES_MAX = 128 << 10;
 
-    /** A scan that needs more blocks than this is better served by reading ahead. */
-    private static final int CACHED_BLOCKS_MAX = 4;
-
-    private final Segment segment;
     private final SegmentIndex index;
     private final BlockReader reader;
     private final Selection selection;
@@ -21,15 +17,12 @@ final class SegmentRows extends RowSource {
     private int offsetInBlock;
     private boolean expanded;
     private int bytesRead;
-    private int cachedBlocksLeft;
 
-    SegmentRows(Segment segment, Stretch stretch, Selection selection, Engine.Caching caching) {
-        this.segment = segment;
+    SegmentRows(Segment segment, Stretch stretch, Selection selection) {
         this.index = segment.index();
         this.reader = new BlockReader(segment, index);
         this.selection = selection;
         this.end = stretch.end();
-        this.cachedBlocksLeft = caching == Engine.Caching.FILL ? CACHED_BLOCKS_MAX : 0;
         int firstBlock = index.blockOf(stretch.start());
         this.lastBlock = index.blockOf(end, firstBlock);
         load(Math.max(0, firstBlock));
@@ -74,21 +67,13 @@ final class SegmentRows extends RowSource {
     @Override
     RowSource whole() {
         if (!expanded) {
-            land(expandBlock(), 0);
+            if (!reader.hasFetched(block)) {
+                fetchAhead();
+            }
+            land(reader.rows(block), 0);
             expanded = true;
         }
         return this;
-    }
-
-    private byte[] expandBlock() {
-        if (cachedBlocksLeft > 0) {
-            cachedBlocksLeft--;
-            return segment.cachedBlock(index, block);
-        }
-        if (!reader.hasFetched(block)) {
-            fetchAhead();
-        }
-        return reader.rows(block);
     }
 
     private boolean isFollowedInBlockUpTo(Cursor position) {

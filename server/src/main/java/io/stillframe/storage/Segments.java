@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 
 /**
- * The segments' files, and as much of their indexes as fits in memory. Most blocks are left to the page cache.
+ * The segments' files, and as much of their indexes as fits in memory. Blocks are left to the system's page cache.
  *
  * <p>A lookup tries a filter in every run, but needs the rest of only one index. So an evicted index leaves its filter
  * behind, and filters go only once they take nearly all the room.
@@ -15,7 +15,6 @@ final class Segments {
 
     private final SegmentFolder folder;
     private final long bytesMax;
-    private final BlockCache blocks;
 
     /** In the order of eviction. One that was used since its last turn gets a second chance. */
     private final SequencedMap<Segment, SegmentIndex> indexes = new LinkedHashMap<>();
@@ -24,18 +23,13 @@ final class Segments {
     private long indexBytes;
     private long filterBytes;
 
-    Segments(SegmentFolder folder, long bytesMax, BlockCache blocks) {
-        this.blocks = blocks;
+    Segments(SegmentFolder folder, long bytesMax) {
         this.folder = folder;
         this.bytesMax = bytesMax;
     }
 
     SegmentFolder folder() {
         return folder;
-    }
-
-    BlockCache blocks() {
-        return blocks;
     }
 
     synchronized void keepIndex(Segment segment, SegmentIndex index) {

@@ -19,10 +19,6 @@ record StoreSizes(long cacheBytes, long indexBytes, long tableBytes, int segment
         return new StoreSizes(heapBytes / 5, heapBytes / 8, tableBytes, 16 * MIB, 4096, 16);
     }
 
-    BlockCache newBlockCache() {
-        return new BlockCache(cacheBytes / 5, blockBytes + blockBytes / 4);
-    }
-
     /** A merge leaves rows in their file if this many bytes of them come from one run without a break. */
     int movedBytesMin() {
         return segmentBytes / 64;

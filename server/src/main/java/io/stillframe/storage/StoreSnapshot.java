@@ -15,10 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class StoreSnapshot implements Store.Snapshot {
     private final Layers layers;
     private final long gcThreshold;
+    private final ScanDemand scans;
     private boolean closed;
 
     /** Pins first and reads the threshold afterwards. The other way round, GC could run in between. */
-    StoreSnapshot(Front front, GcThreshold threshold) {
+    StoreSnapshot(Front front, GcThreshold threshold, ScanDemand scans) {
+        this.scans = scans;
         this.layers = front.pin();
         this.gcThreshold = threshold.get();
     }
@@ -39,6 +41,9 @@ final class StoreSnapshot implements Store.Snapshot {
         checkRetained(selection.from());
         if (!new Span(cursor.key(), end).endsAfter(cursor.key())) {
             return new Page(List.of(), null, 0);
+        }
+        if (PageScan.isForeground(selection, limits)) {
+            scans.onScan();
         }
         return PageScan.read(layers(), cursor, end, selection, limits);
     }

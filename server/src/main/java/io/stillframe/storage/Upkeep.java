@@ -21,6 +21,7 @@ final class Upkeep {
     private final Catalog catalog;
     private final StoreSizes sizes;
     private final FreezePolicy policy;
+    private final ScanDemand scans;
     private final GcThreshold threshold;
     private final Consumer<Stored> publish;
     private final AtomicLong collectedVersions = new AtomicLong();
@@ -31,10 +32,11 @@ final class Upkeep {
     private @Nullable Fold fold;
     private long foldSteps;
 
-    Upkeep(Catalog catalog, StoreSizes sizes, FreezePolicy policy, GcThreshold threshold, Consumer<Stored> publish) {
+    Upkeep(Catalog catalog, StoreSizes sizes, FreezePolicy policy, ScanDemand scans, GcThreshold threshold, Consumer<Stored> publish) {
         this.catalog = catalog;
         this.sizes = sizes;
         this.policy = policy;
+        this.scans = scans;
         this.threshold = threshold;
         this.publish = publish;
     }
@@ -59,7 +61,7 @@ final class Upkeep {
 
     boolean mergeStep() {
         List<Run> inputs =
-                MergePolicy.choose(catalog.stored().runs(), this::isFree, sizes.runsWanted(), policy.widthNanos());
+                MergePolicy.choose(catalog.stored().runs(), this::isFree, sizes.runsWanted(), scans, policy.widthNanos());
         if (!inputs.isEmpty()) {
             merges.push(new Merge(catalog, sizes, inputs));
         }
