@@ -24,7 +24,7 @@ final class Housekeeper {
             Front front,
             Maintenance maintenance,
             FreezePolicy policy,
- ScanDemand scans,
+            ScanDemand scans,
             Background background) {
         this.engine = engine;
         this.segments = segments;

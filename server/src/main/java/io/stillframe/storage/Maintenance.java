@@ -47,7 +47,7 @@ final class Maintenance {
             LatestCache cache,
             StoreSizes sizes,
             FreezePolicy policy,
- ScanDemand scans,
+            ScanDemand scans,
             GcThreshold threshold,
             Background background) {
         this.front = front;

@@ -32,7 +32,13 @@ final class Upkeep {
     private @Nullable Fold fold;
     private long foldSteps;
 
-    Upkeep(Catalog catalog, StoreSizes sizes, FreezePolicy policy, ScanDemand scans, GcThreshold threshold, Consumer<Stored> publish) {
+    Upkeep(
+            Catalog catalog,
+            StoreSizes sizes,
+            FreezePolicy policy,
+            ScanDemand scans,
+            GcThreshold threshold,
+            Consumer<Stored> publish) {
         this.catalog = catalog;
         this.sizes = sizes;
         this.policy = policy;
@@ -60,8 +66,8 @@ final class Upkeep {
     }
 
     boolean mergeStep() {
-        List<Run> inputs =
-                MergePolicy.choose(catalog.stored().runs(), this::isFree, sizes.runsWanted(), scans, policy.widthNanos());
+        List<Run> inputs = MergePolicy.choose(
+                catalog.stored().runs(), this::isFree, sizes.runsWanted(), scans, policy.widthNanos());
         if (!inputs.isEmpty()) {
             merges.push(new Merge(catalog, sizes, inputs));
         }

@@ -73,6 +73,26 @@ class MergeTest {
         assertHoldsEveryVersion();
     }
 
+    @Test
+    void manyShortScansHaveRunsMergedThatWouldOtherwiseStay() {
+        for (int run = 0; run < 3; run++) {
+            write(IntStream.range(0, 50));
+            subject.store.flush();
+        }
+        subject.runtime.runFor(Duration.ofSeconds(10));
+        assertThat(subject.runs()).isEqualTo(3);
+
+        for (int scan = 0; scan < 5000; scan++) {
+            try (Store.Snapshot snapshot = subject.store.snapshot()) {
+                snapshot.read(Cursor.at(key(1)), key(3), Selection.stateAt(now), new PageLimits(1 << 20, 10));
+            }
+        }
+        subject.runtime.runFor(Duration.ofSeconds(10));
+
+        assertThat(subject.runs()).isEqualTo(1);
+        assertHoldsEveryVersion();
+    }
+
     private void write(IntStream keys) {
         List<Version> versions = keys.mapToObj(number -> new Version(key(number), ++now, TestStore.noise(random, 180)))
                 .toList();
