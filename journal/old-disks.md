@@ -44,7 +44,9 @@ We also guessed that a member which had missed a split was withholding its vote.
 could happen, so such a member now votes in doubt.
 
 Seed 1002690 then found a voter that waited for a peer which had been away when it joined, and so had no address to answer
-to, while the metadata group waited for both. A node now introduces itself to its silent peers.
+to, while the metadata group waited for both. A node now introduces itself to its silent peers. That fix
+broke the one before it: a replacement that had introduced itself was no longer "a disk that I do not know" (seeds
+2004733 and 2015282, `RosterTest`).
 
 Three more holes came from reading the design again, not from a failure:
 
@@ -52,7 +54,8 @@ Three more holes came from reading the design again, not from a failure:
   note agrees with it. So a start in doubt moves the log's position on by one, and waits until each peer has that on disk.
 - **Overtaking.** An old disk serves the ranges whose peers have answered, its position passes what an absent peer
   remembers, and after another restart that peer sees nothing wrong. The position at the first start is now written
-  down for each peer until it answers.
+  down for each peer until it answers. The first version of that could ask again a peer that had just answered, and then
+  gave up a sound disk at the next start: a review and seeds 2000570 and 2010334 found it in the same hour.
 - **A replaced voter.** A replica could wait for ever for a voter that its range no longer has. It now learns the newer
   membership from whoever sends it messages.
 

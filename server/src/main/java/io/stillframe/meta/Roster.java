@@ -47,9 +47,12 @@ public final class Roster {
         return members.get(node);
     }
 
-    /** Whether the token names the disk of any member, past or present. */
-    public boolean knowsDisk(String token) {
-        return members.values().stream().anyMatch(member -> member.token().equals(token));
+    /** Whether the disk that answers at a member's address has taken its place, and has not only swapped addresses. */
+    public boolean isReplacedBy(Member former, String token) {
+        return members.values().stream()
+                .filter(member -> member.token().equals(token))
+                .allMatch(
+                        member -> member.id() > former.id() && member.address().equals(former.address()));
     }
 
     /** The nodes that may be running, by id. */

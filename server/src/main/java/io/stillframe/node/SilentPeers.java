@@ -77,8 +77,8 @@ final class SilentPeers {
             return CompletableFuture.completedFuture(member != null);
         }
         return caller.call(member.address(), new Enrolment.Probe(config.address()), PROBE_TIMEOUT)
-                .thenApply(
-                        standing -> !replicas.roster().knowsDisk(standing.node().token()));
+                .thenApply(standing ->
+                        replicas.roster().isReplacedBy(member, standing.node().token()));
     }
 
     private static void addIf(boolean isLost, int node, Set<Integer> lost) {

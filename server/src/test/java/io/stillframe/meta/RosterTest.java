@@ -1,0 +1,32 @@
+package io.stillframe.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RosterTest {
+    private final Member first = member(1, "a:7400");
+    private final Member second = member(2, "b:7400");
+    private final Roster roster = new Roster(new Founding("cluster", List.of(first, second)).firstView(), _ -> {});
+
+    @Test
+    void aNewDiskAtAMembersAddressHasReplacedItEvenOnceItHasIntroducedItself() {
+        Member newcomer = member(3, first.address());
+        assertThat(roster.isReplacedBy(first, newcomer.token())).isTrue();
+
+        roster.hint(newcomer);
+
+        assertThat(roster.isReplacedBy(first, newcomer.token())).isTrue();
+    }
+
+    @Test
+    void neitherTheMemberItselfNorOneThatSwappedAddressesWithItHasReplacedIt() {
+        assertThat(roster.isReplacedBy(first, first.token())).isFalse();
+        assertThat(roster.isReplacedBy(first, second.token())).isFalse();
+    }
+
+    private static Member member(int id, String address) {
+        return new Member(id, "disk-" + id, address, "", NodeStatus.State.ACTIVE, 0);
+    }
+}
