@@ -94,6 +94,10 @@ class Stillframe(Store):
     def start_empty(self):
         self.address = self.running.enter_context(cluster(self.options, self.directory / "cluster", self.tls))
 
+    def start_missing_nodes(self):
+        """Gives all the nodes, each with its pid and directory."""
+        return stillframe("local", "start", "--dir", self.directory / "cluster")["nodes"]
+
     def command(self, *arguments):
         return stillframe(*arguments, *self.address, cores=self.options.command_cores)
 
