@@ -11,15 +11,22 @@ import org.jspecify.annotations.Nullable;
 /** Reads what {@link ByteWriter} wrote. Malformed input throws {@link StillframeException} and allocates little. */
 public final class ByteReader {
     private final byte[] buffer;
+    private final int end;
     private int position;
 
     public ByteReader(byte[] bytes) {
+        this(bytes, bytes.length);
+    }
+
+    /** Reads only the first bytes. */
+    public ByteReader(byte[] bytes, int length) {
         buffer = bytes;
+        end = length;
     }
 
     /** A reader at the same position, for looking ahead. */
     public ByteReader copy() {
-        ByteReader copy = new ByteReader(buffer);
+        ByteReader copy = new ByteReader(buffer, end);
         copy.position = position;
         return copy;
     }
@@ -29,11 +36,11 @@ public final class ByteReader {
     }
 
     public boolean hasMore() {
-        return position < buffer.length;
+        return position < end;
     }
 
     public int readByte() {
-        return buffer[take(1)] & 0xff;
+        return buffer[skip(1)] & 0xff;
     }
 
     public boolean readBoolean() {
@@ -41,7 +48,7 @@ public final class ByteReader {
     }
 
     public long readLong() {
-        return (long) ByteWriter.LONGS.get(buffer, take(Long.BYTES));
+        return (long) ByteWriter.LONGS.get(buffer, skip(Long.BYTES));
     }
 
     public long readVarint() {
@@ -76,7 +83,7 @@ public final class ByteReader {
 
     public byte[] readBytes() {
         int length = readInt();
-        int start = take(length);
+        int start = skip(length);
         return Arrays.copyOfRange(buffer, start, start + length);
     }
 
@@ -84,10 +91,17 @@ public final class ByteReader {
         return readBoolean() ? readBytes() : null;
     }
 
+    /** Passes over bytes, and returns where in the array they start. */
+    public int skip(int bytes) {
+        require(bytes);
+        position += bytes;
+        return position - bytes;
+    }
+
     /** All that is left, not copied. */
     public ByteBuffer readRest() {
-        int length = buffer.length - position;
-        return ByteBuffer.wrap(buffer).slice(take(length), length);
+        int length = end - position;
+        return ByteBuffer.wrap(buffer).slice(skip(length), length);
     }
 
     public String readString() {
@@ -127,15 +141,8 @@ public final class ByteReader {
         return items;
     }
 
-    /** Moves past this many bytes, and returns where they start. */
-    private int take(int bytes) {
-        require(bytes);
-        position += bytes;
-        return position - bytes;
-    }
-
     private void require(int bytes) {
-        if (buffer.length - position < bytes) {
+        if (end - position < bytes) {
             throw malformed("it ends early");
         }
     }

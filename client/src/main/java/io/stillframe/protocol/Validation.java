@@ -118,7 +118,7 @@ public final class Validation {
         return checkSize("a span's bound", bound.length(), Limits.KEY_BYTES_MAX + 1);
     }
 
-    public static int checkValue(byte @Nullable [] value) {
+    private static int checkValue(byte @Nullable [] value) {
         return value == null ? 0 : checkSize("a value", value.length, Limits.VALUE_BYTES_MAX);
     }
 

@@ -152,7 +152,7 @@ public final class Archive implements AutoCloseable {
     }
 
     /** The span's live keys at the chain's time, in order. To resume, start the span just after the last key. */
-    public Iterator<Version> liveKeys(Chain chain, Span span) {
+    public VersionSource liveKeys(Chain chain, Span span) {
         return new LiveKeys(files, chain, span);
     }
 

@@ -1,8 +1,7 @@
 package io.stillframe.archive;
 
-import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
-import io.stillframe.protocol.Version;
+import io.stillframe.storage.VersionView;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +21,20 @@ final class BackupReader implements VersionSource {
     }
 
     @Override
-    public @Nullable Key peekKey() {
-        Key key = section == null ? null : section.peekKey();
-        while (key == null) {
+    public @Nullable VersionView peek() {
+        VersionView next = section == null ? null : section.peek();
+        return next != null ? next : openNextSection();
+    }
+
+    @Override
+    public VersionView take() {
+        requireNext();
+        return Objects.requireNonNull(section).take();
+    }
+
+    private @Nullable VersionView openNextSection() {
+        VersionView next = null;
+        while (next == null) {
             section = null;
             Piece piece = catalog.next();
             if (piece == null) {
@@ -32,15 +42,9 @@ final class BackupReader implements VersionSource {
             }
             if (piece.section() != null && piece.reaches(span.start())) {
                 section = files.read(piece.section(), span, readAheadBytes);
-                key = section.peekKey();
+                next = section.peek();
             }
         }
-        return key;
-    }
-
-    @Override
-    public Version next() {
-        requireNext();
-        return Objects.requireNonNull(section).next();
+        return next;
     }
 }

@@ -1,11 +1,18 @@
 package io.stillframe.archive;
 
-import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Compresses and, given a key, encrypts the blocks and the index of one section. */
 final class BlockCodec {
+    /** Making one asks the processor for its features, which is slow in a virtual machine. */
+    private static final Queue<ZstdDecompressCtx> IDLE_CONTEXTS = new ArrayBlockingQueue<>(16);
+
     private final Compressor compressor = new Compressor();
     private final String name;
     private final @Nullable SectionCipher cipher;
@@ -21,15 +28,34 @@ final class BlockCodec {
     }
 
     byte[] unpack(byte[] stored, long fileOffset, int rawBytes) {
-        byte[] compressed = cipher == null ? stored : cipher.decrypt(stored, fileOffset);
+        byte[] raw = new byte[rawBytes];
+        unpack(stored, 0, stored.length, fileOffset, raw, rawBytes);
+        return raw;
+    }
+
+    /** Unpacks part of one array into the start of another. */
+    void unpack(byte[] stored, int at, int length, long fileOffset, byte[] raw, int rawBytes) {
+        if (cipher == null) {
+            decompress(stored, at, length, raw, rawBytes);
+        } else {
+            byte[] plain = cipher.decrypt(Arrays.copyOfRange(stored, at, at + length), fileOffset);
+            decompress(plain, 0, plain.length, raw, rawBytes);
+        }
+    }
+
+    private void decompress(byte[] compressed, int at, int length, byte[] raw, int rawBytes) {
+        ZstdDecompressCtx zstd = Objects.requireNonNullElseGet(IDLE_CONTEXTS.poll(), ZstdDecompressCtx::new);
         try {
-            byte[] raw = Zstd.decompress(compressed, rawBytes);
-            if (raw.length != rawBytes) {
+            int found = zstd.decompressByteArray(raw, 0, rawBytes, compressed, at, length);
+            if (found != rawBytes) {
                 throw ArchiveException.damaged(name, "a block has the wrong size");
             }
-            return raw;
         } catch (ZstdException e) {
             throw ArchiveException.damaged(name, "a block does not decompress");
+        } finally {
+            if (!IDLE_CONTEXTS.offer(zstd)) {
+                zstd.close();
+            }
         }
     }
 }

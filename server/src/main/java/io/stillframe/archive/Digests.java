@@ -22,8 +22,12 @@ final class Digests {
     }
 
     static long crc32c(byte[] bytes) {
+        return crc32c(bytes, 0, bytes.length);
+    }
+
+    static long crc32c(byte[] bytes, int start, int length) {
         CRC32C crc = new CRC32C();
-        crc.update(bytes);
+        crc.update(bytes, start, length);
         return crc.getValue();
     }
 

@@ -1,11 +1,7 @@
 package io.stillframe.archive;
 
-import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
-import io.stillframe.protocol.Version;
-import java.util.Comparator;
-import java.util.Iterator;
-import java.util.NoSuchElementException;
+import io.stillframe.storage.VersionView;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -13,15 +9,17 @@ import org.jspecify.annotations.Nullable;
  * Merges a chain into each key's newest version at the chain's time, leaving out deleted keys. Overlaps do no harm:
  * every incremental reaches further than the backups before it, so it also holds any delete of what it repeats.
  */
-final class LiveKeys implements Iterator<Version> {
+final class LiveKeys implements VersionSource {
     /** Shared among the backups by their sizes. Besides, each holds a block of data and one of its catalog. */
     private static final int READ_AHEAD_BYTES = 4 << 20;
 
-    private record Head(Key key, VersionSource backup) {}
+    private record Head(VersionView key, VersionSource backup) {}
 
-    private final PriorityQueue<Head> heads = new PriorityQueue<>(Comparator.comparing(Head::key));
+    private final PriorityQueue<Head> heads =
+            new PriorityQueue<>((a, b) -> a.key().compareKey(b.key()));
     private final long asOf;
-    private @Nullable Version upcoming;
+    private final VersionView newest = new VersionView();
+    private boolean peeked;
     private @Nullable ArchiveException failure;
 
     LiveKeys(DataFiles files, Chain chain, Span span) {
@@ -34,48 +32,44 @@ final class LiveKeys implements Iterator<Version> {
     }
 
     @Override
-    public boolean hasNext() {
+    public @Nullable VersionView peek() {
         // A backup that failed has left the queue, and going on without it would lose keys.
         if (failure != null) {
             throw failure;
         }
         try {
-            while (upcoming == null && !heads.isEmpty()) {
-                upcoming = mergeNextKey();
+            while (!peeked && !heads.isEmpty()) {
+                mergeNextKey();
+                peeked = newest.isLive();
             }
         } catch (ArchiveException e) {
             failure = e;
             throw e;
         }
-        return upcoming != null;
+        return peeked ? newest : null;
     }
 
     @Override
-    public Version next() {
-        Version version = hasNext() ? upcoming : null;
-        if (version == null) {
-            throw new NoSuchElementException();
-        }
-        upcoming = null;
-        return version;
+    public VersionView take() {
+        requireNext();
+        peeked = false;
+        return newest;
     }
 
-    private @Nullable Version mergeNextKey() {
-        Key key = heads.element().key();
-        Version newest = Version.absent(key);
-        while (!heads.isEmpty() && heads.element().key().equals(key)) {
+    private void mergeNextKey() {
+        newest.copyKey(heads.element().key());
+        do {
             VersionSource backup = heads.remove().backup();
-            Version version = backup.next();
+            VersionView version = backup.take();
             if (version.timestamp() <= asOf && version.timestamp() > newest.timestamp()) {
-                newest = version;
+                newest.copy(version);
             }
             enqueue(backup);
-        }
-        return newest.isLive() ? newest : null;
+        } while (!heads.isEmpty() && heads.element().key().compareKey(newest) == 0);
     }
 
     private void enqueue(VersionSource backup) {
-        Key key = backup.peekKey();
+        VersionView key = backup.peek();
         if (key != null) {
             heads.add(new Head(key, backup));
         }

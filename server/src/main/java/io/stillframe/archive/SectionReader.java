@@ -4,28 +4,34 @@ import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
-import io.stillframe.protocol.Version;
-import io.stillframe.storage.Cursor;
-import java.util.ArrayDeque;
-import java.util.Arrays;
+import io.stillframe.storage.VersionView;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A section's versions within a span. It fetches only the blocks that the span needs, and checks each before use. */
 final class SectionReader implements VersionSource {
+    private static final byte[] NOTHING = {};
+
     private final Destination destination;
     private final String name;
     private final BlockCodec codec;
     private final List<Block> blocks;
     private final Span span;
     private final int readAheadBytes;
-    private final ArrayDeque<byte[]> fetched = new ArrayDeque<>();
+
+    /** The last version decoded. Between blocks, only its key and timestamp. */
+    private VersionView decoded = new VersionView();
+
+    /** The first key of the block that is next, as the index has it. */
+    private final VersionView announced = new VersionView();
+
+    private @Nullable VersionView upcoming;
+    private boolean peeked;
+    private byte[] fetched = NOTHING;
+    private long fetchedOffset;
     private int nextBlock;
-    private boolean reachedSpan;
-    private @Nullable ByteReader block;
-    private @Nullable Version head;
-    private Cursor position = Positions.EDGE;
+    private byte[] raw = NOTHING;
+    private ByteReader unread = new ByteReader(NOTHING);
 
     SectionReader(
             Destination destination, String name, BlockCodec codec, SectionIndex index, Span span, int readAheadBytes) {
@@ -38,56 +44,78 @@ final class SectionReader implements VersionSource {
     }
 
     @Override
-    public @Nullable Key peekKey() {
-        Key key = upcomingKey();
-        while (!reachedSpan && key != null && key.isBefore(span.start())) {
-            take();
-            key = upcomingKey();
+    public @Nullable VersionView peek() {
+        if (!peeked) {
+            upcoming = moveOn();
+            // Only the first block can start before the span, and only the last can reach beyond it.
+            while (nextBlock <= 1 && upcoming != null && upcoming.compareKey(span.start()) < 0) {
+                load();
+                upcoming = moveOn();
+            }
+            if (nextBlock == blocks.size() && upcoming != null && !upcoming.isBeforeEndOf(span)) {
+                upcoming = null;
+            }
+            peeked = true;
         }
-        reachedSpan = true;
-        // Only the last block can reach beyond the span.
-        return key != null && (nextBlock < blocks.size() || span.endsAfter(key)) ? key : null;
+        return upcoming;
     }
 
     @Override
-    public Version next() {
+    public VersionView take() {
         requireNext();
-        return take();
+        load();
+        peeked = false;
+        return decoded;
     }
 
-    private @Nullable Key upcomingKey() {
-        if (head != null) {
-            return head.key();
+    private @Nullable VersionView moveOn() {
+        if (unread.hasMore()) {
+            decode();
+            return decoded;
         }
-        return nextBlock < blocks.size() ? blocks.get(nextBlock).firstKey() : null;
-    }
-
-    private Version take() {
-        Version version = head != null ? head : openNextBlock();
-        if (Objects.requireNonNull(block).hasMore()) {
-            head = decode(block);
-        } else {
-            head = null;
-            block = null;
+        leaveBlock();
+        if (nextBlock == blocks.size()) {
+            return null;
         }
-        return version;
+        Key first = blocks.get(nextBlock).firstKey();
+        announced.setKey(first.bytes(), 0, first.length());
+        return announced;
     }
 
-    private Version openNextBlock() {
-        if (fetched.isEmpty()) {
+    private void load() {
+        if (upcoming == announced) {
+            openNextBlock();
+        }
+    }
+
+    /** A block of ordinary size leaves its array to the next. A long chain could not afford to keep large ones. */
+    private void leaveBlock() {
+        VersionView position = new VersionView();
+        position.copyKey(decoded);
+        position.setRest(decoded.timestamp(), 0, VersionView.DELETE);
+        decoded = position;
+        unread = new ByteReader(NOTHING);
+        raw = raw.length > Block.SHARED_BYTES_MAX ? NOTHING : raw;
+    }
+
+    private void openNextBlock() {
+        Block entry = blocks.get(nextBlock);
+        if (fetched == NOTHING) {
             fetch();
         }
-        Block entry = blocks.get(nextBlock++);
-        byte[] stored = fetched.remove();
-        if (Digests.crc32c(stored) != entry.crc32c()) {
+        nextBlock++;
+        int at = (int) (entry.offset() - fetchedOffset);
+        if (Digests.crc32c(fetched, at, entry.storedBytes()) != entry.crc32c()) {
             throw ArchiveException.damaged(name, "the block at byte " + entry.offset() + " fails its checksum");
         }
-        block = new ByteReader(codec.unpack(stored, entry.offset(), entry.rawBytes()));
-        Version first = decode(block);
-        if (!first.key().equals(entry.firstKey())) {
+        raw = raw.length < entry.rawBytes() ? new byte[entry.rawBytes()] : raw;
+        codec.unpack(fetched, at, entry.storedBytes(), entry.offset(), raw, entry.rawBytes());
+        fetched = at + entry.storedBytes() == fetched.length ? NOTHING : fetched;
+        unread = new ByteReader(raw, entry.rawBytes());
+        decode();
+        if (decoded.compareKey(announced) != 0) {
             throw ArchiveException.damaged(name, "a block does not start where its index says");
         }
-        return first;
     }
 
     private void fetch() {
@@ -101,22 +129,27 @@ final class SectionReader implements VersionSource {
         if (bytes == null) {
             throw ArchiveException.missing(name);
         }
-        if (bytes.length < length) {
+        if (bytes.length != length) {
             throw ArchiveException.truncated(name);
         }
-        for (Block entry : blocks.subList(nextBlock, end)) {
-            fetched.add(Arrays.copyOfRange(bytes, (int) (entry.offset() - offset), (int) (entry.end() - offset)));
-        }
+        fetched = bytes;
+        fetchedOffset = offset;
     }
 
-    private Version decode(ByteReader in) {
+    /** Reads what {@link ByteWriter#writeVersion} wrote, without copying it. */
+    private void decode() {
         try {
-            Version version = in.readVersion();
-            if (!Positions.isAfter(version, position)) {
+            int keyLength = unread.readInt();
+            int keyAt = unread.skip(keyLength);
+            long timestamp = unread.readLong();
+            int valueLength = unread.readBoolean() ? unread.readInt() : VersionView.DELETE;
+            int valueAt = unread.skip(Math.max(0, valueLength));
+            int order = decoded.compareKey(raw, keyAt, keyLength);
+            if (order > 0 || (order == 0 && timestamp <= decoded.timestamp())) {
                 throw ArchiveException.damaged(name, "its versions are out of order");
             }
-            position = Positions.justAfter(version);
-            return version;
+            decoded.setKey(raw, keyAt, keyLength);
+            decoded.setRest(timestamp, valueAt, valueLength);
         } catch (StillframeException e) {
             throw ArchiveException.damaged(name, "a block is malformed");
         }

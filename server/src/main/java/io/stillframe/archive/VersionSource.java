@@ -1,20 +1,31 @@
 package io.stillframe.archive;
 
-import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
+import io.stillframe.storage.VersionView;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
-/** Versions in order, whose next key is known without loading its value. It is of no use after a call has failed. */
-interface VersionSource extends Iterator<Version> {
-    /** Null at the end. */
+/**
+ * Versions in order, whose next key is known without loading its value. A view is good until the next call. It is of
+ * no use after a call has failed.
+ */
+public interface VersionSource extends Iterator<Version> {
+    /** The next version, of which only the key may be used. Null at the end. */
     @Nullable
-    Key peekKey();
+    VersionView peek();
+
+    /** The next version, whole. There must be one. */
+    VersionView take();
 
     @Override
     default boolean hasNext() {
-        return peekKey() != null;
+        return peek() != null;
+    }
+
+    @Override
+    default Version next() {
+        return take().toVersion();
     }
 
     default void requireNext() {

@@ -1,9 +1,10 @@
 package io.stillframe.storage;
 
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Span;
-import io.stillframe.protocol.Version;
-import io.stillframe.runtime.Invariants;
+import io.stillframe.protocol.StillframeException;
 import java.nio.ByteBuffer;
 
 /** Builds a {@link Parcel}'s file, and hands it out a part at a time. One thread at a time uses it. */
@@ -11,7 +12,6 @@ public final class ParcelWriter {
     private final long id;
     private final SegmentWriter segment;
     private Key first = Key.EMPTY;
-    private Key last = Key.EMPTY;
 
     ParcelWriter(long id, byte[] label, StoreSizes sizes) {
         this.id = id;
@@ -26,11 +26,17 @@ public final class ParcelWriter {
         return segment.isFull();
     }
 
-    /** Keys must rise. The version's timestamp is left out. */
-    public void add(Version version) {
-        Invariants.check(last.isBefore(version.key()), "a parcel's keys rise");
-        first = isEmpty() ? version.key() : first;
-        last = version.key();
+    /** Leaves the timestamp out. Refuses a row that no client could have written, or whose key does not rise. */
+    public void add(VersionView version) {
+        if (version.keyLength == 0
+                || version.keyLength > Limits.KEY_BYTES_MAX
+                || version.valueLength > Limits.VALUE_BYTES_MAX
+                || !segment.isFollowedBy(version)) {
+            throw new StillframeException(ErrorCode.ERR, "key '" + version.key() + "' is too large, or out of order");
+        }
+        if (isEmpty()) {
+            first = version.key();
+        }
         segment.addUnstamped(version);
     }
 
@@ -41,6 +47,7 @@ public final class ParcelWriter {
 
     /** Ends the file, whose last part is then still to be taken. There must be a row in it. */
     public Parcel finish() {
+        Key last = segment.lastKey();
         Segment.Summary summary = segment.seal(id);
         return new Parcel(
                 id,

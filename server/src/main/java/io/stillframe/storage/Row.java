@@ -38,6 +38,16 @@ final class Row {
         }
     }
 
+    /** Writes the version at timestamp 0. */
+    static void writeUnstamped(byte[] data, int at, VersionView version) {
+        Fields.putChar(data, at, (char) version.keyLength);
+        Fields.putInt(data, at + VALUE_LENGTH_OFFSET, version.valueLength);
+        stamp(data, at, 0);
+        int valueAt = at + HEADER_BYTES + version.keyLength;
+        System.arraycopy(version.data, version.keyAt, data, at + HEADER_BYTES, version.keyLength);
+        System.arraycopy(version.data, version.valueAt, data, valueAt, Math.max(0, version.valueLength));
+    }
+
     static void stamp(byte[] data, int at, long timestamp) {
         Fields.putLong(data, at + TIMESTAMP_OFFSET, timestamp);
     }

@@ -1,6 +1,6 @@
 package io.stillframe.storage;
 
-import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Key;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import net.jpountz.lz4.LZ4Compressor;
@@ -66,16 +66,25 @@ final class SegmentWriter {
         indexLastRow();
     }
 
-    void addUnstamped(Version version) {
-        makeRoom(Row.bytesOf(version));
-        Row.write(block.array(), lastRowAt, version);
-        Row.stamp(block.array(), lastRowAt, 0);
+    void addUnstamped(VersionView version) {
+        makeRoom(Row.HEADER_BYTES + version.logicalBytes());
+        Row.writeUnstamped(block.array(), lastRowAt, version);
         indexLastRow();
+    }
+
+    /** Whether the key follows the last row's. */
+    boolean isFollowedBy(VersionView version) {
+        int keyAt = lastRowAt + Row.HEADER_BYTES;
+        return isEmpty() || version.compareKey(block.array(), keyAt, Row.keyLength(block.array(), lastRowAt)) > 0;
+    }
+
+    Key lastKey() {
+        return Row.key(block.array(), lastRowAt);
     }
 
     /** Returns the whole segment, once it is durable. There must be a row in it. */
     Slice finish(long id, Segments segments) {
-        Cursor end = new Cursor(Row.key(block.array(), lastRowAt), Row.timestamp(block.array(), lastRowAt));
+        Cursor end = new Cursor(lastKey(), Row.timestamp(block.array(), lastRowAt));
         Segment segment = new Segment(seal(id), segments);
         byte[] built = Arrays.copyOfRange(file.array(), segment.summary().indexOffset(), file.size());
         segments.folder().write(id, 0, takeBytes(), true);

@@ -107,7 +107,7 @@ final class TestStore implements AutoCloseable {
         ParcelWriter writer = store.parcels().newWriter(id, new byte[] {1});
         int offset = 0;
         for (Version row : rows) {
-            writer.add(row);
+            writer.add(viewOf(row));
             ByteBuffer part = writer.takePart();
             store.parcels().write(id, offset, part, false);
             offset += part.remaining();
@@ -115,6 +115,17 @@ final class TestStore implements AutoCloseable {
         Parcel parcel = writer.finish();
         store.parcels().write(id, offset, writer.takePart(), true);
         return parcel;
+    }
+
+    private static VersionView viewOf(Version row) {
+        ByteBuffer bytes = ByteBuffer.allocate(row.logicalBytes()).put(row.key().bytes());
+        VersionView view = new VersionView();
+        view.setKey(bytes.array(), 0, row.key().length());
+        if (row.isLive()) {
+            view.setRest(row.timestamp(), bytes.position(), row.value().length);
+            bytes.put(row.value());
+        }
+        return view;
     }
 
     void collectThrough(long threshold) {

@@ -2,6 +2,7 @@ package io.stillframe.backup.restore;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
+import io.stillframe.archive.VersionSource;
 import io.stillframe.backup.admission.ByteRate;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.backup.work.Assignment;
@@ -12,10 +13,8 @@ import io.stillframe.meta.Cluster;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
-import io.stillframe.protocol.Version;
 import io.stillframe.range.ParcelPost;
 import io.stillframe.runtime.Loop;
-import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -81,7 +80,7 @@ public final class Loader {
     private Function<Span, Feed> feedsOf(Archive archive, Chain chain, long job) {
         Blocking blocking = archives.blocking();
         Courier courier = new Courier(cluster, post, random, job);
-        Function<Span, Iterator<Version>> liveKeys = span -> archive.liveKeys(chain, span);
+        Function<Span, VersionSource> liveKeys = span -> archive.liveKeys(chain, span);
         return extent -> new BackupFeed(
                 loop,
                 extent,

@@ -2,6 +2,7 @@ package io.stillframe.backup.restore;
 
 import static java.util.Objects.requireNonNull;
 
+import io.stillframe.archive.VersionSource;
 import io.stillframe.backup.restore.ParcelCalls.StoreParcel;
 import io.stillframe.backup.work.Blocking;
 import io.stillframe.backup.work.Totals;
@@ -9,14 +10,12 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
-import io.stillframe.protocol.Validation;
-import io.stillframe.protocol.Version;
 import io.stillframe.range.ParcelPost.Waybill;
 import io.stillframe.storage.Parcel;
 import io.stillframe.storage.ParcelWriter;
+import io.stillframe.storage.VersionView;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -34,15 +33,15 @@ final class ParcelFeed implements Feed {
 
     private final Courier courier;
     private final Blocking blocking;
-    private final Function<Span, Iterator<Version>> liveKeys;
+    private final Function<Span, VersionSource> liveKeys;
 
     /** What has not been committed. */
     private Span rest;
 
-    private @Nullable Iterator<Version> rows;
+    private @Nullable VersionSource rows;
 
-    /** The first row that has been read but is in no parcel. */
-    private @Nullable Version upcoming;
+    /** The first key that is in no part yet. */
+    private @Nullable Key upcoming;
 
     private @Nullable Packing packing;
 
@@ -61,13 +60,25 @@ final class ParcelFeed implements Feed {
             this.writer = writer;
             this.startNanos = startNanos;
         }
+
+        boolean hasRoomFor(@Nullable VersionView row) {
+            return row != null && row.isBeforeEndOf(range.span()) && !writer.isFull();
+        }
+
+        /** Returns its key and value bytes. */
+        int add(VersionView row) {
+            writer.add(row);
+            versions++;
+            logicalBytes += row.logicalBytes();
+            return row.logicalBytes();
+        }
     }
 
     /** The parcel is null unless this is its last part. */
     private record Part(
             ByteBuffer bytes, long logicalBytes, @Nullable Parcel parcel) {}
 
-    ParcelFeed(Courier courier, Blocking blocking, Function<Span, Iterator<Version>> liveKeys, Span span) {
+    ParcelFeed(Courier courier, Blocking blocking, Function<Span, VersionSource> liveKeys, Span span) {
         this.courier = courier;
         this.blocking = blocking;
         this.liveKeys = liveKeys;
@@ -77,10 +88,9 @@ final class ParcelFeed implements Feed {
     @Override
     public CompletableFuture<Step> next(int bytes) {
         if (rows == null) {
-            return blocking.run(this::readNext).thenApply(_ -> advance(0, Totals.NONE));
+            return blocking.run(this::open).thenApply(_ -> advance(0, Totals.NONE));
         }
-        Packing open =
-                packing != null ? packing : begin(requireNonNull(upcoming).key());
+        Packing open = packing != null ? packing : begin(requireNonNull(upcoming));
         packing = open;
         boolean overdue = blocking.loop().nanoTime() - open.startNanos >= PARCEL_NANOS_MAX;
         return blocking.call(() -> pack(open, bytes, overdue)).thenCompose(part -> send(open, part));
@@ -98,29 +108,24 @@ final class ParcelFeed implements Feed {
 
     /** Runs on a worker. */
     private Part pack(Packing open, int bytes, boolean overdue) {
+        VersionSource source = requireNonNull(rows);
         long before = open.logicalBytes;
-        for (long packed = 0; packed < bytes && takesMore(open); readNext()) {
-            Version row = requireNonNull(upcoming);
-            Validation.checkKey(row.key());
-            Validation.checkValue(row.value());
-            open.writer.add(row);
-            open.versions++;
-            open.logicalBytes += row.logicalBytes();
-            packed += row.logicalBytes() + ROW_OVERHEAD_BYTES;
+        for (long packed = 0; packed < bytes && open.hasRoomFor(source.peek()); ) {
+            packed += open.add(source.take()) + ROW_OVERHEAD_BYTES;
         }
-        Parcel parcel = overdue || !takesMore(open) ? open.writer.finish() : null;
+        Parcel parcel = overdue || !open.hasRoomFor(source.peek()) ? open.writer.finish() : null;
+        lookAhead(source);
         return new Part(open.writer.takePart(), open.logicalBytes - before, parcel);
     }
 
-    private boolean takesMore(Packing open) {
-        return upcoming != null && open.range.span().endsAfter(upcoming.key()) && !open.writer.isFull();
+    private void open() {
+        rows = liveKeys.apply(rest);
+        lookAhead(rows);
     }
 
-    private void readNext() {
-        if (rows == null) {
-            rows = liveKeys.apply(rest);
-        }
-        upcoming = rows.hasNext() ? rows.next() : null;
+    private void lookAhead(VersionSource source) {
+        VersionView next = source.peek();
+        upcoming = next == null ? null : next.key();
     }
 
     private CompletableFuture<Step> send(Packing open, Part part) {
@@ -140,7 +145,7 @@ final class ParcelFeed implements Feed {
         if (upcoming == null) {
             return new Step(movedBytes, committed, null);
         }
-        rest = rest.withStart(upcoming.key());
+        rest = rest.withStart(upcoming);
         return new Step(movedBytes, committed, rest.start());
     }
 }
