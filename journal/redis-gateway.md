@@ -19,18 +19,39 @@ With 5% scans at 5,000 operations/s over six connections, the open loop fell sec
 machine was overloaded too, so the share of each cause was not measured. A scan now waits only for commands in its
 span, and the same traffic on a new, unpinned cluster kept up, with a read p99 of 20 ms.
 
-**Still open:** on a hot key, each change from write to read and back costs a round trip. Three unpinned nodes on a
-machine shared with other work (load average 67 on 32 cores), default workload, 8,192 in flight, one run each:
+## Throughput
 
-| Way in | Operations/s |
-|---|---|
-| Java client | 394,785 |
-| Redis, 192 connections | 246,252 |
-| Redis, 48 connections | 143,410 |
+Pipelined traffic reached 29% of the Java client's peak. There were three causes.
 
-With each node pinned to three (shared) cores and 4,096 in flight: 215,713 through the Java client, and 110,450 over 96
-Redis connections. A node's one network thread took 22% of a core in the first and 45% in the second. Reasoned, not
-built: let a write pass a waiting read, and answer that read as of the write's timestamp minus one.
+1. **One thread.** A profile showed a node's one network thread at 96% of a core. It carried the Redis sockets, the
+   second hop and Raft's frames. The gateway now has loops of its own, two for every three cores. It also answers from
+   its own node's memory, with no message, when that node has the lease.
+2. **Hot keys.** Each change from write to read and back cost a round trip. A write now passes a waiting read, which is
+   then answered as of the write's timestamp minus one. That instant is after the read arrived and after the
+   connection's earlier writes, so the answer is linearizable. If the write fails there is no such instant, and the read
+   gets an error that is safe to retry. Answering a read from the preceding write's own value (reasoned) is wrong if that
+   write was already sent, since someone else may have overwritten it before the read arrived.
+3. **The benchmark.** Replies come in order, so a read is in flight for as long as the writes ahead of it. With 4,096 in
+   flight and 15 ms for a write, no gateway can pass 273,000 a second. The Java client's reads finish at once, and leave
+   their places to writes. The load generator's CPU was not the limit: it used 1.9 of 3 cores.
+
+Thousands of operations a second. Three nodes of three cores on a shared machine, 78% reads, zipfian, one run of 3 s each:
+
+| | Before | Two loops (kept) | Three loops |
+|---|--:|--:|--:|
+| Java client, 4,096 in flight | 706 | 603 and 663 | 722 and 837 |
+| Redis, 4,096 in flight on 192 connections | 184 | 290 | 276 |
+| 16,384 on 192 | 246 | 428 | 486 |
+| 16,384 on 48 | 290 | 520 | 494 |
+| 16,384 on 768 | 184 | 460 | 440 |
+| 4,096 on one | 55 | 133 | 146 |
+
+`bench/compare` now uses 16,384 on 48. With the old setting the result is still under half of the Java client's. The
+Java client gains little from 16,384 (722 against 676), and here it is limited by the load generator's three cores.
+
+The changes were not measured apart. A connection within the process for writes, and holding replies back to save
+system calls, were only reasoned: the first keeps all the encoding, and the second adds latency to a loop that latency
+already limits. System calls are still about 40% of the gateway's time at 4,096 on 192.
 
 ## SCAN cursors
 
