@@ -73,6 +73,7 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
                 threads,
                 work -> daemons.newThread(() -> {
                     Niceness.lowerThisThread();
+                    TimeSlice.resetForThisThread();
                     work.run();
                 }));
     }

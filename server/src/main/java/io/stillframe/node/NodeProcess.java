@@ -3,6 +3,7 @@ package io.stillframe.node;
 import com.sun.management.OperatingSystemMXBean;
 import io.stillframe.archive.NativeCalls;
 import io.stillframe.meta.Admin;
+import io.stillframe.net.TimeSlice;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
@@ -58,6 +59,8 @@ public final class NodeProcess implements AutoCloseable {
     /** Returns once the node listens. Throws {@link StillframeException} if the options or the directory will not do. */
     public static NodeProcess start(NodeOptions options) {
         Endpoints endpoints = Endpoints.of(options);
+        // The node's threads inherit this. Those of the collector and the compiler are running already.
+        TimeSlice.shortenForThisThread();
         try {
             NodeProcess process = new NodeProcess(
                     options, endpoints, DataDirectory.open(options.dir(), MEMO_FOLDER, memoryBytes(options)));
