@@ -59,9 +59,28 @@ Three more holes came from reading the design again, not from a failure:
 - **A replaced voter.** A replica could wait for ever for a voter that its range no longer has. It now learns the newer
   membership from whoever sends it messages.
 
-`OldDiskTest` has the stories, and the simulator now rolls disks back at any moment, with and without a reboot.
+## A range that the disk had never heard of
 
-## Two tests that had been lucky
+Seed 3012772 lost committed entries, by a hole that the first release had too. An old copy predated a whole range. Its
+other replicas were vouched for and caught up, so the node stopped doubting itself. A voter that had missed everything
+then stood in the forgotten range, and the node gave it a sure vote, as it does for a range whose split it has missed.
+
+We had tied doubt to the replicas that a disk has, and the danger is in those that it lacks. Options, all reasoned:
+
+| Option | Verdict |
+|---|---|
+| Never give a sure vote without a replica | A leader's crash just after a split could leave the right half down until it returned |
+| Ask the candidate for the members, and need each one's word | A peer that crashed may have forgotten, as before |
+| Compare the candidate's last timestamp with the time of the restart | Rests on clocks, and changes the vote request |
+| **Compare range ids** | Chosen. After a start in doubt the node takes a fresh id from the metadata leader, and keeps it |
+
+A range with a higher id was made after the restart, and cannot have been forgotten. In any other, a vote without a
+replica, or from one with an empty log, is in doubt. The notes per peer became a list of all starts in doubt (`Doubts`),
+which also covers a peer that the disk has forgotten. `LeaseTest` has the story.
+
+## Tests
+
+`OldDiskTest` has the stories, and the simulator now rolls disks back at any moment, with and without a reboot.
 
 The extra fsync at a peer's first frame moved the simulated timing by a fraction of a millisecond, and two tests failed on
 a redirect, which clients retry. `MergeFailoverTest` took "holds a lease" just before the freeze for "serves again"; it

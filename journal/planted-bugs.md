@@ -2,8 +2,8 @@
 
 Passing tests mean little unless they fail when a rule is broken. `bench/planted-bugs` applies each patch in
 `bench/bugs/` to a scratch copy, and runs the tests that the patch names. It first checks that they pass without it, and
-does not count a compile error as a catch. All 22 bugs of the first release are caught, and so are two added
-with [the check for old disks](old-disks.md), by `OldDiskTest`. A star marks a test that was written for this.
+does not count a compile error as a catch. All 22 bugs of the first release are caught, and so are three added
+with [the check for old disks](old-disks.md). A star marks a test that was written for this.
 
 | Patch | The bug | Caught by |
 |---|---|---|

@@ -92,6 +92,11 @@ public final class Agent implements Cluster, AutoCloseable {
         call(node, new Internal.Introduce(config.self()), INTRODUCTION_TIMEOUT);
     }
 
+    /** An id above that of every range made so far. */
+    public CompletableFuture<Long> takeRangeId() {
+        return callLeader(new Internal.TakeRangeId()).thenApply(Internal.RangeId::id);
+    }
+
     /** Completes when the metadata leader first answers this node. */
     public CompletableFuture<Void> firstNews() {
         return firstNews.copy();

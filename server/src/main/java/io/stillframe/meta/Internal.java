@@ -31,6 +31,11 @@ final class Internal {
     /** Tells a node that the leader has news. It answers once it has reported, and so heard the news. */
     record Nudge(Member leader, long term) implements Call<Call.Ok> {}
 
+    /** Takes a range id, which is above that of every range made so far. */
+    record TakeRangeId() implements Call<RangeId> {}
+
+    record RangeId(long id) {}
+
     /** Gives the address of a member that may have joined while the receiver was away. */
     record Introduce(Member member) implements Call<Call.Ok> {}
 

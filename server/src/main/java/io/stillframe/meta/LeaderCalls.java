@@ -69,6 +69,8 @@ final class LeaderCalls {
     void register() {
         answer(Internal.Report.class, this::hear);
         answer(Internal.CheckReplicas.class, call -> leader.catalog.newerThan(call.replicas()));
+        leader.handle(
+                Internal.TakeRangeId.class, _ -> leader.catalog.newRangeId().thenApply(Internal.RangeId::new));
         answer(Locate.class, this::locate);
         answer(Join.class, call -> new Join.Joined(leader.members.join(call).id(), founding, view(0)));
         answer(Admin.GetStatus.class, _ -> status());

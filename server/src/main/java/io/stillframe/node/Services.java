@@ -18,11 +18,13 @@ import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
 /** What runs on a node once it has an id: its replicas, its metadata agent and its part in backups. */
 final class Services implements AgentConfig.Host {
     private static final Duration DISK_CHECK_PERIOD = Duration.ofMillis(500);
+    private static final Duration RANGE_ID_PAUSE = Duration.ofSeconds(1);
     private static final Duration LATENCY_WINDOW = Duration.ofSeconds(5);
 
     private final NodeConfig config;
@@ -83,6 +85,7 @@ final class Services implements AgentConfig.Host {
         frontDoor = new FrontDoor(
                 identity.nodeId(), ranges, loop, backups.writeLatencyNanos().andThen(onWriteNanos));
         server.onPeerFrame(replicas.rangeLoop(), ranges::receive).onRequest(frontDoor::serve);
+        dateLastDoubt(loop);
         loop.repeat(DISK_CHECK_PERIOD, this::checkDisk);
         loop.repeat(LATENCY_WINDOW, frontDoor::endWindow);
     }
@@ -119,6 +122,21 @@ final class Services implements AgentConfig.Host {
         config.listener()
                 .onCannotRun("node %d has been removed from the cluster; to add this machine again, use an empty --dir"
                         .formatted(agent.nodeId()));
+    }
+
+    /** Until this succeeds, the node doubts its own vote in every range that it has yet to catch up with. */
+    private void dateLastDoubt(Loop loop) {
+        RangeHost ranges = replicas.ranges();
+        ranges.needsNewRangeId()
+                .thenComposeAsync(
+                        needed -> needed
+                                ? agent.takeRangeId().thenAccept(ranges::noteNewRangeId)
+                                : CompletableFuture.completedFuture(null),
+                        loop)
+                .exceptionally(_ -> {
+                    loop.schedule(RANGE_ID_PAUSE, () -> dateLastDoubt(loop));
+                    return null;
+                });
     }
 
     private void checkDisk() {

@@ -104,7 +104,7 @@ final class Inbox {
             // A member that missed the split which made this range still votes, or the others could lack a majority.
             case ForRaft(long _, RaftMessage.VoteRequest request)
             when tombstone == 0 && node.fullyVouchedFor && node.liveness.mayVote() -> {
-                Weight weight = node.diskInDoubt ? Weight.IN_DOUBT : Weight.SURE;
+                Weight weight = node.doubts.mayHaveForgotten(id) ? Weight.IN_DOUBT : Weight.SURE;
                 RaftMessage reply =
                         Ballots.cast(node.wal.log(id), from, request).withWeight(weight);
                 node.scheduler.whenDurable(() -> node.send(from, new ForRaft(id, reply)));

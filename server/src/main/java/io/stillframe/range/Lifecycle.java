@@ -9,6 +9,7 @@ import io.stillframe.raft.RaftLog;
 import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.range.state.Applied;
 import io.stillframe.range.state.ApplyTask;
+import io.stillframe.range.state.LogPosition;
 import io.stillframe.range.state.MergeRole;
 import io.stillframe.range.state.RangeShape;
 import io.stillframe.range.state.RangeState;
@@ -60,7 +61,8 @@ final class Lifecycle implements Replica.Events, Applier.Listener {
     private Replica open(RangeState state) {
         Replica replica = new Replica(node, this, state);
         node.replicas.add(replica);
-        if (node.diskInDoubt) {
+        boolean blank = replica.log.lastIndex() <= LogPosition.FIRST_INDEX;
+        if (node.diskInDoubt || (blank && node.doubts.mayHaveForgotten(replica.id))) {
             replica.raft.doubtLog();
         }
         replica.raft.members().all().forEach(replica::track);

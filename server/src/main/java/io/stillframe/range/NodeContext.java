@@ -2,6 +2,7 @@ package io.stillframe.range;
 
 import io.stillframe.range.peer.ClusterClock;
 import io.stillframe.range.peer.DiskCheck;
+import io.stillframe.range.peer.Doubts;
 import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.peer.Outbox;
 import io.stillframe.range.peer.PeerMessage;
@@ -28,6 +29,7 @@ final class NodeContext {
     final Scheduler scheduler;
     final ReplicaTable replicas = new ReplicaTable();
     final NodeHealth health;
+    final Doubts doubts;
     final DiskCheck diskCheck;
     final Liveness liveness;
 
@@ -61,6 +63,7 @@ final class NodeContext {
         this.outbox = new Outbox(self, random.nextLong(), config.peers(), wal, clock);
         this.scheduler = new Scheduler(loop, wal, outbox, config.listener()::onLogDurable);
         this.health = new NodeHealth(config, replicas, scheduler);
+        this.doubts = new Doubts(wal);
         this.diskCheck = new DiskCheck(wal, outbox, diskInDoubt, config.listener()::onStaleDisk);
         this.liveness = new Liveness(config.environment(), loop, diskCheck, outbox, clock, health);
         this.rangeStore = new RangeStore(store);

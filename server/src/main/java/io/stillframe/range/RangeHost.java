@@ -122,6 +122,16 @@ public final class RangeHost implements Ranges, AutoCloseable {
         node.loop.execute(() -> node.lostNodes = nodes);
     }
 
+    /** Whether the disk has been in doubt since {@link #noteNewRangeId} was last called. */
+    public CompletableFuture<Boolean> needsNewRangeId() {
+        return CompletableFuture.supplyAsync(node.doubts::needsNewRangeId, node.loop);
+    }
+
+    /** Takes an id that was handed out in this run, so that ranges made from now on are known not to be forgotten. */
+    public void noteNewRangeId(long rangeId) {
+        node.loop.execute(() -> node.doubts.noteNewRangeId(rangeId));
+    }
+
     @Override
     public void serve(Request request, Consumer<Response> reply) {
         requests.serve(request, reply);

@@ -149,6 +149,29 @@ class LeaseTest {
     }
 
     @Test
+    void anOldDiskThatHasForgottenAWholeRangeElectsNobodyInIt() {
+        TestNode node = cluster.node(4);
+        SimFolder oldLog = node.logFolder.copy();
+        MemoryDisk oldStore = node.storeDisk.copy();
+        cluster.separate(3, 4);
+        cluster.addVoter("k", 4);
+        cluster.change("k", new RangeChange.RemoveReplica(2, 3));
+        cluster.run(500);
+        cluster.cutOff(3);
+        cluster.put("k", "on nodes 1 and 4 only");
+        node.losePower();
+        node.logFolder = oldLog;
+        node.storeDisk = oldStore;
+        cluster.heal();
+        cluster.cutOff(1);
+        cluster.cutOff(2);
+        node.start(List.of(), true);
+
+        assertThat(cluster.simulator.runUntil(() -> cluster.holdsLease(cluster.node(3), "k"), Duration.ofSeconds(8)))
+                .isFalse();
+    }
+
+    @Test
     void aNodeOnAnOldDiskNoticesAndDoesNotVote() {
         TestNode node = cluster.node(2);
         SimFolder oldLog = node.logFolder.copy();

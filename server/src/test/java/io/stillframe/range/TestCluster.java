@@ -39,6 +39,7 @@ final class TestCluster {
 
     private final List<TestNode> nodes = new ArrayList<>();
     private final Set<Integer> cutOff = new HashSet<>();
+    private Set<Integer> separated = Set.of();
     private BiPredicate<Integer, PeerMessage> lost = (_, _) -> false;
     private boolean framesCarryClocks = true;
     private long sequence;
@@ -55,7 +56,7 @@ final class TestCluster {
     }
 
     private void deliver(int from, int to, byte[] frame) {
-        if (!cutOff.contains(from) && !cutOff.contains(to)) {
+        if (!cutOff.contains(from) && !cutOff.contains(to) && !separated.containsAll(List.of(from, to))) {
             simulator.after(ONE_WAY_NANOS, () -> node(to).ranges.receive(filter(to, frame)));
         }
     }
@@ -97,7 +98,12 @@ final class TestCluster {
         cutOff.add(id);
     }
 
+    void separate(int one, int other) {
+        separated = Set.of(one, other);
+    }
+
     void heal() {
+        separated = Set.of();
         cutOff.clear();
         lost = (_, _) -> false;
     }

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
  */
 public final class DiskCheck {
     private final Wal wal;
+    private final Doubts doubts;
     private final PeerTable peers;
     private final Consumer<String> onStale;
     private final boolean inDoubt;
@@ -18,6 +19,7 @@ public final class DiskCheck {
     /** {@code inDoubt} says that the machine itself cannot show the disk to be current. */
     public DiskCheck(Wal wal, Outbox outbox, boolean inDoubt, Consumer<String> onStale) {
         this.wal = wal;
+        this.doubts = new Doubts(wal);
         this.peers = outbox.peers;
         this.onStale = onStale;
         this.inDoubt = inDoubt;
@@ -27,6 +29,7 @@ public final class DiskCheck {
     /** Call it on the loop, before the log is written. */
     public void begin() {
         if (inDoubt) {
+            doubts.add(startPosition);
             // Once peers have seen this, a twin of the directory that is left on another machine is old to them.
             wal.advancePosition();
             wal.sync(() -> {});
@@ -51,33 +54,23 @@ public final class DiskCheck {
         return startPosition > 0;
     }
 
-    /**
-     * Writes down where the log ended, for a peer that has yet to answer. Other ranges move the log on meanwhile, so
-     * after another restart its length would hide that it was old.
-     */
-    void expectAnswer(Peer peer) {
-        if (inDoubt && !peer.answered && !owesAnswer(peer)) {
-            wal.witness(askedKey(peer), startPosition + 1);
-        }
-    }
-
     /** Takes in how far the peer remembers this node's log to have been. */
     void onAnswer(Peer peer, long witnessed) {
         if (peer.vouched) {
             peer.follows |= witnessed > startPosition;
             return;
         }
-        peer.answered = true;
-        long endOfLog = owesAnswer(peer) ? wal.witnessed(askedKey(peer)) - 1 : startPosition;
+        long endOfLog = doubts.awaitAnswerFrom(peer.id) ? doubts.endOfLogFor(peer.id) : startPosition;
         if (witnessed > endOfLog) {
             stale = true;
             onStale.accept("node %d has seen this node's log at position %d, but its disk ended at %d"
                     .formatted(peer.id, witnessed, endOfLog));
-        } else if (wal.witnessed(askedKey(peer)) == 0) {
-            peer.vouched = true;
-        } else {
-            wal.witness(answeredKey(peer), wal.witnessed(askedKey(peer)));
+        } else if (doubts.awaitAnswerFrom(peer.id)) {
+            doubts.noteAnswerFrom(peer.id);
+            peer.answerSyncing = true;
             wal.sync(() -> peer.vouched = true);
+        } else if (!peer.answerSyncing) {
+            peer.vouched = true;
         }
     }
 
@@ -96,18 +89,5 @@ public final class DiskCheck {
     long witnessed(Peer peer, long incarnation) {
         boolean unsynced = peer.witnessSyncs > 0 && peer.witnessedIncarnation == incarnation;
         return unsynced ? peer.witnessedBeforeSync : wal.witnessed(peer.id);
-    }
-
-    private boolean owesAnswer(Peer peer) {
-        return wal.witnessed(askedKey(peer)) > wal.witnessed(answeredKey(peer));
-    }
-
-    /** Node ids are positive, which leaves the log's negative keys for this node's own notes. */
-    private static int askedKey(Peer peer) {
-        return -2 * peer.id;
-    }
-
-    private static int answeredKey(Peer peer) {
-        return askedKey(peer) - 1;
     }
 }

@@ -113,7 +113,6 @@ public final class Liveness implements Promises {
         Peer peer = peers.get(node);
         if (!peer.sharesRanges) {
             peer.sharesRanges = true;
-            diskCheck.expectAnswer(peer);
             sendHeartbeat(peer);
         }
     }

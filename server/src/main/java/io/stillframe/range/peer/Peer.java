@@ -21,8 +21,8 @@ final class Peer {
 
     long incarnation;
 
-    /** Whether the peer has said, since this node started, how far it saw its log. It may be an fsync from vouching. */
-    boolean answered;
+    /** Whether its answer has been noted in the log. It counts as vouching once that note is on disk. */
+    boolean answerSyncing;
 
     /** Whether the peer has confirmed, since this node started, that it never saw more than this disk holds. */
     boolean vouched;

@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A good disk is never taken for an old one, whatever the order of a peer's answer and the node's need of it. */
+/** A good disk is never taken for an old one, and an old one does not hide by growing. */
 class DiskCheckTest {
     private static final int PEER = 2;
     private static final Duration PATIENCE = Duration.ofSeconds(10);
@@ -28,21 +28,34 @@ class DiskCheckTest {
     private Peer peer;
 
     @Test
-    void aPeerThatBeginsToShareARangeJustAfterItsAnswerOwesNoOther() throws IOException {
+    void aPeerThatAnsweredEachDoubtAccusesNobody() throws IOException {
         startInDoubt();
-        check.expectAnswer(peer);
         check.onAnswer(peer, 0);
         long witnessed = runOnAndStop();
 
         startInDoubt();
         check.onAnswer(peer, witnessed);
-        check.expectAnswer(peer);
         witnessed = runOnAndStop();
 
         startInDoubt();
         check.onAnswer(peer, witnessed);
 
         assertThat(accusations).isEmpty();
+    }
+
+    @Test
+    void aPeerThatTheDiskHasForgottenIsJudgedByWhereTheLogEndedThen() throws IOException {
+        startInDoubt();
+        wal.log(1).saveVote(1, 1);
+        wal.log(1).saveVote(2, 1);
+        wal.sync(() -> {});
+        simulator.await("a sync", PATIENCE, () -> wal.durablePosition() == 3);
+        process.kill();
+
+        startInDoubt();
+        check.onAnswer(peer, 2);
+
+        assertThat(accusations).hasSize(1);
     }
 
     private void startInDoubt() throws IOException {
