@@ -66,4 +66,5 @@ was scanned. Adaptive stays the default. Its price is speed: under this traffic 
 
 The rate is charged by bytes scanned. After these runs' writes, a full of 560 MB scanned 1,617 MB, since it passes
 over overwritten versions that are still retained. Under heavy overwriting a full therefore takes longer than its
-size suggests.
+size suggests. [The floor now counts bytes saved](backup-speed.md), and the throttle
+[is warier](backup-latency.md) than the one measured here.

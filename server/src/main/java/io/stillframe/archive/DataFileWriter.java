@@ -51,9 +51,9 @@ public final class DataFileWriter {
         section = null;
     }
 
-    /** Whether it is time to upload. More may still be added, such as the rest of a page. */
-    public boolean isFull() {
-        return storedBytes >= STORED_BYTES_FULL || (section != null && section.isFull());
+    /** Whether it is time to upload a file that should have this share of the usual size. More may still be added, such as the rest of a page. */
+    public boolean isFull(double share) {
+        return storedBytes >= share * STORED_BYTES_FULL || (section != null && section.isFull());
     }
 
     public List<Piece> upload() {

@@ -24,7 +24,7 @@ final class AdaptiveRate {
     /** The floor makes up for versions that are scanned and not saved, but a span of garbage must not lift it far. */
     private static final double SCANNED_PER_SAVED_MAX = 6;
 
-    private static final double LEARNING_WEIGHT_OF_YIELD = 0.3;
+    private static final double LEARNING_WEIGHT_OF_YIELD = 0.6;
     private static final double BACK_OFF = 0.6;
     private static final double SPEED_UP = 1.15;
     private static final double TOLERATED_RISE = 1.25;

@@ -50,8 +50,8 @@ final class Batch {
         return nowNanos - openedAtNanos >= AGE_MAX.toNanos();
     }
 
-    boolean isDue(long nowNanos) {
-        return sink.isFull() || extents >= EXTENTS_MAX || isOld(nowNanos);
+    boolean isDue(long nowNanos, double shareOfFile) {
+        return sink.isFull(shareOfFile) || extents >= EXTENTS_MAX || isOld(nowNanos);
     }
 
     /** May wait for the destination, and may be repeated after a failure. */

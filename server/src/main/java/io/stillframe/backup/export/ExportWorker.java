@@ -54,7 +54,7 @@ final class ExportWorker implements Worker {
         }
         int wanted = node.lanesPerJob();
         while (lanes.size() < wanted) {
-            lanes.add(new Lane(this, node, assignment));
+            lanes.add(new Lane(this, node, assignment, (lanes.size() + 1.0) / wanted));
         }
         while (lanes.size() > wanted && lanes.getLast().isIdle()) {
             lanes.removeLast();

@@ -47,7 +47,11 @@ final class Lane {
     private boolean advancedSinceSeal;
     private long halveAtNanos;
 
-    Lane(ExportWorker worker, Exporter node, Assignment assignment) {
+    /** Lanes fill files at the same pace. Their first files differ in size, so that they do not all upload at once. */
+    private double shareOfFile;
+
+    Lane(ExportWorker worker, Exporter node, Assignment assignment, double shareOfFirstFile) {
+        this.shareOfFile = shareOfFirstFile;
         this.worker = worker;
         this.node = node;
         this.assignment = assignment;
@@ -73,7 +77,7 @@ final class Lane {
         if (extent == null && worker.needs(this)) {
             takeExtent();
         }
-        if (batch != null && (extent == null || batch.isDue(now())) && !endBatch(batch)) {
+        if (batch != null && (extent == null || batch.isDue(now(), shareOfFile)) && !endBatch(batch)) {
             return;
         }
         if (extent == null || sealing) {
@@ -114,6 +118,7 @@ final class Lane {
             return false;
         }
         batch = null;
+        shareOfFile = 1;
         return true;
     }
 

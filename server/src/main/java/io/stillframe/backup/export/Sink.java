@@ -17,7 +17,8 @@ interface Sink {
     /** The versions added since the last call are all of this extent's. */
     void endExtent(Extent extent);
 
-    boolean isFull();
+    /** Whether it has this share of what it can hold. */
+    boolean isFull(double share);
 
     /** Makes the versions durable. Only this may wait for the destination, and after a failure it may be repeated. */
     Output finish(Totals totals, long bytesPerSecond);
@@ -34,8 +35,8 @@ interface Sink {
         }
 
         @Override
-        public boolean isFull() {
-            return writer.isFull();
+        public boolean isFull(double share) {
+            return writer.isFull(share);
         }
 
         @Override
@@ -64,7 +65,7 @@ interface Sink {
         }
 
         @Override
-        public boolean isFull() {
+        public boolean isFull(double share) {
             return false;
         }
 
