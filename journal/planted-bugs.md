@@ -29,6 +29,8 @@ with [the check for old disks](old-disks.md). A star marks a test that was writt
 | `hollow-voter-abstains` | A [real bug](bugs-found-by-simulation.md), put back | `range.MembershipTest` \* |
 | `pruning-orphans-incremental` | Another | `ScheduleTest.pruningSparesTheBackupThatASlowIncrementalFollows` \* |
 | `merge-waits-for-dead-learner` | Another | `RacesTest.aMergeIntoARangeWithADeadLearnerDoesNotHoldUpRepair` \* |
+| `parcel-passes-a-cancel` | A restore's parcel is applied after the restore was cancelled | `IngestTest` |
+| `restart-deletes-parcels` | A restart deletes parcels that the log still names | `ParcelTest` |
 
 No export or checkpoint holds a range id, so "resuming by range id" cannot be planted to the letter. Two patches plant
 its effects instead: a range that was begun counts as done, and work ends where its range now ends.

@@ -54,8 +54,8 @@ of 1 MiB values.
 - **Restore at 500 MB/s.** The same data took 22 s (100 MB/s), while `dd` got 177 MB/s of synced writes from the disk
   that all three nodes shared. Load entries were then compressed (3b5d109), which halves the log's bytes for these
   values. The gain was not timed. A smaller restore after it, of 534 MiB into nodes just started, still took 9.3 s,
-  so start-up costs seconds that were not profiled. Each replica still writes every row twice. Sending finished
-  segments beside the log, and logging only their names, would make it once.
+  so start-up costs seconds that were not profiled. Each replica still wrote every row twice. Sending finished
+  segments beside the log [has since made it once](restore-speed.md).
 
 ## Answering cache misses on the network thread
 

@@ -157,6 +157,9 @@ final class Parcels implements ParcelPost {
 
     /** The replica may lag, and know of neither the fence nor the parcel's generation yet. */
     private Held open(Waybill waybill) {
+        if (!Parcel.isId(waybill.parcelId())) {
+            throw refusal("keeps that number for its own files");
+        }
         Replica replica = replicaAt(waybill.key());
         if (replica == null
                 || !replica.hasData()

@@ -19,7 +19,7 @@ public record Parcel(long id, Span span, int rowBytes, int indexOffset, int file
         return random.nextLong(ID_MIN, Long.MAX_VALUE);
     }
 
-    static boolean isId(long segmentId) {
+    public static boolean isId(long segmentId) {
         return segmentId >= ID_MIN;
     }
 

@@ -50,9 +50,6 @@ public final class ParcelFiles {
 
     /** Adds to the file. It is durable once its last part has been added. */
     public void write(long id, int offset, ByteBuffer part, boolean last) {
-        if (!Parcel.isId(id)) {
-            throw new IllegalArgumentException(id + " is not a parcel's number");
-        }
         folder.write(id, offset, part, last);
     }
 

@@ -22,7 +22,13 @@ import java.util.random.RandomGenerator;
 
 /** The restores on one node. They share one byte rate, and never wait in the export queue. */
 public final class Loader {
-    private static final int LANES = 8;
+    /** A lane mostly waits for its replicas' disks, so it takes this many to keep a few cores busy. */
+    private static final int LANES_MAX = 12;
+
+    /** With values of the largest size, a lane and the replicas that it feeds hold about half of this. */
+    private static final long HEAP_BYTES_PER_LANE = 64 << 20;
+
+    private static final int LANES = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_LANE, 2, LANES_MAX);
 
     /** A lane holds a block of each backup in its chain, so a long chain gets fewer lanes. */
     private static final int OPEN_BACKUPS_MAX = 400;

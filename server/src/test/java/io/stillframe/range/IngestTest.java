@@ -1,0 +1,81 @@
+package io.stillframe.range;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Span;
+import io.stillframe.range.ParcelPost.Waybill;
+import io.stillframe.storage.Parcel;
+import io.stillframe.storage.ParcelWriter;
+import io.stillframe.storage.VersionView;
+import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A parcel takes effect once, and only in the range and behind the fence that it was made for. */
+class IngestTest {
+    private static final long JOB = 9;
+    private static final Key KEY = Key.of("r1");
+    private static final Span SPAN = Span.ofPrefix(Key.of("r"));
+
+    private final TestCluster cluster = new TestCluster();
+    private Waybill waybill;
+    private Parcel parcel;
+
+    @BeforeEach
+    void deliverToEveryMember() {
+        cluster.ask(new Request.Fence(JOB, SPAN));
+        long generation = cluster.node(1).ranges.route(KEY).range().generation();
+        waybill = new Waybill(Parcel.newId(cluster.simulator.random()), JOB, KEY, generation);
+        VersionView row = new VersionView();
+        row.setKey("r1x".getBytes(UTF_8), 0, 2);
+        row.setRest(0, 2, 1);
+        ParcelWriter writer = postOf(1).newWriter(waybill);
+        writer.add(row);
+        parcel = writer.finish();
+        ByteBuffer file = writer.takePart();
+        IntStream.rangeClosed(1, 3).forEach(node -> cluster.await(postOf(node).receive(waybill, 0, file, true)));
+    }
+
+    @Test
+    void noLeaderIngestsAParcelAgain() {
+        ingestAt(1);
+        assertThatThrownBy(() -> ingestAt(1)).hasMessageContaining("cannot use the parcel");
+        cluster.moveLease("", 2);
+        assertThatThrownBy(() -> ingestAt(2)).hasMessageContaining("cannot use the parcel");
+
+        lift(JOB);
+        assertThat(cluster.get("r1")).isEqualTo("x");
+    }
+
+    @Test
+    void aParcelThatIsLoggedJustAfterACancelHasNoEffect() {
+        cluster.send(cluster.node(1), new Request.Fence(-JOB, SPAN));
+        assertThatThrownBy(() -> ingestAt(1)).hasMessageContaining("cannot confirm the parcel");
+
+        lift(-JOB);
+        assertThat(cluster.get("r1")).isNull();
+    }
+
+    @Test
+    void aMemberThatNeverGotTheParcelIsNotAskedForIt() {
+        cluster.change("", new RangeChange.AddReplica(4));
+        assertThatThrownBy(() -> ingestAt(1)).hasMessageContaining("cannot use the parcel");
+    }
+
+    private ParcelPost postOf(int node) {
+        return cluster.node(node).ranges.parcelPost();
+    }
+
+    private void ingestAt(int node) {
+        cluster.await(postOf(node).ingest(waybill, parcel));
+    }
+
+    private void lift(long job) {
+        cluster.ask(new Request.Unfence(job, SPAN, cluster.leader("r1").ranges.now()));
+    }
+}
