@@ -56,7 +56,8 @@ The rest are single runs on a shared machine.
 
 | Case | Result |
 |---|---|
-| 2.8 GB with two incrementals; 2.1 GB of 1 MiB values | 404 and 368 MB/s, before reading in place |
+| 560 MB and 2.8 GB at d4c7798, twice each | 214 and 212 MB/s; 462 and 446 MB/s |
+| 2.8 GB with two incrementals; 2.1 GB of 1 MiB values | 429 and 421 MB/s |
 | 400 MB of 16-byte values | 141 MB/s, or 3.5 million keys a second |
 | Two new nodes and one of 93a8798 | Exact, at 75 MB/s, all through the log |
 | Four prefixes of 280 MB in turn, beside 30,000 operations a second on other keys | The jobs took 1.7, 0.8, 0.8 and 0.9 s; with 93a8798, 5.4, 2.2, 2.4 and 2.1 |
