@@ -40,7 +40,8 @@ releases.
 
 | Fault | Fix | Test |
 |---|---|---|
-| After a reboot, a peer's answer takes one fsync to count. If the peer began to share a range during that fsync, it was written down as owing another answer, which was never recorded. At its next start the node took its good disk for an old one, and set it aside | A peer that has answered in this run is not asked again | `DiskCheckTest` |
+| After a reboot, a peer's answer takes one fsync to count. If the peer began to share a range during that fsync, it was written down as owing another answer, which was never recorded. At its next start the node took its good disk for an old one, and set it aside | A peer that has answered in this run is not asked again. `Doubts` has since replaced that note | `DiskCheckTest` |
+| After an upgrade, a step back to the first release and another upgrade, a peer that was met in between still owed an answer to the first doubt. It had seen the log go further, so the node set its good disk aside | A peer's position that was witnessed without a note in `Doubts` counts as its answer | `DiskCheckTest` |
 
 ## Judged, and left
 

@@ -90,6 +90,11 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     }
 
     @Override
+    public List<Integer> witnessedNodes() {
+        return witnesses.nodes();
+    }
+
+    @Override
     public void witness(int node, long position) {
         witnesses.note(node, position);
     }

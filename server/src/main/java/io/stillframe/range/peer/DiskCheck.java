@@ -28,6 +28,7 @@ public final class DiskCheck {
 
     /** Call it on the loop, before the log is written. */
     public void begin() {
+        doubts.noteAnswersToFirstRelease();
         if (inDoubt) {
             doubts.add(startPosition);
             // Once peers have seen this, a twin of the directory that is left on another machine is old to them.
@@ -83,6 +84,7 @@ public final class DiskCheck {
             wal.sync(() -> peer.witnessSyncs--);
         }
         wal.witness(peer.id, position);
+        doubts.noteWitnessed(peer.id);
     }
 
     /** How far to tell a run of the peer that its log has been seen. */

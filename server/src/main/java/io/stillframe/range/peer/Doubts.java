@@ -1,6 +1,7 @@
 package io.stillframe.range.peer;
 
 import io.stillframe.wal.Wal;
+import java.util.List;
 
 /**
  * The starts at which this node's disk may have been old, numbered from 1. They are kept for good, since such a disk
@@ -10,10 +11,11 @@ import io.stillframe.wal.Wal;
  */
 public final class Doubts {
     private static final int COUNT_KEY = 0;
-    private static final int KINDS = 3;
+    private static final int KINDS = 4;
     private static final int END_OF_LOG = 0;
     private static final int NEW_RANGE_ID = 1;
     private static final int LAST_ANSWERED = 2;
+    private static final int WITNESSED_UNANSWERED = 3;
 
     private final Wal wal;
 
@@ -41,6 +43,26 @@ public final class Doubts {
         int number = count() + 1;
         wal.witness(key(END_OF_LOG, number), endOfLog);
         wal.witness(COUNT_KEY, number);
+        peers().forEach(this::noteWitnessed);
+    }
+
+    /** Call this whenever the node's position has been witnessed. */
+    void noteWitnessed(int node) {
+        if (awaitAnswerFrom(node)) {
+            wal.witness(key(WITNESSED_UNANSWERED, node), wal.witnessed(node));
+        }
+    }
+
+    /**
+     * After an upgrade was undone, the first release took peers' answers without noting them, and then told those
+     * peers its position. It shows in their positions, which only that release would have witnessed with no note here.
+     */
+    void noteAnswersToFirstRelease() {
+        for (int node : peers()) {
+            if (wal.witnessed(node) > wal.witnessed(key(WITNESSED_UNANSWERED, node))) {
+                noteAnswerFrom(node);
+            }
+        }
     }
 
     boolean awaitAnswerFrom(int node) {
@@ -57,6 +79,10 @@ public final class Doubts {
 
     void noteAnswerFrom(int node) {
         wal.witness(key(LAST_ANSWERED, node), count());
+    }
+
+    private List<Integer> peers() {
+        return wal.witnessedNodes().stream().filter(node -> node > 0).toList();
     }
 
     private int count() {

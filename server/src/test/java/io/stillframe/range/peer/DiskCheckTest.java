@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A good disk is never taken for an old one, and an old one does not hide by growing. */
@@ -58,10 +59,48 @@ class DiskCheckTest {
         assertThat(accusations).hasSize(1);
     }
 
-    private void startInDoubt() throws IOException {
+    @Test
+    void aPeerThatWasMetWhileAnUpgradeWasUndoneAccusesNobody() throws IOException {
+        startInDoubt();
+        growLogAndStop();
+
+        // The first release tells a peer its position, and notes the peer's, without noting an answer.
+        openLog();
+        wal.witness(PEER, 7);
+        long witnessed = growLogAndStop();
+
+        startInDoubt();
+        check.onAnswer(peer, witnessed);
+
+        assertThat(accusations).isEmpty();
+    }
+
+    @Test
+    void hearingFromAPeerBeforeOrDuringADoubtIsNoAnswer() throws IOException {
+        openLog();
+        wal.witness(PEER, 7);
+        long endOfLog = growLogAndStop();
+        startInDoubt();
+        growLogAndStop();
+        startInDoubt();
+        check.onPosition(peer, 1, 9);
+        growLogAndStop();
+
+        startInDoubt();
+        check.onAnswer(peer, endOfLog + 1);
+
+        assertThat(accusations).hasSize(1);
+    }
+
+    private Loop openLog() throws IOException {
         process = simulator.newMachine("node").start();
         Loop loop = process.newLoop("range");
         wal = Wal.open(process, loop, folder.mount(), WalOptions.DEFAULT);
+        return loop;
+    }
+
+    private void startInDoubt() throws IOException {
+        Loop loop = openLog();
         Outbox outbox = new Outbox(1, 1, (_, _, _) -> {}, wal, new ClusterClock(loop));
         check = new DiskCheck(wal, outbox, true, accusations::add);
         peer = outbox.peers.get(PEER);
@@ -71,11 +110,15 @@ class DiskCheckTest {
     /** Returns the last position that the peer was told. */
     private long runOnAndStop() {
         simulator.await("the peer's word", PATIENCE, () -> check.isVouchedBy(PEER));
-        long position = wal.durablePosition() + 1;
-        wal.log(1).saveVote(position, 1);
-        wal.sync(() -> {});
-        simulator.await("a sync", PATIENCE, () -> wal.durablePosition() == position);
+        return growLogAndStop();
+    }
+
+    private long growLogAndStop() {
+        wal.log(1).saveVote(wal.log(1).term() + 1, 1);
+        CompletableFuture<Long> position = new CompletableFuture<>();
+        wal.sync(() -> position.complete(wal.durablePosition()));
+        simulator.await("a sync", PATIENCE, position::isDone);
         process.kill();
-        return position;
+        return position.resultNow();
     }
 }
