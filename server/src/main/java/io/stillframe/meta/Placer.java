@@ -210,7 +210,9 @@ final class Placer {
         if (giveBack != null) {
             LOG.debug("Range {} {}: {}", state.id(), state.voters(), move);
             round.expect(state, move);
-            start(state, move, giveBack, move instanceof Move.Split ? Duration.ZERO : REST_AFTER_MOVE);
+            // The rest lets a range's load be measured anew, so an idle one needs none.
+            boolean rests = !(move instanceof Move.Split) && state.figures().load() > 0;
+            start(state, move, giveBack, rests ? REST_AFTER_MOVE : Duration.ZERO);
         }
     }
 

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -102,7 +103,7 @@ final class RangeCommands {
                 ? scatter(few, few.size() / SCATTER_GROWTH)
                 : CompletableFuture.allOf();
         return fewer.thenCompose(_ -> placer.holdBalanceDuring(operations.splitAll(few, false)))
-                .thenCompose(_ -> awaitQuiet());
+                .thenCompose(_ -> awaitQuiet(few));
     }
 
     CompletableFuture<Admin.RangeList> merge(Key boundary) {
@@ -166,11 +167,25 @@ final class RangeCommands {
                 "node " + node + " is down, stopping or out of disk space; see `stillframe status`");
     }
 
-    private CompletableFuture<Void> awaitQuiet() {
-        long sinceNanos = loop.nanoTime();
+    /** Placement is quiet, but not done, while it waits to hear that a range is fit to move. */
+    private CompletableFuture<Void> awaitQuiet(List<Key> keys) {
+        AtomicLong fitSinceNanos = new AtomicLong(loop.nanoTime());
+        BooleanSupplier done = () -> {
+            if (!keys.stream().allMatch(this::isFitToMove)) {
+                fitSinceNanos.set(loop.nanoTime());
+            }
+            return placer.isQuietSince(fitSinceNanos.get());
+        };
         Duration timeout = SCATTER_TIMEOUT.plusMillis(40L * members.all().size());
-        return await(timeout, () -> placer.isQuietSince(sinceNanos), "ranges are still moving")
-                .exceptionally(_ -> null);
+        return await(timeout, done, "ranges are still moving").exceptionally(_ -> null);
+    }
+
+    /** A new leader's first report calls its followers lagging, unless the network is very fast. */
+    private boolean isFitToMove(Key key) {
+        RangeState state = directory.at(key);
+        return state != null
+                && state.figures().measured()
+                && state.figures().lagging().stream().noneMatch(members::isLive);
     }
 
     private CompletableFuture<RangeState> rangeAt(Key key) {

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ManyRangesTest {
     private static final int RANGES = 640;
@@ -17,14 +19,19 @@ class ManyRangesTest {
             .mapToObj(i -> Key.of("k%04d".formatted(i)))
             .toList();
 
-    @Test
-    void spreadingLeavesEveryNodeWithAboutItsShare() {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 20, 50})
+    void spreadingLeavesEveryNodeWithAboutItsShare(long networkDelayMillis) {
         TestCluster cluster = TestCluster.of(40);
+        cluster.simulator
+                .network()
+                .setDelay(Duration.ofMillis(networkDelayMillis).toNanos());
         cluster.call(new Admin.SpreadRanges(keys));
 
         assertThat(cluster.status().ranges()).isEqualTo(RANGES);
         assertThat(cluster.status().nodes())
-                .allSatisfy(node -> assertThat(node.replicas()).isBetween(32, 64));
+                .allSatisfy(node -> assertThat(node.replicas()).isBetween(32, 64))
+                .allSatisfy(node -> assertThat(node.leases()).isBetween(8, 28));
     }
 
     @Test

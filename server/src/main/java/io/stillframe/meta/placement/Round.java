@@ -1,5 +1,6 @@
 package io.stillframe.meta.placement;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -20,6 +21,7 @@ public final class Round {
     private static final int BUSY_RANGES_PER_NODE = 8;
 
     private static final int IDLE_NODES_TRIED = 4;
+    private static final long NEW_RANGE_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** In a smaller cluster every node is a peer of every other anyway. */
     private static final int NODES_FOR_STRICT_COPYSETS = 16;
@@ -119,7 +121,12 @@ public final class Round {
         }
     }
 
+    /** A hot node sheds leases first, since copies are slow and few may run at once. */
     private @Nullable Move balance(RangeState state) {
+        Move relief = leases.isHot(state.leader()) ? betterLeaseholder(state) : null;
+        if (relief != null) {
+            return relief;
+        }
         if (isWhole(state)) {
             RangeState left = mergePartner(state);
             if (left != null) {
@@ -215,13 +222,22 @@ public final class Round {
             double gain = leases.gain(
                     List.of(state.leader()), List.of(voter), state.figures().load(), false);
             if (gain > bestGain
-                    && leases.count(voter) < topology.node(voter).leasesMax()
+                    && isReadyFor(state, voter)
                     && !state.figures().lagging().contains(voter)) {
                 best = new Move.MoveLease(voter);
                 bestGain = gain;
             }
         }
         return best;
+    }
+
+    /** A new, idle range asks nothing of a cold node, and a new cluster must spread such ranges at once. */
+    private boolean isReadyFor(RangeState state, int node) {
+        long leasesMax = topology.node(node).leasesMax();
+        boolean newAndIdle = state.figures().measured()
+                && state.figures().load() == 0
+                && nowNanos - state.settledSinceNanos() < NEW_RANGE_NANOS;
+        return newAndIdle ? leasesMax > 0 : leases.count(node) < leasesMax;
     }
 
     private Holdings held(int node) {

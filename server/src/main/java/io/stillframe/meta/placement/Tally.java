@@ -47,6 +47,10 @@ final class Tally {
         return loads[node];
     }
 
+    boolean isHot(int node) {
+        return loads[node] > hotLoad;
+    }
+
     void shift(List<Integer> from, List<Integer> to, long load) {
         add(from, -1, -load);
         add(to, 1, load);
@@ -55,7 +59,7 @@ final class Tally {
     /** Whether any of the nodes is hot, or clearly fuller than the emptiest: a quick test before {@link #gain}. */
     boolean mayGain(List<Integer> current, long leastCount) {
         for (int node : current) {
-            if (loads[node] > hotLoad || counts[node] - leastCount > countMargin) {
+            if (isHot(node) || counts[node] - leastCount > countMargin) {
                 return true;
             }
         }
@@ -98,7 +102,7 @@ final class Tally {
 
     private boolean cools(int source, long targetLoad, long load) {
         boolean amongItsBusiest = 2 * load * counts[source] >= loads[source];
-        return loads[source] > hotLoad && amongItsBusiest && targetLoad + load + load / 4 < loads[source];
+        return isHot(source) && amongItsBusiest && targetLoad + load + load / 4 < loads[source];
     }
 
     private void add(List<Integer> nodes, long count, long load) {
