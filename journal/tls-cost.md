@@ -11,4 +11,10 @@ The machine had 32 cores and a load average above 300 from other work, so **thes
 | 3 | 197,962 | 21,282 | 14.3 µs | 43.4 µs | 5.3 µs | 20.3 µs |
 | 4 | 229,002 | 223,013 | 11.8 µs | 12.9 µs | 5.4 µs | 5.7 µs |
 
-No run had an error or a wrong answer. TLS cost more in every round: from 9% to 200% more CPU on the nodes. Round 4 is the only one in which both clusters ran at about the same rate, and there it cost 9% on the nodes and 6% on the client. The other rounds may show slower compilation of the cipher code, or smaller batches on starved cores, or a real cost that round 4 happened to escape; that was not looked into. Repeat this on a quiet machine before choosing a native TLS library over the JDK's.
+No run had an error or a wrong answer. TLS cost more in every round: from 9% to 200% more CPU on the nodes. Round 4 is the only one in which both clusters ran at about the same rate, and there it cost 9% on the nodes and 6% on the client. The other rounds may show slower compilation of the cipher code, or smaller batches on starved cores, or a real cost that round 4 happened to escape; that was not looked into.
+
+## Again, on cores of its own
+
+`bench/tls-cost` then ran three times on twelve cores that other benchmarks did not use, at a load average of about 40. The first run was on an earlier commit than the other two. The figures are in [the security guide](../docs/security.md#what-tls-costs). They agree with round 4 above for the Java client, whose peak was partly limited by the load generator's three cores.
+
+The JDK's provider stays. A native one, such as Netty's BoringSSL, was not tried: it could win back at most that tenth to a sixth, for a native library on each platform.
