@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.stillframe.disk.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -114,7 +115,7 @@ final class DirectoryDestination implements Destination {
     /** A deleted manifest must not come back after a power cut, when the files it names are gone. */
     private void settleDeletes(Path folder) {
         try {
-            sync(folder);
+            Folders.sync(folder);
             if (!Files.isSymbolicLink(folder)) {
                 Files.delete(folder);
             }
@@ -138,7 +139,7 @@ final class DirectoryDestination implements Destination {
     /** Every level, since another writer may have made a folder and not yet synced it. A clean one costs little. */
     private void syncFoldersAbove(Path file) throws IOException {
         for (Path folder = parent(file); folder != null && folder.startsWith(root); folder = folder.getParent()) {
-            sync(folder);
+            Folders.sync(folder);
         }
     }
 
@@ -146,13 +147,7 @@ final class DirectoryDestination implements Destination {
         if (!Files.isDirectory(folder)) {
             createFolder(parent(folder));
             Files.createDirectories(folder);
-            sync(parent(folder));
-        }
-    }
-
-    private static void sync(Path folder) throws IOException {
-        try (FileChannel channel = FileChannel.open(folder, READ)) {
-            channel.force(true);
+            Folders.sync(parent(folder));
         }
     }
 

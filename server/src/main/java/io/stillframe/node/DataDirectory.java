@@ -1,5 +1,6 @@
 package io.stillframe.node;
 
+import io.stillframe.disk.Folders;
 import io.stillframe.meta.DiskUse;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
@@ -156,8 +157,8 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
 
     private void createData() throws IOException {
         Files.createDirectories(data);
-        DurableFiles.syncFolder(root);
-        DurableFiles.syncFolder(Objects.requireNonNullElse(root.getParent(), root));
+        Folders.sync(root);
+        Folders.sync(Objects.requireNonNullElse(root.getParent(), root));
     }
 
     private static boolean tryLock(FileChannel file) throws IOException {

@@ -1,7 +1,7 @@
 package io.stillframe.node;
 
+import io.stillframe.disk.Folders;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -22,12 +22,6 @@ final class DurableFiles {
         Files.write(
                 temporary, content.of(Files.createFile(temporary)), StandardOpenOption.SYNC, StandardOpenOption.WRITE);
         Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-        syncFolder(Objects.requireNonNull(file.getParent()));
-    }
-
-    static void syncFolder(Path folder) throws IOException {
-        try (FileChannel channel = FileChannel.open(folder)) {
-            channel.force(true);
-        }
+        Folders.sync(Objects.requireNonNull(file.getParent()));
     }
 }

@@ -33,7 +33,7 @@ final class Ownership {
             return DiskAge.COPIED;
         }
         Path path = memoPath();
-        PositionMemo found = Files.exists(path) ? PositionMemo.open(path) : null;
+        PositionMemo found = isOurs(path) ? PositionMemo.open(path) : null;
         if (found == null || !found.isSet()) {
             return DiskAge.UNKNOWN;
         }
@@ -69,9 +69,14 @@ final class Ownership {
 
     void forgetMemo() throws IOException {
         memo = null;
-        if (Files.exists(owner)) {
-            Files.deleteIfExists(memoPath());
+        if (Files.exists(owner) && isOurs(memoPath())) {
+            Files.delete(memoPath());
         }
+    }
+
+    /** A memo that another user left, before the directory changed hands, can be neither read nor deleted. */
+    private static boolean isOurs(Path memoFile) {
+        return Files.isRegularFile(memoFile) && Files.isWritable(memoFile);
     }
 
     private Path memoPath() throws IOException {

@@ -2,6 +2,7 @@ package io.stillframe.storage;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.stillframe.disk.Folders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
@@ -43,7 +44,7 @@ final class DiskFolder implements SegmentFolder {
         this.directory = directory;
         attempt(() -> {
             Files.createDirectories(directory);
-            sync(directory.resolve(".."));
+            Folders.sync(directory.resolve(".."));
         });
     }
 
@@ -61,7 +62,7 @@ final class DiskFolder implements SegmentFolder {
                 }
             }
             if (last) {
-                sync(directory);
+                Folders.sync(directory);
             }
         });
     }
@@ -134,12 +135,6 @@ final class DiskFolder implements SegmentFolder {
     private static void closeChannel(@Nullable FileChannel channel) {
         if (channel != null) {
             attempt(channel::close);
-        }
-    }
-
-    private static void sync(Path folder) throws IOException {
-        try (FileChannel channel = FileChannel.open(folder)) {
-            channel.force(true);
         }
     }
 

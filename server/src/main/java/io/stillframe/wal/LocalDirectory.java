@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.stillframe.disk.Folders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -33,7 +34,7 @@ final class LocalDirectory implements LogDirectory {
         this.path = Files.createDirectories(path).toAbsolutePath();
         Path parent = this.path.getParent();
         if (parent != null) {
-            syncFolder(parent);
+            Folders.sync(parent);
         }
     }
 
@@ -63,7 +64,7 @@ final class LocalDirectory implements LogDirectory {
 
     @Override
     public void sync() throws IOException {
-        syncFolder(path);
+        Folders.sync(path);
     }
 
     @Override
@@ -88,12 +89,6 @@ final class LocalDirectory implements LogDirectory {
             throw new ClosedChannelException();
         }
         return path.resolve(name);
-    }
-
-    private static void syncFolder(Path folder) throws IOException {
-        try (FileChannel channel = FileChannel.open(folder, READ)) {
-            channel.force(true);
-        }
     }
 
     private final class LocalFile implements File {

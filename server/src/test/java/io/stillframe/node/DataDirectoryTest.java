@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -64,6 +65,23 @@ class DataDirectoryTest {
             assertThat(directory.age(6)).isEqualTo(DiskAge.UNKNOWN);
             claimAt(directory, 6);
             assertThat(directory.age(6)).isEqualTo(DiskAge.CURRENT);
+        }
+    }
+
+    @Test
+    void aMemoThatCannotBeOpenedCountsAsNone() throws IOException {
+        try (DataDirectory directory = open(folder)) {
+            claimAt(directory, 5);
+            // Permissions do not stop root, but a folder in the memo's place stops anyone.
+            try (Stream<Path> files = Files.list(memos)) {
+                Path memo = files.findFirst().orElseThrow();
+                Files.delete(memo);
+                Files.createDirectories(memo.resolve("in the way"));
+            }
+
+            assertThat(directory.age(5)).isEqualTo(DiskAge.UNKNOWN);
+            claimAt(directory, 5);
+            assertThat(directory.age(5)).isEqualTo(DiskAge.CURRENT);
         }
     }
 
