@@ -1,11 +1,6 @@
 package io.stillframe.peers;
 
-import org.jspecify.annotations.Nullable;
-
 import io.stillframe.net.Tls;
-
-import java.nio.file.Path;
-
 import io.stillframe.workload.Driver;
 import io.stillframe.workload.NativeDriver;
 import io.stillframe.workload.Part;
@@ -14,8 +9,10 @@ import io.stillframe.workload.TrafficOptions;
 import io.stillframe.workload.Workload;
 import io.stillframe.workload.WorkloadOptions;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
