@@ -22,5 +22,9 @@ after 25 ms times their number, and at most a second. Since they are staggered, 
 finds a new leader, all ask at their next round. A refresh now fetches 4 routes. In the simulator, a client finds the new
 leaders of all of a dead node's ranges within 2 s (`ManyRangesTest`).
 
-**Cold clients.** A client finds missing routes one call at a time, in the order of its requests, so its pages overlap.
-`AsyncClient.fetchAllRoutes` reads the directory once in key order, and the load generator calls it before it starts.
+**Cold clients.** A client used to find missing routes one call at a time, and every client asked the first of its
+addresses. Now it asks in rounds that double up to 16 calls, from evenly spaced keys among those that wait, and begins at
+a random address. In the simulator, with 14,000 ranges and lookups of 100 ms, 2,000 reads went from 24.4 s and 240 calls
+to 2.0 s and 251 (`ColdClientTest`). We had expected the sorted keys to save calls too. A node answers a request for a
+page from hints up to 10 s old, to spare the metadata leader; that was only reasoned. `AsyncClient.fetchAllRoutes` still
+reads the directory once in key order, and the load generator calls it before it starts.

@@ -21,5 +21,17 @@ that to one leader, the least gap between reports grows with the cluster, by hal
 reasoned, not measured.
 
 **At rest** the metadata leader looked at 10,000 ranges a second for something to do. On nodes with 4,000 replicas it
-used 5.9% of a core beside the others' 3.0% and 3.1%. After ten quiet seconds it now takes up to eight seconds over a
+used 5.9% of a core beside the others' 3.0% and 3.1%. After ten quiet seconds it now takes up to 30 seconds over a
 pass.
+
+**On separate machines the spread ended too soon.** It waited for half a second without a move, and three things made
+placement quiet before it was done. We found them one run at a time, and only the runs' outcomes were measured:
+
+| Cause | Change | 60 nodes, 14,000 ranges |
+|---|---|---|
+| A node that has just started takes few leases | That does not apply to new, idle ranges | The fullest node still held all 14,000 |
+| A new leader's first report calls its followers lagging, and the next is a second later | The wait starts once every range is fit to move | 6,786 |
+| A range rests for 10 s after any move | Idle ranges do not rest | Not run again at this size |
+
+With all three, 1,000 nodes got 225 to 375 replicas each in 56 s, and a restore left 48 nodes with 50 to 57. The simulator
+showed only a mild form of it, in leases, with 20 ms of delay (`ManyRangesTest`).
