@@ -120,6 +120,18 @@ Our first version of the last two fixes believed such news at once. That is Raft
 entry: a leader between this one and the one that committed it may lack the entry. A leader now believes it only while it
 holds the lease, or once it has been elected again since it heard.
 
+## The second 100,000 seeds
+
+Seeds 5,000,000 to 5,100,189 at 5672f5b had the new [check for old disks](old-disks.md), and restores in parcels. None lost
+a write or gave a wrong answer. Three left a range without a leader after a power cut, both causes being that check's.
+`range.MembershipTest` has a story for each, which fails without its fix.
+
+- **The longest log, and no replica** (5014809, 5061299). A node's store had lost a split that its log remembered. It
+  refused every candidate, and all had to agree. It now stands aside, as a replica without data already did.
+- **A doubt that fed itself** (5041828). A node took no new replica until all of its own had caught up. One never could,
+  as it had been merged away, and the range that would have told it so needed this node for a majority. It is now
+  enough that they have been vouched for.
+
 ## Cost
 
 After warm-up, on a busy shared machine, a cluster seed took 0.22 to 0.33 CPU-seconds for about 25 simulated seconds. A

@@ -5,6 +5,7 @@ import static io.stillframe.protocol.RangeDescriptor.NO_NODE;
 import io.stillframe.raft.RaftMessage.Ballot;
 import io.stillframe.raft.RaftMessage.VoteReply;
 import io.stillframe.raft.RaftMessage.VoteRequest;
+import io.stillframe.raft.RaftMessage.Weight;
 
 /** The rules for giving a vote, which need only a log. A node that has no replica yet can follow them too. */
 public final class Ballots {
@@ -23,8 +24,14 @@ public final class Ballots {
         return new VoteReply(granted ? request.term() : log.term(), request.ballot(), granted);
     }
 
+    /** The same for a voter without data, which cannot lead however long its log is, and says so if it refuses. */
+    public static VoteReply castWithoutData(RaftLog log, int candidate, VoteRequest request, Weight weight) {
+        VoteReply reply = cast(log, candidate, request);
+        return reply.withWeight(!reply.granted() && isFree(log, candidate, request) ? Weight.HOLLOW : weight);
+    }
+
     /** Whether the vote that is asked for has not gone to anyone else, and is not for a term that is over. */
-    static boolean isFree(RaftLog log, int candidate, VoteRequest request) {
+    private static boolean isFree(RaftLog log, int candidate, VoteRequest request) {
         if (request.ballot() == Ballot.PRE_VOTE) {
             return request.term() > log.term();
         }

@@ -81,13 +81,14 @@ final class Elections {
         if (request.ballot() != Ballot.PRE_VOTE) {
             raft.adoptTerm(request.term());
         }
-        VoteReply reply = Ballots.cast(log, from, request);
+        VoteReply reply = host.hasData()
+                ? Ballots.cast(log, from, request).withWeight(weight())
+                : Ballots.castWithoutData(log, from, request, weight());
         if (reply.granted()) {
             raft.follow(NO_NODE);
             standAtNanos = host.nanoTime() + ELECTION_NANOS + electionTimeout();
         }
-        boolean standsAside = !reply.granted() && !host.hasData() && Ballots.isFree(log, from, request);
-        host.sendWhenDurable(from, reply.withWeight(standsAside ? Weight.HOLLOW : weight()));
+        host.sendWhenDurable(from, reply);
         host.wake();
     }
 

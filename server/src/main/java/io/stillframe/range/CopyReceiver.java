@@ -85,7 +85,7 @@ final class CopyReceiver {
         }
         boolean acceptable = range.hasMember(node.self)
                 && range.generation() > lifecycle.tombstone(range.id())
-                && (existing == null ? !node.diskInDoubt : mayReplace(existing, offered))
+                && (existing == null ? node.fullyVouchedFor || !node.diskInDoubt : mayReplace(existing, offered))
                 && copies.values().stream().filter(copy -> !copy.hasAllParts).count() < RECEIVING_MAX;
         return acceptable && mayClear(range) ? Verdict.SEND_NEXT : Verdict.REFUSED;
     }

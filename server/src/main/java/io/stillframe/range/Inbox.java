@@ -105,8 +105,7 @@ final class Inbox {
             case ForRaft(long _, RaftMessage.VoteRequest request)
             when tombstone == 0 && node.fullyVouchedFor && node.liveness.mayVote() -> {
                 Weight weight = node.doubts.mayHaveForgotten(id) ? Weight.IN_DOUBT : Weight.SURE;
-                RaftMessage reply =
-                        Ballots.cast(node.wal.log(id), from, request).withWeight(weight);
+                RaftMessage reply = Ballots.castWithoutData(node.wal.log(id), from, request, weight);
                 node.scheduler.whenDurable(() -> node.send(from, new ForRaft(id, reply)));
             }
             case PeerMessage.FreezeRequest request

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Step;
 import io.stillframe.raft.Entry;
 import io.stillframe.raft.RaftMessage;
 import io.stillframe.range.peer.PeerMessage;
+import io.stillframe.storage.MemoryDisk;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
@@ -85,6 +89,42 @@ class MembershipTest {
         assertThat(cluster.node(2).ranges.route(Key.of("z")).range().id()).isEqualTo(MIDDLE_RANGE);
         assertThat(cluster.get("k")).isEqualTo("in the middle range");
         assertThat(cluster.get("z")).isEqualTo("in the right range");
+    }
+
+    @Test
+    void afterAPowerCutAVoterWithTheLongestLogButNoReplicaHoldsNoElectionUp() {
+        cluster.put("k", "v");
+        cluster.run(500);
+        Request unacknowledged = cluster.attempt(Step.delete(Key.of("k")));
+        cluster.cutOff(1);
+        cluster.send(cluster.node(1), unacknowledged);
+        cluster.run(100);
+        for (int id = 1; id <= 3; id++) {
+            cluster.node(id).store.flush();
+            cluster.node(id).losePower();
+        }
+        cluster.node(1).storeDisk = new MemoryDisk();
+        cluster.heal();
+
+        for (int id = 1; id <= 3; id++) {
+            cluster.node(id).start(List.of(), true);
+        }
+
+        assertThat(cluster.get("k")).isEqualTo("v");
+    }
+
+    @Test
+    void aReplicaThatCannotCatchUpAfterAPowerCutKeepsNoOtherRangeOffItsNode() {
+        cluster.change("k", cluster.splitAt("m"));
+        cluster.addVoter("a", 4);
+        cluster.run(500);
+        cluster.node(4).losePower();
+        cluster.lose((to, message) -> to == 4 && isAbout(2, message));
+        cluster.node(4).start(List.of(), true);
+
+        cluster.addVoter("z", 4);
+
+        assertThat(cluster.descriptor("z").voters()).contains(4);
     }
 
     private static boolean isAbout(long rangeId, PeerMessage message) {
