@@ -40,7 +40,8 @@ send and time is the same in both, except that the later generator fetches all r
 | Keys restored, with a matching fingerprint | 2,000,000 | 2,000,000 | 2,000,000 | 2,000,000 |
 | Keys checked against the clients' record | 23,666 | 23,211 | 24,921 | 23,666 |
 
-The current figures, and their ratios to these, are in [docs/performance.md](../docs/performance.md#a-backup-under-load).
+It was run again with `export.rate` 200MiB. Those figures, and the current ratios to them, are in
+[docs/performance.md](../docs/performance.md#a-backup-under-load).
 
 ## A flaw in the comparison
 
