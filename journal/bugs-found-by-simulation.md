@@ -132,6 +132,14 @@ a write or gave a wrong answer. Three left a range without a leader after a powe
   as it had been merged away, and the range that would have told it so needed this node for a majority. It is now
   enough that they have been vouched for.
 
+## A restore's rows written twice (open)
+
+Of 81,800 seeds at a4b549f, one failed: 7065809, with "a scan saw half of a restore". The scan had seen all ten keys with the
+right values. But eight of them were written again a second later, with the same values, and the checker takes a
+restore to last until its last version. The second write looks like a repeated load that reached a range whose fence had
+yet to be lifted; that was not traced. Neither the system nor the checker has been changed. The question to settle is
+whether a load may land above the time at which its restore became visible.
+
 ## Cost
 
 After warm-up, on a busy shared machine, a cluster seed took 0.22 to 0.33 CPU-seconds for about 25 simulated seconds. A
