@@ -132,13 +132,26 @@ a write or gave a wrong answer. Three left a range without a leader after a powe
   as it had been merged away, and the range that would have told it so needed this node for a majority. It is now
   enough that they have been vouched for.
 
-## A restore's rows written twice (open)
+## A restore's rows written twice
 
 Of 81,800 seeds at a4b549f, one failed: 7065809, with "a scan saw half of a restore". The scan had seen all ten keys with the
-right values. But eight of them were written again a second later, with the same values, and the checker takes a
-restore to last until its last version. The second write looks like a repeated load that reached a range whose fence had
-yet to be lifted; that was not traced. Neither the system nor the checker has been changed. The question to settle is
-whether a load may land above the time at which its restore became visible.
+right values. The restore had become visible at 17.3 s, but one node was paused and another killed, so a range could not lift
+its fence until 18.3 s. A repeated load reached it first, and wrote eight rows again with the same values. The checker took a
+restore to last until its last version.
+
+A repeat cannot make a restore partial. The visible time is chosen after every row is acknowledged, a load always carries the
+same value for a key, and a range answers nobody until its fence is lifted, after which it refuses loads.
+
+| Option | Finding (reasoned, not built) |
+|---|---|
+| Close each range to loads before choosing the visible time | One more pass over every range, and a new log command and job phase that the last release cannot read. It prevents only a second version of the same value |
+| Skip rows that are already there | A read for each row, and replicas of two releases would apply one entry differently |
+| Each range lifts at its own last load | A backup could then choose a time that one range refuses |
+| Correct the checker | Chosen |
+
+A restore now lasts, for the checker, until the last version that changes a value. It also gained a rule: no version at all may
+appear once the job has ended, where before only a changed value was noticed. `FenceTest` sets up the repeat, and the planted
+bug `restore-visible-early` shows that half a restore is still caught.
 
 ## Cost
 

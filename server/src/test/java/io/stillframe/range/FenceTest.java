@@ -36,6 +36,22 @@ class FenceTest {
     }
 
     @Test
+    void aLoadRepeatedJustBeforeTheLiftLeavesTheRestoreWholeAtEveryVisibleTime() {
+        cluster.ask(new Request.Fence(JOB, SPAN));
+        long visibleAt = ((Response.Done) cluster.ask(LOAD)).timestamp();
+        long repeated = ((Response.Done) cluster.ask(LOAD)).timestamp();
+        Request.Get whenVisible = new Request.Get(List.of(Key.of("r1")), visibleAt);
+        assertThat(cluster.ask(whenVisible)).isEqualTo(Fences.REFUSAL);
+
+        cluster.ask(new Request.Unfence(JOB, SPAN, visibleAt));
+
+        assertThat(((Response.Values) cluster.ask(whenVisible)).versions())
+                .containsExactly(new Version(Key.of("r1"), visibleAt, new byte[] {'x'}));
+        assertThat(((Response.Values) cluster.ask(TestCluster.latest("r1"))).versions())
+                .containsExactly(new Version(Key.of("r1"), repeated, new byte[] {'x'}));
+    }
+
+    @Test
     void lateRequestsOfAFinishedRestoreChangeNothing() {
         long fenced = ((Response.Done) cluster.ask(new Request.Fence(JOB, SPAN))).timestamp();
         cluster.ask(new Request.Unfence(JOB, SPAN, fenced + 1));

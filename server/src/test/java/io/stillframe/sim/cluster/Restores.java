@@ -12,7 +12,6 @@ import io.stillframe.sim.Simulator;
 import io.stillframe.storage.Selection;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -23,6 +22,7 @@ final class Restores {
     private final Terminal terminal;
     private final Jobs jobs;
     private Map<Key, String> expected = new TreeMap<>();
+    private List<Version> versionsWhenIdle = List.of();
 
     Restores(World world, Terminal terminal, Jobs jobs) {
         this.world = world;
@@ -38,22 +38,16 @@ final class Restores {
     /** One that does not complete must leave nothing behind. */
     void restore(long asOf) {
         overwrite(0);
-        long newestBefore = timestampsAfter(0).getMax();
+        long newestBefore =
+                versionsWhenIdle.stream().mapToLong(Version::timestamp).max().orElse(0);
         long requestId = simulator.random().nextLong();
         JobInfo job = jobs.start(new JobCalls.StartRestore(requestId, Jobs.URI, null, asOf, Keyspace.RESTORED_PREFIX));
         if (job != null && jobs.finish(job).state() == JobState.COMPLETE) {
             expected = valuesOf(world.ledger().select(Keyspace.RESTORED, Selection.stateAt(asOf)));
         }
+        versionsWhenIdle = world.ledger().all(Keyspace.RESTORED);
         requireExpected();
-        LongSummaryStatistics written = timestampsAfter(newestBefore);
-        world.history().hide(Keyspace.RESTORED, written.getMin(), written.getMax());
-    }
-
-    private LongSummaryStatistics timestampsAfter(long timestamp) {
-        return world.ledger().all(Keyspace.RESTORED).stream()
-                .mapToLong(Version::timestamp)
-                .filter(each -> each > timestamp)
-                .summaryStatistics();
+        world.history().endRestore(Keyspace.RESTORED, newestBefore);
     }
 
     /** Gives each key a new value with this probability, and deletes it otherwise. */
@@ -72,15 +66,19 @@ final class Restores {
             }
         }
         expected = values;
+        versionsWhenIdle = world.ledger().all(Keyspace.RESTORED);
     }
 
-    /** Also catches a load that arrives after its restore has ended. */
+    /** Also catches a load that arrives after its restore has ended, even one that changes no value. */
     private void requireExpected() {
         List<Version> found = new ArrayList<>();
         for (Key key : world.keys().restored) {
             found.add(terminal.await("a read of " + key, client -> client.get(key)));
         }
         assertThat(valuesOf(found)).as("the restored keys").isEqualTo(expected);
+        assertThat(world.ledger().all(Keyspace.RESTORED))
+                .as("the versions of the restored keys, since nobody has been writing them")
+                .isEqualTo(versionsWhenIdle);
     }
 
     private static Map<Key, String> valuesOf(List<Version> versions) {

@@ -135,9 +135,20 @@ public final class History {
         });
     }
 
-    /** Nobody may have read the span as of a time from {@code from} up to, but not including, {@code until}. */
-    public void hide(Span span, long from, long until) {
-        hidden.add(new Hidden(span, from, until));
+    /**
+     * Records that a restore has ended, and that the span's versions above {@code after} are its work. Nobody may have
+     * read the span as of a time between the first of them and the last that changed a value. A repeated request may
+     * write a value again, which leaves the restore whole.
+     */
+    public void endRestore(Span span, long after) {
+        List<Version> written = ledger.select(span, Selection.changes(after, Long.MAX_VALUE));
+        long first = written.stream().mapToLong(Version::timestamp).min().orElse(0);
+        long lastChange = written.stream()
+                .filter(ledger::changesValue)
+                .mapToLong(Version::timestamp)
+                .max()
+                .orElse(0);
+        hidden.add(new Hidden(span, first, lastChange));
     }
 
     /** Only client writes may have made the versions in {@code clientKeys}. */

@@ -86,8 +86,27 @@ class HistoryTest {
     @Test
     void catchesAScanOfHalfARestore() {
         history.sawExactly("A scan", List.of(put(A, 10, "x")), Span.ALL, Selection.stateAt(15));
-        history.hide(Span.ALL, 10, 20);
+        put(B, 20, "y");
+        history.endRestore(Span.ALL, 0);
         assertFault("half of a restore");
+    }
+
+    @Test
+    void catchesAScanOfRowsThatACancelledRestoreLaterErased() {
+        history.sawExactly("A scan", List.of(put(A, 10, "x")), Span.ALL, Selection.stateAt(15));
+        acknowledge(begin(Step.delete(A)), 20);
+        ledger.add(new Version(A, 20, null));
+        history.endRestore(Span.ALL, 0);
+        assertFault("half of a restore");
+    }
+
+    @Test
+    void acceptsAScanOfAWholeRestoreThatLaterRepeatsARow() {
+        history.sawExactly("A scan", List.of(put(A, 10, "x"), put(B, 12, "y")), Span.ALL, Selection.stateAt(15));
+        put(A, 20, "x");
+        history.endRestore(Span.ALL, 0);
+
+        assertThatCode(() -> history.check(List.of(Span.ALL))).doesNotThrowAnyException();
     }
 
     @Test

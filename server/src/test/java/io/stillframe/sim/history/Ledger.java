@@ -6,6 +6,7 @@ import io.stillframe.protocol.Version;
 import io.stillframe.storage.Selection;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,11 @@ public final class Ledger {
     Version at(Key key, long timestamp) {
         Map.Entry<Long, Version> entry = versionsOf(key).floorEntry(timestamp);
         return entry == null ? Version.absent(key) : entry.getValue();
+    }
+
+    boolean changesValue(Version version) {
+        return !Arrays.equals(
+                version.value(), at(version.key(), version.timestamp() - 1).value());
     }
 
     NavigableMap<Long, Version> versionsOf(Key key) {
