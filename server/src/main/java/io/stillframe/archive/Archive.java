@@ -58,7 +58,12 @@ public final class Archive implements AutoCloseable {
 
     /** The backup that a new incremental follows: the one with the highest {@code asOf}. */
     public Manifest parentForIncremental(String clusterId) {
-        Timeline timeline = new Timeline(list());
+        List<Manifest> backups = list();
+        if (backups.isEmpty()) {
+            throw ArchiveException.refused(
+                    "the collection has no complete backup. Check its location, or take a full backup first");
+        }
+        Timeline timeline = new Timeline(backups);
         Manifest parent = timeline.newestBackup();
         if (!parent.clusterId().equals(clusterId)) {
             throw ArchiveException.refused("the collection's newest backup, " + parent.id()
@@ -67,6 +72,10 @@ public final class Archive implements AutoCloseable {
         if (timeline.chainTo(parent) == null) {
             throw ArchiveException.refused("the collection's newest backup, " + parent.id()
                     + ", follows a gap and cannot be restored. Take a full backup first");
+        }
+        if (parent.keyId() == null && key != null) {
+            throw ArchiveException.refused("the collection's newest backup, " + parent.id()
+                    + ", is not encrypted. To start encrypting, take a full backup with the key file");
         }
         manifests.requireKey(parent);
         return parent;

@@ -46,8 +46,7 @@ final class Timeline {
 
     Manifest newestBackup() {
         if (backups.isEmpty()) {
-            throw ArchiveException.refused(
-                    "the collection has no complete backup. Check its location, or take a full backup first");
+            throw ArchiveException.refused("the collection has no complete backup. Check its location");
         }
         return backups.getLast();
     }

@@ -93,6 +93,12 @@ class CollectionRulesTest {
     }
 
     @Test
+    void anEmptyCollectionAdvisesAFullOnlyForAnIncremental() {
+        assertThatThrownBy(() -> archive.parentForIncremental(History.CLUSTER)).hasMessageContaining("take a full");
+        assertThatThrownBy(() -> archive.chain(null)).hasMessageEndingWith("no complete backup. Check its location");
+    }
+
+    @Test
     void backupsOfTwoClustersNeverCombine() {
         history.backUp(archive, History.full(100));
         assertThatThrownBy(() -> archive.parentForIncremental("b")).hasMessageContaining("another cluster");

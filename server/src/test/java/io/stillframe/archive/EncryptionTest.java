@@ -79,6 +79,8 @@ class EncryptionTest {
 
         assertThatThrownBy(() -> new Archive(destination, History.KEY).chain(null))
                 .hasMessageContaining("not encrypted");
+        assertThatThrownBy(() -> new Archive(destination, History.KEY).parentForIncremental(History.CLUSTER))
+                .hasMessageContaining("To start encrypting, take a full backup");
     }
 
     @Test

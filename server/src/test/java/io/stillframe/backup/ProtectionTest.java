@@ -11,6 +11,7 @@ import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.DiskUse;
+import io.stillframe.sim.SimDisk;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -121,15 +122,80 @@ class ProtectionTest extends ClusterFixture {
         JobInfo job = startSlowly();
         cluster.call(new JobCalls.PauseJob(job.job()));
 
-        assertFails(job, "history.max-hold");
+        assertFails(
+                job, "history.max-hold (10s), and was paused. Raise that, or resume jobs sooner, then run it again");
+    }
+
+    @Test
+    void aJobThatRunsOutOfTimeNamesWhatHeldItUp() {
+        cluster.set("history.max-hold", "10s");
+        JobInfo job = startSlowly();
+        beginOutage();
+        cluster.set("export.rate", "unlimited");
+
+        assertThat(cluster.ended(job).error())
+                .contains(
+                        "history.max-hold",
+                        "was waiting for",
+                        MemoryDestination.outage().getMessage())
+                .doesNotContain("export.rate");
+    }
+
+    @Test
+    void anIncrementalThatAFullDiskStopsBeforeItStartsCanBeRunAgain() {
+        cluster.set("history.retention", "60s");
+        pass(70);
+        cluster.completed(cluster.startFull());
+        // Its start is not settled while a node that is still thought live does not answer.
+        fillDisk();
+        pass(2);
+        cluster.nodes.stream()
+                .filter(node -> node != cluster.coordinator() && node != cluster.nodes.getFirst())
+                .findFirst()
+                .orElseThrow()
+                .cutPower();
+
+        assertThatThrownBy(cluster::startIncremental)
+                .hasMessageContaining("nearly full. Free some space or add nodes, then run it again");
+        cluster.nodes.getFirst().disk.use = SimDisk.ROOMY;
+        pass(5);
+        assertExact(cluster.completed(cluster.startIncremental()));
+    }
+
+    @Test
+    void anIncrementalThatLosesItsStartToAFullDiskAdvisesAFull() {
+        cluster.completed(cluster.startFull());
+        cluster.load(KEYS, 400);
+        cluster.set("export.rate", "1KiB");
+        JobInfo job = cluster.startIncremental();
+        pass(5);
+        fillDisk();
+
+        assertThat(cluster.ended(job).error()).contains("nearly full").endsWith("then take a full backup");
+        cluster.nodes.getFirst().disk.use = SimDisk.ROOMY;
+        pass(5);
+        assertThatThrownBy(cluster::startIncremental).hasMessageContaining("Take a full backup");
+    }
+
+    @Test
+    void aFingerprintThatFailsDoesNotAskForABackup() {
+        cluster.set("export.rate", "1KiB");
+        JobInfo job = cluster.call(new JobCalls.StartFingerprint(cluster.newRequestId(), JobCalls.NEWEST));
+        fillDisk();
+
+        assertFails(job, "nearly full. Free some space or add nodes, then run it again");
     }
 
     @Test
     void aJobThatHoldsHistoryOnANearlyFullDiskFailsWithThatReason() {
         JobInfo job = startSlowly();
-        cluster.nodes.getFirst().disk.use = new DiskUse(1L << 40, 3L << 29);
+        fillDisk();
 
         assertFails(job, "nearly full");
+    }
+
+    private void fillDisk() {
+        cluster.nodes.getFirst().disk.use = new DiskUse(1L << 40, 3L << 29);
     }
 
     private void assertFails(JobInfo job, String reason) {

@@ -75,6 +75,6 @@ public final class DestinationCheck {
 
     private static String noMark(String backupId) {
         return "it does not see the destination that backup " + backupId
-                + " started in. Use a directory that all nodes share, or s3://";
+                + " started in. Use a directory that all nodes share, or an S3 endpoint that is the same store for all";
     }
 }

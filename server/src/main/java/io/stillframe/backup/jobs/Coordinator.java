@@ -184,7 +184,8 @@ public final class Coordinator {
         runs.values().forEach(run -> run.progress().sample());
         store.unfinished().forEach(summariser::summariseIfDue);
         for (Job job : store.unfinished()) {
-            String objection = protections.objection(job);
+            Run run = runs.get(job.id());
+            String objection = protections.objection(job, run == null ? null : run.waitingFor());
             if (objection != null && job.phase().isSteerable()) {
                 giveUp(job, JobState.FAILED, objection);
             } else if (objection != null) {

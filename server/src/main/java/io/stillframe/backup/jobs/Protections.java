@@ -24,9 +24,9 @@ public final class Protections {
         this.term = term;
     }
 
-    /** Why history at this timestamp can no longer be held back for want of disk space, if that is so. */
+    /** Why history at this timestamp can no longer be held back for want of disk space, if so, and the remedy. */
     public @Nullable String diskObjection(long timestamp) {
-        if (timestamp >= term.time() - nanos(Setting.HISTORY_RETENTION)) {
+        if (isWithinRetention(timestamp)) {
             return null;
         }
         return term.leader().nodes().stream()
@@ -34,7 +34,7 @@ public final class Protections {
                 .map(NodeStatus::id)
                 .findFirst()
                 .map(node -> "it held back history while the disk of node " + node
-                        + " was nearly full. Free some space or add nodes, then take a full backup")
+                        + " was nearly full. Free some space or add nodes")
                 .orElse(null);
     }
 
@@ -72,19 +72,20 @@ public final class Protections {
         changes.protect(new Protection(owner, needed.getAsLong(), expiresAt));
     }
 
-    /** Why the job must let go of its history, if it must. */
+    /** Why the job must let go of its history, if it must, and what to do then. */
     @Nullable
-    String objection(Job job) {
+    String objection(Job job, @Nullable String waitingFor) {
         OptionalLong needed = neededBy(job);
         if (needed.isEmpty()) {
             return null;
         }
         if (term.time() - job.startedAt() > nanos(Setting.HISTORY_MAX_HOLD)) {
             return "it held back history for longer than history.max-hold ("
-                    + term.leader().settings().text(Setting.HISTORY_MAX_HOLD)
-                    + "). Raise that or export.rate, then take a full backup";
+                    + term.leader().settings().text(Setting.HISTORY_MAX_HOLD) + ")" + remedyForDelay(job, waitingFor)
+                    + nextStep(job);
         }
-        return job.phase().isSteerable() ? diskObjection(needed.getAsLong()) : null;
+        String disk = job.phase().isSteerable() ? diskObjection(needed.getAsLong()) : null;
+        return disk == null ? null : disk + nextStep(job);
     }
 
     void requireRetained(long timestamp) {
@@ -93,8 +94,35 @@ public final class Protections {
             throw new StillframeException(
                     ErrorCode.TOOOLD,
                     Timestamps.format(timestamp) + " is older than the retained history, which starts at "
-                            + Timestamps.format(oldest) + ". Choose a later time, or raise history.retention");
+                            + Timestamps.format(oldest)
+                            + ". Choose a later time. To keep more from now on, raise history.retention");
         }
+    }
+
+    private static String remedyForDelay(Job job, @Nullable String waitingFor) {
+        if (job.paused()) {
+            return ", and was paused. Raise that, or resume jobs sooner";
+        }
+        return waitingFor == null
+                ? ". Raise that"
+                : ", and was waiting for " + waitingFor + ". Raise that, or see to what it waited for";
+    }
+
+    /** Only an incremental whose start is collected once it lets go cannot simply be run again. */
+    private String nextStep(Job job) {
+        if (job.kind() != JobKind.INCREMENTAL) {
+            return ", then run it again";
+        }
+        if (job.order().schedule() != Order.BY_OPERATOR) {
+            return ". The schedule's next backup will be a full one";
+        }
+        boolean startIsLost =
+                job.phase() != Phase.PREPARING && !isWithinRetention(job.plan().from());
+        return startIsLost ? ", then take a full backup" : ", then run it again";
+    }
+
+    private boolean isWithinRetention(long timestamp) {
+        return timestamp >= term.time() - nanos(Setting.HISTORY_RETENTION);
     }
 
     private long nanos(Setting<Duration> setting) {

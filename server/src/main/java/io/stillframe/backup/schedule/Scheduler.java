@@ -135,7 +135,10 @@ public final class Scheduler {
             String objection = schedule.chained() ? protections.diskObjection(schedule.lastSuccess()) : null;
             if (objection != null && schedule.incremental() != null) {
                 Schedule unchained = schedule.withChain(schedule.lastSuccess(), false)
-                        .withMissed(JobKind.INCREMENTAL, "incrementals have stopped, because " + objection);
+                        .withMissed(
+                                JobKind.INCREMENTAL,
+                                "incrementals have stopped, because " + objection
+                                        + ". The schedule's next backup will be a full one");
                 put(unchained, leader.changes()).release(owner(schedule.id())).commit();
             }
             pruning.runIfDue(schedule);
