@@ -4,7 +4,6 @@ import static io.stillframe.protocol.RangeDescriptor.NO_NODE;
 import static io.stillframe.runtime.Invariants.check;
 
 import io.stillframe.raft.Progress.Mode;
-import io.stillframe.raft.RaftMessage.Append;
 import io.stillframe.raft.RaftMessage.AppendReply;
 import io.stillframe.raft.RaftMessage.Appended;
 import io.stillframe.raft.RaftMessage.NeedsCopy;
@@ -14,17 +13,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One term as leader: proposing, replicating, committing and handing over. */
+/** One term as leader: proposing, committing, holding the lease and handing over. */
 public final class Leadership {
-    private static final int APPEND_BYTES_MAX = 512 << 10;
-    private static final long PROBE_AFTER_NANOS = Duration.ofMillis(150).toNanos();
     private static final long HANDOVER_NANOS = Duration.ofMillis(500).toNanos();
 
     /** A leader that cannot hear its followers must go, or their promises would bind them to it for ever. */
     private static final long NO_LEASE_NANOS = Duration.ofSeconds(1).toNanos();
-
-    /** A member within this many entries of the commit index counts as caught up. */
-    private static final int CAUGHT_UP_ENTRIES = 5000;
 
     private final Raft raft;
     private final RaftLog log;
@@ -32,7 +26,7 @@ public final class Leadership {
     private final Promises promises;
     private final long term;
     private final long firstIndex;
-    private final Runnable wake;
+    private final Replicator replicator;
     private final List<Progress> others = new ArrayList<>();
 
     private Lease lease;
@@ -51,7 +45,7 @@ public final class Leadership {
         this.promises = promises;
         this.term = log.term();
         this.firstIndex = log.lastIndex() + 1;
-        this.wake = host::wake;
+        this.replicator = new Replicator(raft, log, host, promises);
         trackMembers();
         this.lease = currentLease();
     }
@@ -105,10 +99,7 @@ public final class Leadership {
         if (member == null) {
             return node == host.self();
         }
-        return member.mode == Mode.STREAMING
-                && isAlive(member)
-                && member.match >= firstIndex
-                && member.applied + CAUGHT_UP_ENTRIES >= raft.commit();
+        return replicator.isStreamingTo(member) && member.match >= firstIndex && replicator.isClose(member);
     }
 
     /** A learner that is ready to be made a voter, or {@code NO_NODE}. */
@@ -142,7 +133,7 @@ public final class Leadership {
     public void copyTo(int node) {
         Progress member = progress(node);
         if (member != null) {
-            startCopy(member);
+            replicator.startCopy(member);
         }
     }
 
@@ -161,7 +152,7 @@ public final class Leadership {
     public long sentThrough() {
         long index = log.lastIndex();
         for (Progress member : others) {
-            if (member.mode == Mode.STREAMING && isAlive(member)) {
+            if (replicator.isStreamingTo(member)) {
                 index = Math.min(index, member.next - 1);
             }
         }
@@ -187,23 +178,14 @@ public final class Leadership {
         }
         switch (reply) {
             case Appended appended -> onAppended(member, appended);
-            case Rejected rejected -> onRejected(member, rejected);
-            case NeedsCopy _ -> startCopy(member);
+            case Rejected rejected -> member.onRejected(rejected);
+            case NeedsCopy _ -> replicator.startCopy(member);
         }
         host.wake();
     }
 
     private void onAppended(Progress member, Appended reply) {
-        if (reply.match() > member.match || reply.commit() > member.commit) {
-            member.waitingSinceNanos = host.nanoTime();
-        }
-        member.match = Math.max(member.match, reply.match());
-        member.next = Math.max(member.next, member.match + 1);
-        member.commit = Math.max(member.commit, reply.commit());
-        member.applied = reply.applied();
-        if (member.mode == Mode.PROBING && member.match == member.next - 1) {
-            member.mode = Mode.STREAMING;
-        }
+        member.onAppended(reply, host.nanoTime());
         // The member may have heard more from an earlier leader, and may need that much before it can take any entry.
         // The lease shows that it was not a later leader, whose log could differ from this one.
         if (reply.commit() > raft.commit() && lease.isValid()) {
@@ -212,28 +194,10 @@ public final class Leadership {
         advanceCommit();
     }
 
-    private void onRejected(Progress member, Rejected reply) {
-        boolean current = switch (member.mode) {
-            case PROBING -> reply.previousIndex() == member.next - 1;
-            case STREAMING -> reply.previousIndex() > member.match;
-            case COPYING -> false;
-        };
-        if (current) {
-            member.probeAfter(reply.hint());
-        }
-    }
-
-    private void startCopy(Progress member) {
-        if (member.mode != Mode.COPYING) {
-            member.mode = Mode.COPYING;
-            host.startCopy(member.node);
-        }
-    }
-
     /** Sends what is due, and starts this node's own disk write, which so overlaps the followers'. */
     void flush() {
         for (Progress member : others) {
-            replicate(member);
+            replicator.replicate(member);
         }
         long index = log.lastIndex();
         if (index > syncRequestedIndex) {
@@ -244,49 +208,6 @@ public final class Leadership {
         if (heir != null && heir.match == index && raft.commit() == index) {
             raft.yieldTo(successor);
         }
-    }
-
-    private void replicate(Progress member) {
-        if (member.mode != Mode.COPYING && member.next <= log.baseIndex() && isAlive(member)) {
-            startCopy(member);
-        }
-        while (mayStream(member)) {
-            List<Entry> entries = log.entries(member.next, log.lastIndex(), APPEND_BYTES_MAX, wake);
-            if (entries.isEmpty()) {
-                break;
-            }
-            send(member, entries);
-        }
-        boolean urgentCommit = member.sentCommit < raft.urgentIndex() && hasNewsOfCommit(member);
-        if (member.probeDue || urgentCommit) {
-            send(member, List.of());
-        }
-    }
-
-    private boolean mayStream(Progress member) {
-        return member.mode == Mode.STREAMING
-                && member.next <= log.lastIndex()
-                && member.next > log.baseIndex()
-                && member.hasWindow()
-                && isAlive(member)
-                && host.hasRoomFor(member.node);
-    }
-
-    private boolean hasNewsOfCommit(Progress member) {
-        return member.mode == Mode.STREAMING && member.sentCommit < Math.min(raft.commit(), member.next - 1);
-    }
-
-    private void send(Progress member, List<Entry> entries) {
-        if (member.probeDue || !member.owesAnswer()) {
-            member.waitingSinceNanos = host.nanoTime();
-        }
-        long previous = Math.max(member.next - 1, log.baseIndex());
-        host.send(member.node, new Append(term, previous, log.termAt(previous), raft.commit(), entries));
-        for (Entry entry : entries) {
-            member.onSent(entry);
-        }
-        member.sentCommit = Math.min(raft.commit(), member.next - 1);
-        member.probeDue = false;
     }
 
     private void onDurable(long index) {
@@ -339,28 +260,10 @@ public final class Leadership {
         }
         boolean busy = leaseless || successor != NO_NODE || raft.commit() < log.lastIndex();
         for (Progress member : others) {
-            if (isAlive(member) && !isSettled(member)) {
-                busy = true;
-                member.probeDue |= now - member.waitingSinceNanos > PROBE_AFTER_NANOS;
-                if (!member.probeDue && hasNewsOfCommit(member)) {
-                    send(member, List.of());
-                }
-            }
+            busy |= replicator.tick(member, now);
         }
         flush();
         return busy;
-    }
-
-    private boolean isSettled(Progress member) {
-        return member.mode == Mode.STREAMING
-                && member.commit == log.lastIndex()
-                && member.applied + CAUGHT_UP_ENTRIES >= raft.commit()
-                && member.epoch == promises.heldFrom(member.node)
-                && raft.members().isVoter(member.node);
-    }
-
-    private boolean isAlive(Progress member) {
-        return promises.heldFrom(member.node) != Promises.NO_EPOCH;
     }
 
     private void trackMembers() {

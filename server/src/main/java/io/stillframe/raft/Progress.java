@@ -1,5 +1,8 @@
 package io.stillframe.raft;
 
+import io.stillframe.raft.RaftMessage.Appended;
+import io.stillframe.raft.RaftMessage.Rejected;
+
 /** What a leader knows of one other member. */
 final class Progress {
     /** A member has at most twice this many unacknowledged bytes. */
@@ -48,6 +51,30 @@ final class Progress {
         probeDue = true;
         windowEndIndex = 0;
         windowBytes = 0;
+    }
+
+    void onAppended(Appended reply, long nowNanos) {
+        if (reply.match() > match || reply.commit() > commit) {
+            waitingSinceNanos = nowNanos;
+        }
+        match = Math.max(match, reply.match());
+        next = Math.max(next, match + 1);
+        commit = Math.max(commit, reply.commit());
+        applied = reply.applied();
+        if (mode == Mode.PROBING && match == next - 1) {
+            mode = Mode.STREAMING;
+        }
+    }
+
+    void onRejected(Rejected reply) {
+        boolean current = switch (mode) {
+            case PROBING -> reply.previousIndex() == next - 1;
+            case STREAMING -> reply.previousIndex() > match;
+            case COPYING -> false;
+        };
+        if (current) {
+            probeAfter(reply.hint());
+        }
     }
 
     boolean hasWindow() {

@@ -11,10 +11,7 @@ import io.stillframe.raft.Leadership;
 import io.stillframe.raft.Lease;
 import io.stillframe.raft.Membership;
 import io.stillframe.raft.Raft;
-import io.stillframe.raft.RaftHost;
 import io.stillframe.raft.RaftLog;
-import io.stillframe.raft.RaftMessage;
-import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.range.state.Applied;
 import io.stillframe.range.state.Command;
 import io.stillframe.range.state.LogPosition;
@@ -27,7 +24,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One range on this node: its Raft member, and what the range loop knows of its applied state. */
-final class Replica implements RaftHost {
+final class Replica {
     /** What a replica asks of the rest of the node. */
     interface Events {
         void onCommit(Replica replica);
@@ -100,7 +97,7 @@ final class Replica implements RaftHost {
         this.log = node.wal.log(id);
         this.dispatchedIndex = applied.index();
         alignLog();
-        this.raft = new Raft(log, this, node.liveness);
+        this.raft = new Raft(log, new ReplicaHost(node, events, this), node.liveness);
         this.view = currentView();
     }
 
@@ -131,6 +128,14 @@ final class Replica implements RaftHost {
 
     RangeDescriptor descriptor() {
         return shape.descriptor();
+    }
+
+    long appliedIndex() {
+        return applied.index();
+    }
+
+    boolean hasData() {
+        return applied.index() > 0;
     }
 
     boolean isGone() {
@@ -186,7 +191,10 @@ final class Replica implements RaftHost {
     /** Makes sure that an entry stamped at or after the timestamp is coming, if this node leads and may stamp one. */
     void seal(long timestamp) {
         Leadership leadership = proposer();
-        if (leadership != null && log.lastTimestamp() < timestamp && timestamp <= clock() && !shape.isFrozen()) {
+        if (leadership != null
+                && log.lastTimestamp() < timestamp
+                && timestamp <= node.clock.now()
+                && !shape.isFrozen()) {
             leadership.propose(Entry.Kind.EMPTY, new byte[0]);
         }
     }
@@ -245,6 +253,19 @@ final class Replica implements RaftHost {
         waiters.abandonAll();
     }
 
+    void wake() {
+        node.scheduler.wake(this);
+    }
+
+    /** Runs the task once the log is on disk as it now stands, unless the replica has gone by then. */
+    void whenDurable(Runnable task) {
+        node.scheduler.whenDurable(() -> {
+            if (!gone) {
+                task.run();
+            }
+        });
+    }
+
     void flush() {
         if (!gone) {
             raft.flush();
@@ -299,8 +320,7 @@ final class Replica implements RaftHost {
                 served == null ? shape.span() : served);
     }
 
-    @Override
-    public void onLeadershipChanged() {
+    void onLeadershipChanged() {
         if (gone) {
             return;
         }
@@ -316,91 +336,5 @@ final class Replica implements RaftHost {
             node.config.listener().onRangeChanged(id);
         }
         wake();
-    }
-
-    @Override
-    public int self() {
-        return node.self;
-    }
-
-    @Override
-    public long nanoTime() {
-        return node.loop.nanoTime();
-    }
-
-    @Override
-    public long random(long bound) {
-        return node.random.nextLong(bound);
-    }
-
-    @Override
-    public long clock() {
-        return node.clock.now();
-    }
-
-    @Override
-    public long appliedIndex() {
-        return applied.index();
-    }
-
-    @Override
-    public Membership appliedMembership() {
-        return shape.membership();
-    }
-
-    @Override
-    public boolean hasData() {
-        return applied.index() > 0;
-    }
-
-    @Override
-    public boolean wantsToLead() {
-        return !node.health.refusesLeases();
-    }
-
-    @Override
-    public boolean isLost(int member) {
-        return node.lostNodes.contains(member);
-    }
-
-    @Override
-    public boolean hasRoomFor(int member) {
-        return node.outbox.hasRoomFor(member);
-    }
-
-    @Override
-    public void send(int to, RaftMessage message) {
-        if (!gone) {
-            node.send(to, new PeerMessage.ForRaft(id, message));
-        }
-    }
-
-    @Override
-    public void sendWhenDurable(int to, RaftMessage message) {
-        node.scheduler.whenDurable(() -> send(to, message));
-    }
-
-    @Override
-    public void whenDurable(Runnable task) {
-        node.scheduler.whenDurable(() -> {
-            if (!gone) {
-                task.run();
-            }
-        });
-    }
-
-    @Override
-    public void wake() {
-        node.scheduler.wake(this);
-    }
-
-    @Override
-    public void startCopy(int member) {
-        events.startCopy(this, member);
-    }
-
-    @Override
-    public void onCommit() {
-        events.onCommit(this);
     }
 }

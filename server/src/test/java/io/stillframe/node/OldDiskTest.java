@@ -34,14 +34,8 @@ class OldDiskTest {
         if (!rebooted) {
             snapshot.keepMemoOf(second.disk);
         }
-        second.disk = snapshot;
 
-        second.start();
-        third.start();
-
-        assertThat(isServed("k")).isFalse();
-        first.start();
-        assertThat(cluster.get("k")).isEqualTo("new");
+        assertTheNewValueIsAwaitedWithSecondOn(snapshot);
     }
 
     @Test
@@ -58,13 +52,7 @@ class OldDiskTest {
         first.kill();
         second.kill();
 
-        second.disk = twin;
-        second.start();
-        third.start();
-
-        assertThat(isServed("k")).isFalse();
-        first.start();
-        assertThat(cluster.get("k")).isEqualTo("new");
+        assertTheNewValueIsAwaitedWithSecondOn(twin);
     }
 
     @Test
@@ -149,6 +137,16 @@ class OldDiskTest {
         voters.forEach(TestNode::start);
 
         assertThat(cluster.get(key)).isEqualTo(key);
+    }
+
+    private void assertTheNewValueIsAwaitedWithSecondOn(SimDisk oldDisk) {
+        second.disk = oldDisk;
+        second.start();
+        third.start();
+
+        assertThat(isServed("k")).isFalse();
+        first.start();
+        assertThat(cluster.get("k")).isEqualTo("new");
     }
 
     private void cutAllPowerAndStartTwo() {

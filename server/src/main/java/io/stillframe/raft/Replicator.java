@@ -1,0 +1,113 @@
+package io.stillframe.raft;
+
+import io.stillframe.raft.Progress.Mode;
+import io.stillframe.raft.RaftMessage.Append;
+import java.time.Duration;
+import java.util.List;
+
+/** What a leader sends to each member during one term: entries, news of commits, probes or a copy. */
+final class Replicator {
+    private static final int APPEND_BYTES_MAX = 512 << 10;
+    private static final long PROBE_AFTER_NANOS = Duration.ofMillis(150).toNanos();
+
+    /** A member within this many entries of the commit index counts as caught up. */
+    private static final int CAUGHT_UP_ENTRIES = 5000;
+
+    private final Raft raft;
+    private final RaftLog log;
+    private final RaftHost host;
+    private final Promises promises;
+    private final long term;
+    private final Runnable wake;
+
+    Replicator(Raft raft, RaftLog log, RaftHost host, Promises promises) {
+        this.raft = raft;
+        this.log = log;
+        this.host = host;
+        this.promises = promises;
+        this.term = log.term();
+        this.wake = host::wake;
+    }
+
+    boolean isStreamingTo(Progress member) {
+        return member.mode == Mode.STREAMING && isAlive(member);
+    }
+
+    boolean isClose(Progress member) {
+        return member.applied + CAUGHT_UP_ENTRIES >= raft.commit();
+    }
+
+    /** Returns whether the member still needs watching. */
+    boolean tick(Progress member, long nowNanos) {
+        if (!isAlive(member) || isSettled(member)) {
+            return false;
+        }
+        member.probeDue |= nowNanos - member.waitingSinceNanos > PROBE_AFTER_NANOS;
+        if (!member.probeDue && hasNewsOfCommit(member)) {
+            send(member, List.of());
+        }
+        return true;
+    }
+
+    void startCopy(Progress member) {
+        if (member.mode != Mode.COPYING) {
+            member.mode = Mode.COPYING;
+            host.startCopy(member.node);
+        }
+    }
+
+    void replicate(Progress member) {
+        if (member.mode != Mode.COPYING && member.next <= log.baseIndex() && isAlive(member)) {
+            startCopy(member);
+        }
+        while (mayStream(member)) {
+            List<Entry> entries = log.entries(member.next, log.lastIndex(), APPEND_BYTES_MAX, wake);
+            if (entries.isEmpty()) {
+                break;
+            }
+            send(member, entries);
+        }
+        boolean urgentCommit = member.sentCommit < raft.urgentIndex() && hasNewsOfCommit(member);
+        if (member.probeDue || urgentCommit) {
+            send(member, List.of());
+        }
+    }
+
+    private boolean mayStream(Progress member) {
+        return member.mode == Mode.STREAMING
+                && member.next <= log.lastIndex()
+                && member.next > log.baseIndex()
+                && member.hasWindow()
+                && isAlive(member)
+                && host.hasRoomFor(member.node);
+    }
+
+    private boolean hasNewsOfCommit(Progress member) {
+        return member.mode == Mode.STREAMING && member.sentCommit < Math.min(raft.commit(), member.next - 1);
+    }
+
+    private void send(Progress member, List<Entry> entries) {
+        if (member.probeDue || !member.owesAnswer()) {
+            member.waitingSinceNanos = host.nanoTime();
+        }
+        long previous = Math.max(member.next - 1, log.baseIndex());
+        host.send(member.node, new Append(term, previous, log.termAt(previous), raft.commit(), entries));
+        for (Entry entry : entries) {
+            member.onSent(entry);
+        }
+        member.sentCommit = Math.min(raft.commit(), member.next - 1);
+        member.probeDue = false;
+    }
+
+    private boolean isSettled(Progress member) {
+        return member.mode == Mode.STREAMING
+                && member.commit == log.lastIndex()
+                && isClose(member)
+                && member.epoch == promises.heldFrom(member.node)
+                && raft.members().isVoter(member.node);
+    }
+
+    private boolean isAlive(Progress member) {
+        return promises.heldFrom(member.node) != Promises.NO_EPOCH;
+    }
+}

@@ -1,0 +1,96 @@
+package io.stillframe.range;
+
+import io.stillframe.raft.Membership;
+import io.stillframe.raft.RaftHost;
+import io.stillframe.raft.RaftMessage;
+import io.stillframe.range.peer.PeerMessage;
+
+/** Gives a replica's Raft member the node's clocks, network and disk. */
+record ReplicaHost(NodeContext node, Replica.Events events, Replica replica) implements RaftHost {
+    @Override
+    public void onLeadershipChanged() {
+        replica.onLeadershipChanged();
+    }
+
+    @Override
+    public int self() {
+        return node.self;
+    }
+
+    @Override
+    public long nanoTime() {
+        return node.loop.nanoTime();
+    }
+
+    @Override
+    public long random(long bound) {
+        return node.random.nextLong(bound);
+    }
+
+    @Override
+    public long clock() {
+        return node.clock.now();
+    }
+
+    @Override
+    public long appliedIndex() {
+        return replica.appliedIndex();
+    }
+
+    @Override
+    public Membership appliedMembership() {
+        return replica.shape().membership();
+    }
+
+    @Override
+    public boolean hasData() {
+        return replica.hasData();
+    }
+
+    @Override
+    public boolean wantsToLead() {
+        return !node.health.refusesLeases();
+    }
+
+    @Override
+    public boolean isLost(int member) {
+        return node.lostNodes.contains(member);
+    }
+
+    @Override
+    public boolean hasRoomFor(int member) {
+        return node.outbox.hasRoomFor(member);
+    }
+
+    @Override
+    public void send(int to, RaftMessage message) {
+        if (!replica.isGone()) {
+            node.send(to, new PeerMessage.ForRaft(replica.id, message));
+        }
+    }
+
+    @Override
+    public void sendWhenDurable(int to, RaftMessage message) {
+        node.scheduler.whenDurable(() -> send(to, message));
+    }
+
+    @Override
+    public void whenDurable(Runnable task) {
+        replica.whenDurable(task);
+    }
+
+    @Override
+    public void wake() {
+        replica.wake();
+    }
+
+    @Override
+    public void startCopy(int member) {
+        events.startCopy(replica, member);
+    }
+
+    @Override
+    public void onCommit() {
+        events.onCommit(replica);
+    }
+}
