@@ -22,9 +22,6 @@ final class Scheduler {
      */
     private static final long FLUSH_GAP_NANOS = 500_000;
 
-    /** In a larger cluster a flush scatters into a thin frame for each of many peers, so it earns a longer gap. */
-    private static final int FLUSH_GAPS_MAX = 4;
-
     /** How long the log has been writing without finishing anything. */
     final Stopwatch syncing;
 
@@ -37,7 +34,7 @@ final class Scheduler {
     private List<Replica> toTick = new ArrayList<>();
     private List<Runnable> afterSync = new ArrayList<>();
     private Runnable eachRound = () -> {};
-    private long nextFlushNanos;
+    private long flushedNanos;
     private boolean flushQueued;
     private boolean roundQueued;
     private boolean tickQueued;
@@ -50,7 +47,7 @@ final class Scheduler {
         this.outbox = outbox;
         this.onLogDurable = onLogDurable;
         this.syncing = new Stopwatch(loop);
-        this.nextFlushNanos = loop.nanoTime();
+        this.flushedNanos = loop.nanoTime();
     }
 
     void onEachRound(Runnable task) {
@@ -102,7 +99,7 @@ final class Scheduler {
             return;
         }
         flushQueued = true;
-        long waitNanos = nextFlushNanos - loop.nanoTime();
+        long waitNanos = FLUSH_GAP_NANOS - (loop.nanoTime() - flushedNanos);
         if (waitNanos > 0) {
             loop.schedule(Duration.ofNanos(waitNanos), this::flushReplicas);
         } else {
@@ -125,10 +122,8 @@ final class Scheduler {
         }
         flushQueued = false;
         // Only new entries ask for a sync. A flush that had none to send does not make the next one wait.
-        int rangesWritten = afterSync.size() - syncsWanted;
-        if (rangesWritten > 0) {
-            int gaps = Math.clamp(Math.min(rangesWritten, outbox.peersWaiting() - 1), 1, FLUSH_GAPS_MAX);
-            nextFlushNanos = loop.nanoTime() + gaps * FLUSH_GAP_NANOS;
+        if (afterSync.size() > syncsWanted) {
+            flushedNanos = loop.nanoTime();
         }
     }
 

@@ -46,11 +46,6 @@ public final class Outbox {
         }
     }
 
-    /** How many peers the next {@link #flush()} sends to. */
-    public int peersWaiting() {
-        return waiting.size();
-    }
-
     public void flush() {
         waiting.forEach(this::flush);
         waiting.clear();
