@@ -134,8 +134,8 @@ final class Applier {
 
     /** Only its own range waits while the write is worked out. */
     private void applyLargeWrite(Replica replica, Entry entry) {
-        if (replica.appliedIndex() != replica.dispatchedIndex) {
-            node.loop.schedule(Duration.ofMillis(1), () -> enqueue(replica));
+        if (replica.isApplying()) {
+            node.scheduler.retrySoon(() -> enqueue(replica));
             return;
         }
         replica.held = true;
@@ -151,8 +151,8 @@ final class Applier {
 
     /** Whether the entry can be applied now. Only an idle replica's shape tells whether it needs its file. */
     private boolean claimParcel(Replica replica, Command.Ingest ingest) {
-        if (replica.appliedIndex() != replica.dispatchedIndex) {
-            node.loop.schedule(Duration.ofMillis(1), () -> enqueue(replica));
+        if (replica.isApplying()) {
+            node.scheduler.retrySoon(() -> enqueue(replica));
             return false;
         }
         if (ingest.fits(replica.shape()) && !parcels.take(ingest.parcel())) {
@@ -166,14 +166,14 @@ final class Applier {
     /** The right half's state, once it is frozen and idle. After a restart it may first have entries to replay. */
     private @Nullable RangeState claimRight(Replica left, Command.Merge merge) {
         Replica right = node.replicas.get(merge.rightId());
-        boolean leftIsIdle = left.appliedIndex() == left.dispatchedIndex;
+        boolean leftIsIdle = !left.isApplying();
         if (leftIsIdle && (right == null || !right.hasData() || right.raft.commit() < merge.freezeIndex())) {
             listener.onMergeImpossible(left);
         } else if (leftIsIdle && right != null && right.isQuiet()) {
             right.held = true;
             return right.state();
         } else {
-            node.loop.schedule(Duration.ofMillis(1), () -> enqueue(left));
+            node.scheduler.retrySoon(() -> enqueue(left));
         }
         return null;
     }

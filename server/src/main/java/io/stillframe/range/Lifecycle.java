@@ -14,7 +14,6 @@ import io.stillframe.range.state.MergeRole;
 import io.stillframe.range.state.RangeShape;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.RangeStore;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -168,10 +167,10 @@ final class Lifecycle implements Replica.Events, Applier.Listener {
         if (replica.isGone() || !replica.hasData() || replica.raft.leadership() != null) {
             return;
         }
-        if (!replica.held && replica.dispatchedIndex == replica.appliedIndex()) {
+        if (!replica.held && !replica.isApplying()) {
             askForCopy(replica);
         } else {
-            node.loop.schedule(Duration.ofMillis(1), () -> discard(replica));
+            node.scheduler.retrySoon(() -> discard(replica));
         }
     }
 

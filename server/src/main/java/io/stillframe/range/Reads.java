@@ -85,15 +85,21 @@ final class Reads {
             return null;
         }
         ReplicaView view = replica.view();
-        if (!view.serves(key) || view.shape().fences().hide(key, Request.LATEST)) {
-            return null;
+        Version cached = view.serves(key) ? cachedLatest(replica, view, key) : null;
+        if (cached != null) {
+            replica.load.add(key);
         }
-        Version cached = node.store.cachedLatest(key);
-        if (cached == null || replica.view().shape() != view.shape()) {
-            return null;
-        }
-        replica.load.add(key);
         return cached;
+    }
+
+    /** Null unless memory has the answer, and the replica may still give it. */
+    private @Nullable Version cachedLatest(Replica replica, ReplicaView view, Key key) {
+        Version cached = isHidden(view, key) ? null : node.store.cachedLatest(key);
+        return replica.view().shape() == view.shape() ? cached : null;
+    }
+
+    private static boolean isHidden(ReplicaView view, Key key) {
+        return view.shape().fences().hide(key, Request.LATEST);
     }
 
     private void get(Replica replica, ReplicaView view, Span span, Request.Get get, Consumer<Response> reply) {
@@ -120,12 +126,12 @@ final class Reads {
     }
 
     private void getLatest(Replica replica, ReplicaView view, Key key, Consumer<Response> reply) {
-        if (view.shape().fences().hide(key, Request.LATEST)) {
+        Version cached = cachedLatest(replica, view, key);
+        if (cached != null) {
+            reply.accept(new Response.Values(List.of(cached)));
+        } else if (isHidden(view, key)) {
             reply.accept(Fences.REFUSAL);
-            return;
-        }
-        Version cached = node.store.cachedLatest(key);
-        if (cached == null) {
+        } else {
             read(
                     readers,
                     replica,
@@ -133,8 +139,6 @@ final class Reads {
                     key.length(),
                     () -> new Response.Values(List.of(node.store.latest(key))),
                     reply);
-        } else {
-            reply.accept(ifStillOwned(replica, view, new Response.Values(List.of(cached))));
         }
     }
 

@@ -142,6 +142,11 @@ final class Replica {
         return gone;
     }
 
+    /** Whether the writer has entries of this replica's in hand. */
+    boolean isApplying() {
+        return applied.index() != dispatchedIndex;
+    }
+
     /** Whether the writer has nothing of this replica's to do, so that its state is complete and may be replaced. */
     boolean isQuiet() {
         return !held && (!hasData() || applied.index() >= raft.commit());

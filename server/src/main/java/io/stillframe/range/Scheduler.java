@@ -15,6 +15,7 @@ import java.util.function.LongConsumer;
  */
 final class Scheduler {
     private static final Duration TICK = Duration.ofMillis(10);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(1);
 
     /**
      * Leaders send no more often than this. Each frame costs every replica a wake-up, an fsync and a reply, so pacing
@@ -85,6 +86,11 @@ final class Scheduler {
     void whenDurable(Runnable task) {
         afterSync.add(task);
         requestRound();
+    }
+
+    /** For the rare steps that must wait until the store's writer has done with a replica. */
+    void retrySoon(Runnable step) {
+        loop.schedule(RETRY_PAUSE, step);
     }
 
     void requestRound() {
