@@ -20,6 +20,7 @@ final class Fold {
 
     private final Catalog catalog;
     private final List<Long> inputIds;
+    private final long inputBytes;
 
     /** An edit, and how many versions it does away with, in the runs and in the base. */
     record Step(Catalog.Edit edit, long dropped) {}
@@ -27,6 +28,12 @@ final class Fold {
     Fold(Catalog catalog, List<Run> inputs) {
         this.catalog = catalog;
         this.inputIds = inputs.stream().map(Run::id).toList();
+        this.inputBytes = Run.bytesOf(inputs);
+    }
+
+    /** What it began with. */
+    long inputBytes() {
+        return inputBytes;
     }
 
     boolean uses(Run run) {

@@ -108,7 +108,6 @@ final class Maintenance {
         return front.layers().frozen().size() > FROZEN_TABLES_MAX;
     }
 
-    /** Rests for as long as a step took, unless it is behind, so that upkeep takes at most half of a core. */
     private void step() {
         front.freezeIf(open -> open.rows() > 0 && open.origin().openedAt() <= threshold.get());
         long startedAt = background.nanoTime();
@@ -120,7 +119,7 @@ final class Maintenance {
                 return IDLE_PAUSE;
             }
             long workNanos = Math.min(background.nanoTime() - startedAt, IDLE_PAUSE.toNanos());
-            return upkeep.isBehind() ? Duration.ZERO : Duration.ofNanos(workNanos);
+            return Duration.ofNanos((long) (workNanos * upkeep.restFactor()));
         });
         background.maintainAfter(pause, this::step);
     }

@@ -23,7 +23,12 @@ final class MergePolicy {
     private MergePolicy() {}
 
     /** Returns no runs if none should be merged. Only neighbours that are all free can be. */
-    static List<Run> choose(List<Run> runs, Predicate<Run> isFree, int runsWanted, ScanDemand scans, long widthNanos) {
+    static List<Run> choose(
+            List<Run> runs,
+            Predicate<Run> isFree,
+            int runsWanted,
+            ScanDemand scans,
+            Predicate<List<Run>> hasOnePeriod) {
         long free = runs.stream().filter(isFree).count();
         List<Run> best = List.of();
         for (int first = 0; free > scans.runsWanted(runsWanted) && first < runs.size(); first++) {
@@ -31,7 +36,8 @@ final class MergePolicy {
             for (int end = first + 1; end <= limit && isFree.test(runs.get(end - 1)); end++) {
                 List<Run> inputs = runs.subList(first, end);
                 if (isPossible(inputs)
-                        && (free > (long) FAR_TOO_MANY_FACTOR * runsWanted || isHarmless(inputs, widthNanos))
+                        && (free > (long) FAR_TOO_MANY_FACTOR * runsWanted
+                                || (skew(inputs) <= SKEW_MAX && hasOnePeriod.test(inputs)))
                         && (best.isEmpty() || cost(inputs) < cost(best))) {
                     best = inputs;
                 }
@@ -43,12 +49,6 @@ final class MergePolicy {
     private static boolean isPossible(List<Run> inputs) {
         return inputs.size() >= INPUTS_MIN
                 && inputs.stream().mapToInt(run -> run.slices().size()).sum() <= SLICES_MAX;
-    }
-
-    private static boolean isHarmless(List<Run> inputs, long widthNanos) {
-        return skew(inputs) <= SKEW_MAX
-                && inputs.getLast().newest() - inputs.getFirst().origin().openedAt() <= widthNanos
-                && inputs.stream().skip(1).noneMatch(run -> run.origin().followsBackup());
     }
 
     /** Mostly the skew, with a leaning towards small merges. */

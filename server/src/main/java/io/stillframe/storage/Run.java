@@ -29,6 +29,10 @@ record Run(long id, Origin origin, List<Slice> slices, long bytes, long newest) 
         return new Run(id, origin, List.copyOf(slices), bytes, newest);
     }
 
+    static long bytesOf(List<Run> runs) {
+        return runs.stream().mapToLong(Run::bytes).sum();
+    }
+
     /** This run and a slice that overlaps none of its own. */
     Run with(Slice slice) {
         List<Slice> all = new ArrayList<>(slices);

@@ -99,6 +99,12 @@ final class SegmentIndex {
         return (long) field(blockOf(stretch.end()) + 1, ROWS_OFFSET) - field(blockOf(stretch.start()) + 1, ROWS_OFFSET);
     }
 
+    /** The block that lies this share of the way through those of the stretch. */
+    int blockWithin(Stretch stretch, double share) {
+        int first = Math.max(0, blockOf(stretch.start()));
+        return first + (int) (share * (blockOf(stretch.end(), first) + 1 - first));
+    }
+
     byte[] bytes() {
         return bytes;
     }

@@ -18,9 +18,15 @@ final class Upkeep {
     /** A step of a fold is much the smaller, and what a fold takes needs no merging. */
     private static final int FOLD_STEPS_PER_MERGE_STEP = 16;
 
+    /** While they keep up, merges take at most half of a core, and a fold an eighth. */
+    private static final double MERGE_REST_FACTOR = 1;
+
+    private static final double FOLD_REST_FACTOR = 7;
+
     private final Catalog catalog;
     private final StoreSizes sizes;
     private final FreezePolicy policy;
+    private final FoldPolicy foldPolicy;
     private final ScanDemand scans;
     private final GcThreshold threshold;
     private final Consumer<Stored> publish;
@@ -42,6 +48,7 @@ final class Upkeep {
         this.catalog = catalog;
         this.sizes = sizes;
         this.policy = policy;
+        this.foldPolicy = new FoldPolicy(sizes);
         this.scans = scans;
         this.threshold = threshold;
         this.publish = publish;
@@ -60,14 +67,19 @@ final class Upkeep {
         return folded || merged || commit(Merge.repack(catalog));
     }
 
-    /** Whether work is arriving faster than it is done. */
-    boolean isBehind() {
-        return catalog.stored().runs().size() > 2 * sizes.runsWanted() || isFoldBehind();
+    /** How many times as long as the last step took to rest after it. It falls to none as work piles up. */
+    double restFactor() {
+        int runs = catalog.stored().runs().size();
+        if (fold == null) {
+            return runs > 2 * sizes.runsWanted() ? 0 : MERGE_REST_FACTOR;
+        }
+        // Merges get their turns between a fold's steps, so many runs hurry both.
+        return runs > 4 * sizes.runsWanted() ? 0 : FOLD_REST_FACTOR * (1 - backlogShare(fold));
     }
 
     boolean mergeStep() {
         List<Run> inputs = MergePolicy.choose(
-                catalog.stored().runs(), this::isFree, sizes.runsWanted(), scans, policy.widthNanos());
+                catalog.stored().runs(), this::isFree, sizes.runsWanted(), scans, this::hasOnePeriod);
         if (!inputs.isEmpty()) {
             merges.push(new Merge(catalog, sizes, inputs));
         }
@@ -83,12 +95,13 @@ final class Upkeep {
     private boolean foldStep() {
         if (fold == null) {
             List<Run> inputs = foldable().takeWhile(this::isFree).toList();
-            if (inputs.isEmpty()) {
+            if (inputs.isEmpty() || !foldPolicy.isWorthFolding(inputs, catalog.stored(), threshold.get())) {
                 return false;
             }
             fold = new Fold(catalog, inputs);
         }
-        Fold.Step step = fold.step(policy.storeBytes() > COLD_STORE_BYTES && isFoldBehind() ? SAMPLING_STRIDE : 1);
+        boolean sampling = policy.storeBytes() > COLD_STORE_BYTES && backlogShare(fold) > 0;
+        Fold.Step step = fold.step(sampling ? SAMPLING_STRIDE : 1);
         if (step == null) {
             fold = null;
         } else {
@@ -98,9 +111,19 @@ final class Upkeep {
         return true;
     }
 
-    /** Whether more runs have become foldable since the present fold began. */
-    private boolean isFoldBehind() {
-        return foldable().anyMatch(this::isFree);
+    /** What has expired since the fold began, as a share of what it took on. At 1 it is not keeping up. */
+    private double backlogShare(Fold present) {
+        long waitingBytes =
+                Run.bytesOf(foldable().filter(run -> !present.uses(run)).toList());
+        return Math.min(1, waitingBytes / (present.inputBytes() + 1.0));
+    }
+
+    /** Whether neighbours can be joined without blurring an edge at which GC or an incremental has yet to work. */
+    private boolean hasOnePeriod(List<Run> runs) {
+        long newest = runs.getLast().newest();
+        return newest <= threshold.get()
+                || (newest - runs.getFirst().origin().openedAt() <= policy.widthNanos()
+                        && runs.stream().skip(1).noneMatch(run -> run.origin().followsBackup()));
     }
 
     private Stream<Run> foldable() {

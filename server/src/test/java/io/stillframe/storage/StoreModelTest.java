@@ -70,6 +70,9 @@ class StoreModelTest {
                 }
             }
             subject.collectThrough(now);
+            checkPresent();
+            now += Duration.ofDays(1).toNanos();
+            subject.collectThrough(now);
             assertThat(subject.runs()).isZero();
             checkPresent();
         }
