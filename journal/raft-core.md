@@ -31,7 +31,9 @@ the leader's node is alive but no longer leads this range, and the followers sle
 A follower asks after the leader's node restarts, after it refuses a vote, and after a client comes to it by mistake.
 
 A leader without a lease steps down after 1 s. Without that, a leader that can send but not hear would keep its
-followers' promises alive and commit nothing.
+followers' promises alive and commit nothing. That second came on top of the one in which the lease ran out, and the fault
+test measured 1,983 ms for a one-way cut. So a leader waits only 400 ms if a majority's nodes do not answer heartbeats
+either. It keeps the full second while they do, because a new leader on a busy machine also starts without a lease.
 
 ## A handover ends the lease for good
 

@@ -130,7 +130,7 @@ final class Elections {
     private void onElectionTimeout() {
         // A node that would rather not lead still stands in the end, since its log may be the only complete one.
         boolean willing = host.wantsToLead() || lostElections >= BACKOFF_DOUBLINGS_MAX;
-        if (!mayStand() || !reachesMajority()) {
+        if (!mayStand() || !raft.reachesMajority()) {
             raft.follow(NO_NODE);
             expectLeader();
         } else if (willing) {
@@ -144,13 +144,6 @@ final class Elections {
 
     private boolean mayStand() {
         return raft.members().isVoter(host.self()) && host.hasData() && promises.mayVote();
-    }
-
-    private boolean reachesMajority() {
-        long reached = raft.members().voters().stream()
-                .filter(node -> node == host.self() || promises.heldFrom(node) != Promises.NO_EPOCH)
-                .count();
-        return reached >= raft.members().majority();
     }
 
     private void stand(Ballot ballot) {

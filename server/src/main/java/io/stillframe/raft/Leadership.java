@@ -20,6 +20,9 @@ public final class Leadership {
     /** A leader that cannot hear its followers must go, or their promises would bind them to it for ever. */
     private static final long NO_LEASE_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** It goes sooner if their nodes do not answer heartbeats either, which have by then been missed for a second. */
+    private static final long NO_PROMISES_NANOS = Duration.ofMillis(400).toNanos();
+
     private final Raft raft;
     private final RaftLog log;
     private final RaftHost host;
@@ -250,7 +253,7 @@ public final class Leadership {
         } else if (!leaseless) {
             leaseless = true;
             leaselessSinceNanos = now;
-        } else if (now - leaselessSinceNanos > NO_LEASE_NANOS) {
+        } else if (now - leaselessSinceNanos > (raft.reachesMajority() ? NO_LEASE_NANOS : NO_PROMISES_NANOS)) {
             raft.resign();
             return true;
         }

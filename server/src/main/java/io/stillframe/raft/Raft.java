@@ -313,6 +313,13 @@ public final class Raft {
         }
     }
 
+    boolean reachesMajority() {
+        long reached = members.voters().stream()
+                .filter(node -> node == host.self() || promises.heldFrom(node) != Promises.NO_EPOCH)
+                .count();
+        return reached >= members.majority();
+    }
+
     long urgentIndex() {
         return urgentIndex;
     }

@@ -29,6 +29,16 @@ class LeaseTest {
     }
 
     @Test
+    void aLeaderThatSendsButCannotHearIsReplacedWellWithinTwoSimulatedSeconds() {
+        cluster.put("k", "old");
+        cluster.lose((to, _) -> to == 1);
+
+        cluster.run(1700);
+
+        assertThat(List.of(cluster.node(2), cluster.node(3))).anyMatch(node -> cluster.holdsLease(node, "k"));
+    }
+
+    @Test
     void aLeaseIsNotRevivedWhenAPausedLeaderWakes() {
         cluster.put("k", "old");
         cluster.node(1).process.pause(Duration.ofSeconds(3).toNanos());
