@@ -32,9 +32,14 @@ final class LeaderSearch {
     private final Key key;
     private final List<Operation<?>> waiting = new ArrayList<>();
     private final Set<Integer> unanswered = new HashSet<>();
+
+    /** The members that have answered that they hold no replica for the key. */
+    private final Set<Integer> strangers = new HashSet<>();
+
     private final int firstLeader;
     private int rounds;
     private long askedNanos;
+    private boolean lookingUp;
 
     private LeaderSearch(Dispatcher dispatcher, CachedRange range, Key key) {
         this.dispatcher = dispatcher;
@@ -69,10 +74,29 @@ final class LeaderSearch {
             range.descriptor.members().forEach(this::probe);
         }
         if (rounds % ROUNDS_PER_REFRESH == 0) {
-            dispatcher.locator.refresh(key);
+            askDirectory();
         }
         Duration pause = rounds < FAILOVER_ROUNDS ? Operation.backoff(rounds, PAUSE_MILLIS_MAX) : OUTAGE_PAUSE;
         dispatcher.loop.schedule(pause, this::round);
+    }
+
+    private void askDirectory() {
+        if (!hasMoved()) {
+            dispatcher.locator.refresh(key);
+        } else if (!lookingUp) {
+            lookingUp = true;
+            dispatcher.locator.findMoved(key, () -> range.search == this).thenRun(() -> {
+                lookingUp = false;
+                if (isObsolete()) {
+                    end();
+                }
+            });
+        }
+    }
+
+    /** A range cannot serve without a majority of its members, so this is no failover: its route is out of date. */
+    private boolean hasMoved() {
+        return 2 * strangers.size() > range.descriptor.members().size();
     }
 
     private void probe(int node) {
@@ -89,8 +113,12 @@ final class LeaderSearch {
         if (range.search != this) {
             return;
         }
-        if (response instanceof Response.Redirect(var route) && route != null) {
-            dispatcher.routes.learn(route);
+        if (response instanceof Response.Redirect(var route)) {
+            if (route != null) {
+                dispatcher.routes.learn(route);
+            } else if (strangers.add(node) && hasMoved() && !isObsolete()) {
+                askDirectory();
+            }
         }
         if (isObsolete()) {
             end();

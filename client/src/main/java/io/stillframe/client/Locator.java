@@ -5,10 +5,13 @@ import io.stillframe.protocol.Locate;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,13 @@ final class Locator {
     private List<Operation<?>> waiting = new ArrayList<>();
     private boolean busy;
 
+    /** One for each search that waits, in the order of asking. */
+    private final Queue<Lookup> queuedLookups = new ArrayDeque<>();
+
+    private int lookups;
+
+    private record Lookup(Key key, BooleanSupplier stillWanted, CompletableFuture<Void> tried) {}
+
     Locator(Loop loop, Nodes nodes, RouteCache routes) {
         this.loop = loop;
         this.nodes = nodes;
@@ -48,6 +58,36 @@ final class Locator {
         if (!busy) {
             ask(List.of(key));
         }
+    }
+
+    /**
+     * Asks about a key whose range has left the nodes of its route. Only the directory can end that wait, so unlike a
+     * refresh it waits its turn if need be. Completes after one try, whatever came of it.
+     */
+    CompletableFuture<Void> findMoved(Key key, BooleanSupplier stillWanted) {
+        Lookup lookup = new Lookup(key, stillWanted, new CompletableFuture<>());
+        queuedLookups.add(lookup);
+        startLookups();
+        return lookup.tried();
+    }
+
+    private void startLookups() {
+        while (lookups < CALLS_PER_ROUND_MAX && !queuedLookups.isEmpty()) {
+            Lookup lookup = queuedLookups.remove();
+            if (lookup.stillWanted().getAsBoolean()) {
+                start(lookup);
+            }
+        }
+    }
+
+    private void start(Lookup lookup) {
+        lookups++;
+        nodes.ask(new Locate(lookup.key(), 1)).whenComplete((reply, failure) -> {
+            lookups--;
+            take(reply, failure);
+            lookup.tried().complete(null);
+            startLookups();
+        });
     }
 
     /** Fetches every route from this key on. It stops at a lasting failure, and leaves the rest until needed. */
