@@ -28,12 +28,7 @@ final class RangeCommands extends Helpful {
 
         @Override
         final void run() {
-            RangeList page = cluster().call(request());
-            List<Admin.RangeInfo> ranges = new ArrayList<>(page.ranges());
-            while (page.next() != null) {
-                page = cluster().call(new Admin.ListRanges(page.next()));
-                ranges.addAll(page.ranges());
-            }
+            List<Admin.RangeInfo> ranges = allPages(cluster(), request());
             answer(Map.of("ranges", ranges), () -> table(ranges));
         }
     }
@@ -80,6 +75,16 @@ final class RangeCommands extends Helpful {
         Call<RangeList> request() {
             return new Admin.MoveLease(key, node);
         }
+    }
+
+    static List<Admin.RangeInfo> allPages(Remote cluster, Call<RangeList> first) {
+        RangeList page = cluster.call(first);
+        List<Admin.RangeInfo> ranges = new ArrayList<>(page.ranges());
+        while (page.next() != null) {
+            page = cluster.call(new Admin.ListRanges(page.next()));
+            ranges.addAll(page.ranges());
+        }
+        return ranges;
     }
 
     private static String table(List<Admin.RangeInfo> ranges) {

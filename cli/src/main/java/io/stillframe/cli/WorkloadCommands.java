@@ -40,6 +40,7 @@ import picocli.CommandLine.Parameters;
             WorkloadCommands.Split.class,
             WorkloadCommands.Load.class,
             WorkloadCommands.Run.class,
+            ReshapeCommand.class,
             WorkloadCommands.Merge.class,
             WorkloadCommands.Check.class
         })

@@ -55,7 +55,7 @@ final class WorkloadText {
         return table.toString();
     }
 
-    private static String millis(double millis) {
+    static String millis(double millis) {
         return String.format(Locale.ROOT, "%.2f ms", millis);
     }
 }

@@ -27,6 +27,9 @@ class WorkloadCommandsTest {
             cli.json("workload", "load", "--keys", 100, "--ranges", 4, "--part", "2/2", "--redis", cluster.resp(0));
             Launcher.Running viaClient = startRun(cli, "--record", "client.rec");
             Launcher.Running viaRedis = startRun(cli, "--record", "redis.rec", "--redis", cluster.resp(0));
+            JsonNode reshaped = cli.json("workload", "reshape");
+            assertThat(reshaped.get("failures")).isEmpty();
+            assertThat(reshaped.at("/merges/count").asInt()).isGreaterThanOrEqualTo(4);
             Files.writeString(dir.resolve("client.json"), viaClient.await().out());
             Files.writeString(dir.resolve("redis.json"), viaRedis.await().out());
 
