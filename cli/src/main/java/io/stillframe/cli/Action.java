@@ -46,7 +46,10 @@ abstract class Action extends Helpful implements Callable<Integer> {
             WarmUp.await();
             run();
             return System.out.checkError() ? fail("could not write the answer to standard output.") : ExitCode.OK;
-        } catch (Failure | StillframeException | ArchiveException e) {
+        } catch (Failure e) {
+            fail(String.valueOf(e.getMessage()));
+            return e.exitStatus;
+        } catch (StillframeException | ArchiveException e) {
             return fail(String.valueOf(e.getMessage()));
         } catch (UncheckedIOException e) {
             return fail(describe(Objects.requireNonNull(e.getCause())));

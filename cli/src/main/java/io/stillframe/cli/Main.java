@@ -83,11 +83,15 @@ public final class Main {
         return CommandLine.ExitCode.USAGE;
     }
 
-    /** Reads the version from the jar's manifest. */
+    /** From the jar's manifest. */
+    static String version() {
+        return Main.class.getPackage().getImplementationVersion();
+    }
+
     static final class ProductVersion implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {"stillframe " + Main.class.getPackage().getImplementationVersion()};
+            return new String[] {"stillframe " + version()};
         }
     }
 }

@@ -14,6 +14,9 @@ import picocli.CommandLine.Option;
         description = "Run one node in the foreground. SIGTERM stops it gracefully.",
         footer = {"", "STILLFRAME_HEAP sets the Java heap, such as 8g."})
 final class NodeStartCommand extends Action {
+    /** Tells a supervisor not to start the node again. */
+    private static final int REMOVED_EXIT_STATUS = 3;
+
     @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The node's data directory.")
     Path dir;
 
@@ -79,7 +82,12 @@ final class NodeStartCommand extends Action {
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop-node"));
         answer(
                 new Listening(ProcessHandle.current().pid(), listen, absoluteDir.toString()),
-                () -> "Listening on " + listen + ", with data in " + absoluteDir + ".");
-        node.awaitStop();
+                () -> "Stillframe " + Main.version() + " is listening on " + listen + ", with data in " + absoluteDir
+                        + ".");
+        if (node.awaitStop() == NodeProcess.Stop.REMOVED) {
+            throw new Failure(
+                    "this node has been removed from the cluster; to add this machine again, use an empty --dir",
+                    REMOVED_EXIT_STATUS);
+        }
     }
 }

@@ -159,7 +159,11 @@ final class DirectoryDestination implements Destination {
         String what = "cannot " + verb + " " + root.resolve(name) + ": ";
         return switch (cause) {
             case AccessDeniedException _ ->
-                new ArchiveException(what + "permission denied. Give this user access to " + root, false, cause);
+                new ArchiveException(
+                        what + "permission denied. Give the user " + System.getProperty("user.name") + " access to "
+                                + root,
+                        false,
+                        cause);
             case FileAlreadyExistsException _, NotDirectoryException _ ->
                 new ArchiveException(what + cause.getMessage() + " is not a directory", false, cause);
             default -> new ArchiveException(what + cause, !Files.isRegularFile(root), cause);

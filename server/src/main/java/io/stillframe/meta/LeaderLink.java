@@ -127,7 +127,8 @@ final class LeaderLink {
             if (Math.min(nowNanos - entry.sinceNanos, nowNanos - doubtSinceNanos) > LEADERLESS_NANOS_MAX) {
                 entry.answer.completeExceptionally(new StillframeException(
                         ErrorCode.UNAVAILABLE,
-                        "the metadata group has no leader; ranges that have a majority still serve. Start a majority of its nodes: "
+                        "the metadata group has no leader; ranges that have a majority still serve. Start a majority of"
+                                + " its nodes, or all of them if one has rebooted (its log says what it waits for): "
                                 + String.join(", ", roster.seeds())));
             }
         }

@@ -2,12 +2,28 @@ package io.stillframe.node;
 
 import io.stillframe.meta.Member;
 import io.stillframe.meta.NodeStatus;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** A node that may be waiting for a cluster. */
 record Candidate(String token, String address, String zone) {
     private static final int FOUNDERS_MAX = 3;
+
+    /** Nodes that were given the same options would form a cluster in which they cannot reach each other. */
+    static void requireOwnAddresses(List<Candidate> candidates) {
+        Set<String> taken = new HashSet<>();
+        for (Candidate candidate : candidates.stream().distinct().toList()) {
+            if (!taken.add(candidate.address)) {
+                throw new StillframeException(
+                        ErrorCode.ERR,
+                        "several nodes advertise " + candidate.address + "; restart each with its own --advertise");
+            }
+        }
+    }
 
     /** Picks the founders: the first candidate, and then others from zones that have none yet. */
     static List<Member> founders(List<Candidate> candidates) {

@@ -86,6 +86,8 @@ final class Enrolment {
         decided = identity.founding() != null;
         if (decided) {
             enrolled.complete(saved);
+        } else {
+            LOG.info("Waiting for {}", waitingFor);
         }
         poll();
     }
@@ -170,6 +172,7 @@ final class Enrolment {
         List<Candidate> candidates = Stream.concat(
                         Stream.of(self), answers.values().stream().map(Standing::node))
                 .toList();
+        Candidate.requireOwnAddresses(candidates);
         Founding founding = new Founding(Identity.randomName(random), Candidate.founders(candidates));
         enrol(founding.founders().getFirst().id(), founding, founding.firstView());
         return enrolled.thenApply(_ -> new Admin.Formed(founding.clusterId(), false));

@@ -30,7 +30,10 @@ public record NodeConfig(
         /** The disk is older than peers remember, or damaged. Set its data aside, and start a new node. */
         void onUnusableDisk(String evidence);
 
-        /** An operator has removed the node, or it could not start. */
+        /** An operator has removed the node, so no restart will help. */
+        void onRemoved();
+
+        /** The node could not start. */
         void onCannotRun(String reason);
     }
 }

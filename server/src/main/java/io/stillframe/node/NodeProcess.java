@@ -26,12 +26,18 @@ public final class NodeProcess implements AutoCloseable {
     private final Endpoints endpoints;
     private final DataDirectory directory;
     private final CompletableFuture<Void> closing = new CompletableFuture<>();
-    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private final CompletableFuture<Stop> stopped = new CompletableFuture<>();
     private volatile Run run;
+
+    /** Why the node has stopped, if it has not failed. */
+    public enum Stop {
+        CLOSED,
+        REMOVED
+    }
 
     /** Why a run ends. */
     private sealed interface Ending {
-        record Closed() implements Ending {}
+        record Stopped(Stop stop) implements Ending {}
 
         record UnusableDisk(String evidence) implements Ending {}
 
@@ -76,25 +82,30 @@ public final class NodeProcess implements AutoCloseable {
         return run.incarnation().node().describe();
     }
 
-    /** Blocks until the node has stopped. Throws {@link StillframeException} unless it was asked to. */
-    public void awaitStop() {
-        Futures.await(stopped);
+    /** Blocks until the node has stopped. Throws {@link StillframeException} if it has failed. */
+    public Stop awaitStop() {
+        return Futures.await(stopped);
     }
 
     /** Hands the node's leases over, and stops it. */
     @Override
     public void close() {
         closing.complete(null);
-        stopped.exceptionally(_ -> null).join();
+        stopped.handle((_, _) -> this).join();
     }
 
     private Run startRun() {
         CompletableFuture<Ending> ending = new CompletableFuture<>();
-        closing.thenRun(() -> ending.complete(new Ending.Closed()));
+        closing.thenRun(() -> ending.complete(new Ending.Stopped(Stop.CLOSED)));
         NodeConfig.Listener listener = new NodeConfig.Listener() {
             @Override
             public void onUnusableDisk(String evidence) {
                 ending.complete(new Ending.UnusableDisk(evidence));
+            }
+
+            @Override
+            public void onRemoved() {
+                ending.complete(new Ending.Stopped(Stop.REMOVED));
             }
 
             @Override
@@ -106,29 +117,39 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     private void supervise() {
-        try (directory) {
-            while (awaitEnd() instanceof Ending.UnusableDisk(String evidence)) {
-                setAside(directory, evidence);
-                run = startRun();
-            }
+        try {
+            stopped.complete(runUntilStopped());
         } catch (IOException failure) {
             stopped.completeExceptionally(cannotUse(options, failure));
-        } catch (RuntimeException failure) {
+        } catch (RuntimeException | Error failure) {
             stopped.completeExceptionally(failure);
-        } finally {
-            stopped.complete(null);
+        }
+    }
+
+    private Stop runUntilStopped() throws IOException {
+        try (directory) {
+            while (true) {
+                switch (awaitEnd()) {
+                    case Ending.Stopped(Stop stop) -> {
+                        return stop;
+                    }
+                    case Ending.CannotRun(String reason) -> throw new StillframeException(ErrorCode.ERR, reason);
+                    case Ending.UnusableDisk(String evidence) -> {
+                        setAside(directory, evidence);
+                        run = startRun();
+                    }
+                }
+            }
         }
     }
 
     private Ending awaitEnd() {
         Ending ending = run.ending().join();
-        if (ending instanceof Ending.Closed) {
+        if (ending.equals(new Ending.Stopped(Stop.CLOSED))) {
+            LOG.info("Handing the leases over, and stopping");
             run.incarnation().handOver();
         }
         run.incarnation().close();
-        if (ending instanceof Ending.CannotRun(String reason)) {
-            throw new StillframeException(ErrorCode.ERR, reason);
-        }
         return ending;
     }
 

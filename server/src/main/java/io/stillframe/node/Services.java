@@ -119,9 +119,7 @@ final class Services implements AgentConfig.Host {
 
     @Override
     public void onRemoved() {
-        config.listener()
-                .onCannotRun("node %d has been removed from the cluster; to add this machine again, use an empty --dir"
-                        .formatted(agent.nodeId()));
+        config.listener().onRemoved();
     }
 
     /** Until this succeeds, the node doubts its own vote in every range that it has yet to catch up with. */

@@ -128,6 +128,11 @@ final class TestNode implements NodeConfig.Listener, Environment {
     }
 
     @Override
+    public void onRemoved() {
+        onCannotRun("removed");
+    }
+
+    @Override
     public void onCannotRun(String reason) {
         halt(new IllegalStateException(reason));
     }

@@ -40,6 +40,16 @@ class FormationTest {
     }
 
     @Test
+    void nodesThatAdvertiseOneAddressCannotFoundACluster() {
+        Candidate first = new Candidate("one disk", "n1:7400", "a");
+        Candidate.requireOwnAddresses(List.of(first, first, new Candidate("another", "n2:7400", "a")));
+
+        assertThatThrownBy(
+                        () -> Candidate.requireOwnAddresses(List.of(first, new Candidate("another", "n1:7400", "b"))))
+                .hasMessageContaining("several nodes advertise n1:7400");
+    }
+
+    @Test
     void initWorksTheMomentThatTheNodesListen() {
         TestCluster cluster = waiting(0);
         cluster.nodes.getFirst().start();

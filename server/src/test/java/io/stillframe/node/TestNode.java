@@ -107,6 +107,11 @@ final class TestNode implements NodeConfig.Listener {
     }
 
     @Override
+    public void onRemoved() {
+        onCannotRun("removed");
+    }
+
+    @Override
     public void onCannotRun(String reason) {
         stopReason = reason;
         simulator.after(0, this::kill);

@@ -123,13 +123,18 @@ final class Host implements NodeConfig.Listener {
     }
 
     @Override
-    public void onCannotRun(String reason) {
-        if (mayBeRemoved && reason.contains("has been removed")) {
+    public void onRemoved() {
+        if (mayBeRemoved) {
             simulator.count("nodes that heard of their removal");
             simulator.after(0, () -> replaceDisk(world.newDisk(), false));
         } else {
-            simulator.fail(machine + " cannot run: " + reason, new IllegalStateException());
+            onCannotRun("it has been removed");
         }
+    }
+
+    @Override
+    public void onCannotRun(String reason) {
+        simulator.fail(machine + " cannot run: " + reason, new IllegalStateException());
     }
 
     private void start() {
