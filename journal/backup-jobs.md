@@ -35,20 +35,7 @@ A cancelled restore cannot simply erase its rows and lift its fence: a frozen no
 token, and would bring a row back. It first replaces the fence with one under another token. A restore that is given
 up before it loads does not erase at all, because a key found behind its fence belongs to somebody else.
 
-## Why a restore of one prefix holds up every backup
-
-There is no backup of an unrelated span to let through: every backup covers the whole keyspace, and a reader refuses a
-catalog that does not. So a backup at T, in the middle of a restore, must say something about the restored span. These
-ways were reasoned about, and none was built:
-
-| Way | Why not |
-|---|---|
-| Leave the span out, as no client can see its rows yet | Rows loaded before T would be in neither this backup nor the next incremental. That one would have to reach back before its window, in that span only |
-| Hold what has been loaded so far | The backup would be reported complete, but could not be restored to its own timestamp |
-| Take T from just before the fence | It would miss writes acknowledged before the command. An operator who wants that can ask for it with `--as-of` |
-| Stamp the rows when the fence lifts | Exact, and the right design. But the rows must then stay outside the store's layers until that moment, and still follow splits, merges and copies |
-
-The wait stays, `status` warns of it, and a faster restore shortens it.
+A backup beside a restore has [a page of its own](backups-beside-restores.md).
 
 ## What the tests found
 

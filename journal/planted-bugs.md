@@ -30,6 +30,7 @@ with [the check for old disks](old-disks.md). A star marks a test that was writt
 | `pruning-orphans-incremental` | Another | `ScheduleTest.pruningSparesTheBackupThatASlowIncrementalFollows` \* |
 | `merge-waits-for-dead-learner` | Another | `RacesTest.aMergeIntoARangeWithADeadLearnerDoesNotHoldUpRepair` \* |
 | `parcel-passes-a-cancel` | A restore's parcel is applied after the restore was cancelled | `IngestTest` |
+| `incremental-misses-early-rows` | The incremental after a restore holds only the rows loaded in its window | `BesideRestoreTest` |
 | `restart-deletes-parcels` | A restart deletes parcels that the log still names | `ParcelTest` |
 
 No export or checkpoint holds a range id, so "resuming by range id" cannot be planted to the letter. Two patches plant

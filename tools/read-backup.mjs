@@ -135,7 +135,7 @@ function readManifest() {
   const [json, checksum, signature] = readFileSync(join(collection, "manifests", `${id}.manifest`), "utf8").split("\n");
   check(sha256(json) === checksum, "the manifest is damaged");
   const manifest = JSON.parse(json);
-  check(manifest.format === 1 && manifest.id === id, "the manifest has an unknown format or another id");
+  check([1, 2].includes(manifest.format) && manifest.id === id, "the manifest has an unknown format or another id");
   check(manifest.key_id === (secret ? derive("id", "").toString("hex", 0, 8) : null), "the key is wrong or missing");
   check(!secret || derive("manifest", json).toString("hex") === signature, "the manifest was changed");
   return manifest;

@@ -102,6 +102,7 @@ final class BackupCommands extends Helpful {
                 long versions,
                 long bytes,
                 boolean encrypted,
+                boolean leavesOutRestore,
                 String clusterId) {
             Backup(Manifest manifest) {
                 this(
@@ -112,6 +113,7 @@ final class BackupCommands extends Helpful {
                         manifest.versions(),
                         manifest.storedBytes(),
                         manifest.keyId() != null,
+                        manifest.leavesOutRestore(),
                         manifest.clusterId());
             }
         }
@@ -125,7 +127,9 @@ final class BackupCommands extends Helpful {
             for (Backup backup : backups) {
                 table.row(
                         backup.id(),
-                        backup.kind() + (backup.encrypted() ? ", encrypted" : ""),
+                        backup.kind()
+                                + (backup.encrypted() ? ", encrypted" : "")
+                                + (backup.leavesOutRestore() ? ", without an unfinished restore" : ""),
                         Text.time(backup.from()),
                         Timestamps.format(backup.asOf()),
                         Text.count(backup.versions()),

@@ -101,7 +101,7 @@ public final class Archive implements AutoCloseable {
     public Manifest publish(BackupSpec spec, List<Section> lists, List<Piece> unlisted, RandomGenerator random) {
         CatalogWriter catalog = new CatalogWriter(spec, files.create(spec.id(), "catalog", random));
         new PieceLists(files, spec.id()).merge(lists, unlisted, catalog::add);
-        Manifest published = manifests.publish(catalog.finish(manifests.keyId()));
+        Manifest published = manifests.publish(catalog.finish(key));
         if (!published.clusterId().equals(spec.clusterId()) || published.asOf() != spec.asOf()) {
             throw ArchiveException.refused("the collection already has a different backup with the id " + spec.id());
         }
@@ -162,7 +162,8 @@ public final class Archive implements AutoCloseable {
 
     /** The span's live keys at the chain's time, in order. To resume, start the span just after the last key. */
     public VersionSource liveKeys(Chain chain, Span span) {
-        return new LiveKeys(files, chain, span);
+        List<Span> gaps = manifests.spansBeingRestored(chain.backups().getLast(), chain.asOf());
+        return new LiveKeys(files, chain, span, gaps);
     }
 
     public Fingerprint fingerprint(Chain chain, Span span, Executor executor) {

@@ -2,6 +2,7 @@ package io.stillframe.archive;
 
 import static io.stillframe.runtime.Invariants.check;
 
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -41,24 +42,29 @@ final class CatalogWriter {
     }
 
     /** Stores the catalog. The manifest is not yet published. */
-    Manifest finish(@Nullable String keyId) {
+    Manifest finish(@Nullable EncryptionKey key) {
         tiling.requireComplete();
         endEmptyStretch();
         catalog.endPiece(Positions.EDGE, Positions.EDGE);
         Section stored = Objects.requireNonNull(catalog.upload().getFirst().section());
+        List<RestoreNote> restores = spec.restoresRunning().stream()
+                .map(restore -> RestoreNote.of(restore, spec.id(), key))
+                .toList();
         return new Manifest(
-                Manifest.FORMAT,
+                restores.stream().allMatch(restore -> restore.prefix() == null)
+                        ? Manifest.FORMAT_FIRST
+                        : Manifest.FORMAT_WITH_PREFIXES,
                 spec.id(),
                 spec.clusterId(),
                 spec.kind(),
                 spec.from(),
                 spec.asOf(),
-                spec.restoresRunning(),
+                restores,
                 files,
                 versions,
                 logicalBytes,
                 storedBytes + stored.storedBytes(),
-                keyId,
+                key == null ? null : key.id(),
                 stored);
     }
 

@@ -2,6 +2,9 @@ package io.stillframe.archive;
 
 import io.stillframe.protocol.Span;
 import io.stillframe.storage.VersionView;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -17,18 +20,20 @@ final class LiveKeys implements VersionSource {
 
     private final PriorityQueue<Head> heads =
             new PriorityQueue<>((a, b) -> a.key().compareKey(b.key()));
+    private final DataFiles files;
+    private final Chain chain;
+    private final Iterator<Span> spans;
     private final long asOf;
     private final VersionView newest = new VersionView();
     private boolean peeked;
     private @Nullable ArchiveException failure;
 
-    LiveKeys(DataFiles files, Chain chain, Span span) {
+    /** The gaps are left out. They are in order, and do not overlap. */
+    LiveKeys(DataFiles files, Chain chain, Span span, List<Span> gaps) {
+        this.files = files;
+        this.chain = chain;
+        this.spans = around(span, gaps).iterator();
         asOf = chain.asOf();
-        for (Manifest backup : chain.backups()) {
-            int readAheadBytes =
-                    (int) Math.min(DataFiles.READ_AHEAD_BYTES_MAX, READ_AHEAD_BYTES * chain.shareOf(backup));
-            enqueue(new BackupReader(files, backup, span, readAheadBytes));
-        }
     }
 
     @Override
@@ -38,7 +43,7 @@ final class LiveKeys implements VersionSource {
             throw failure;
         }
         try {
-            while (!peeked && !heads.isEmpty()) {
+            while (!peeked && hasKeysLeft()) {
                 mergeNextKey();
                 peeked = newest.isLive();
             }
@@ -54,6 +59,37 @@ final class LiveKeys implements VersionSource {
         requireNext();
         peeked = false;
         return newest;
+    }
+
+    private static List<Span> around(Span span, List<Span> gaps) {
+        List<Span> parts = new ArrayList<>();
+        Span rest = span;
+        for (Span gap : gaps.stream().filter(span::overlaps).toList()) {
+            if (rest.start().isBefore(gap.start())) {
+                parts.add(rest.withEnd(gap.start()));
+            }
+            if (!gap.endsBefore(rest)) {
+                return parts;
+            }
+            rest = rest.withStart(gap.end());
+        }
+        parts.add(rest);
+        return parts;
+    }
+
+    private boolean hasKeysLeft() {
+        while (heads.isEmpty() && spans.hasNext()) {
+            open(spans.next());
+        }
+        return !heads.isEmpty();
+    }
+
+    private void open(Span span) {
+        for (Manifest backup : chain.backups()) {
+            int readAheadBytes =
+                    (int) Math.min(DataFiles.READ_AHEAD_BYTES_MAX, READ_AHEAD_BYTES * chain.shareOf(backup));
+            enqueue(new BackupReader(files, backup, span, readAheadBytes));
+        }
     }
 
     private void mergeNextKey() {

@@ -2,6 +2,8 @@ package io.stillframe.archive;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,14 +17,17 @@ public record Manifest(
         Kind kind,
         @JsonFormat(shape = JsonFormat.Shape.STRING) long from,
         @JsonFormat(shape = JsonFormat.Shape.STRING) long asOf,
-        List<Window> restoresRunning,
+        List<RestoreNote> restoresRunning,
         long files,
         long versions,
         long logicalBytes,
         long storedBytes,
         @Nullable String keyId,
         Section catalog) {
-    static final int FORMAT = 1;
+    static final int FORMAT_FIRST = 1;
+
+    /** Only for a backup that needs it. An older version would take it for the whole, and build on it. */
+    static final int FORMAT_WITH_PREFIXES = 2;
 
     /** The earliest time that this backup gives the state at; for an incremental, with the help of others. */
     long firstRestorable() {
@@ -33,7 +38,17 @@ public record Manifest(
         return kind != Kind.INCREMENTAL;
     }
 
-    boolean caughtRestoreAt(long timestamp) {
-        return restoresRunning.stream().anyMatch(window -> window.contains(timestamp));
+    /** The restore that leaves no state at all at this time, if there was one. */
+    Optional<RestoreNote> restoreOfAllKeysAt(long timestamp) {
+        return restoresAt(timestamp).filter(restore -> restore.prefix() == null).findFirst();
+    }
+
+    /** Whether it leaves out the keys of a restore that had not ended by its time. */
+    public boolean leavesOutRestore() {
+        return restoresAt(asOf).findAny().isPresent();
+    }
+
+    Stream<RestoreNote> restoresAt(long timestamp) {
+        return restoresRunning.stream().filter(restore -> restore.contains(timestamp));
     }
 }

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.stillframe.protocol.Span;
 import java.security.MessageDigest;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -110,16 +112,32 @@ final class Manifests {
                         : ", not with the given key " + keyId() + ". Give its key file with --key-file"));
     }
 
+    /** The keys that the cluster was in the middle of restoring at a time that the backup covers. */
+    List<Span> spansBeingRestored(Manifest backup, long timestamp) {
+        return backup.restoresAt(timestamp)
+                .map(restore -> restore.span(backup.id(), key))
+                .sorted(Comparator.comparing(Span::start))
+                .toList();
+    }
+
     private static Manifest parse(String json, String name) {
         try {
             JsonNode tree = JSON.readTree(json);
-            if (tree.path("format").asInt() != Manifest.FORMAT) {
+            int format = tree.path("format").asInt();
+            if (format != Manifest.FORMAT_FIRST && format != Manifest.FORMAT_WITH_PREFIXES) {
                 throw ArchiveException.refused(
                         name + " has format " + tree.get("format") + ". Read it with a newer Stillframe");
             }
             if (Stream.of("/cluster_id", "/kind", "/restores_running", "/catalog", "/catalog/file")
                     .anyMatch(field -> tree.at(field).isNull())) {
                 throw damaged(name, "a field has no value");
+            }
+            for (JsonNode restore : tree.path("restores_running")) {
+                if (!(restore instanceof ObjectNode fields)) {
+                    throw damaged(name, "its JSON is malformed");
+                }
+                // The first format has none.
+                fields.putIfAbsent("prefix", fields.nullNode());
             }
             return JSON.treeToValue(tree, Manifest.class);
         } catch (JsonProcessingException e) {

@@ -22,7 +22,7 @@ final class Pruner {
     List<String> prune(List<Manifest> ofCluster, long keepFrom) {
         Manifest base = ofCluster.reversed().stream()
                 .filter(backup -> backup.startsChain() && backup.asOf() <= keepFrom)
-                .filter(backup -> !backup.caughtRestoreAt(backup.asOf()))
+                .filter(backup -> backup.restoreOfAllKeysAt(backup.asOf()).isEmpty())
                 .findFirst()
                 .orElse(null);
         if (base == null) {

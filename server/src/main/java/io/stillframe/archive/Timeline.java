@@ -93,13 +93,11 @@ final class Timeline {
                     + " and unbroken run of the same cluster's incrementals reaches that time. " + coverage());
         }
         for (Manifest backup : backupsOf(chain.backups().getFirst().clusterId()).reversed()) {
-            for (Window window : backup.restoresRunning()) {
-                if (window.contains(asOf)) {
-                    throw ArchiveException.refused("at " + describe(asOf) + " the cluster held part of a restore."
-                            + " Choose a time before " + describe(window.first()) + " or after "
-                            + describe(window.last()));
-                }
-            }
+            backup.restoreOfAllKeysAt(asOf).ifPresent(restore -> {
+                throw ArchiveException.refused("at " + describe(asOf) + " the cluster held part of a restore."
+                        + " Choose a time before " + describe(restore.first()) + " or after "
+                        + describe(restore.last()));
+            });
         }
         return chain;
     }

@@ -112,6 +112,8 @@ final class Verifier {
     private void checkSection(Manifest backup, Piece piece, Section section) {
         VersionSource source = files.read(section, Span.ALL, DataFiles.READ_AHEAD_BYTES_MAX);
         Key previous = piece.start().afterTimestamp() > 0 ? piece.start().key() : Key.EMPTY;
+        List<Span> withBase =
+                backup.startsChain() ? List.of(Span.ALL) : manifests.spansBeingRestored(backup, backup.from());
         long count = 0;
         long logicalBytes = 0;
         while (source.hasNext()) {
@@ -121,7 +123,7 @@ final class Verifier {
                     || version.key().length() > Limits.KEY_BYTES_MAX) {
                 throw ArchiveException.damaged(section.file(), "key '" + version.key() + "' is outside its bounds");
             }
-            if (!belongsIn(backup, version, !version.key().equals(previous))) {
+            if (!belongsIn(backup, withBase, version, !version.key().equals(previous))) {
                 throw ArchiveException.damaged(
                         section.file(),
                         "key '" + version.key() + "' at " + version.timestamp() + " does not belong in this backup");
@@ -135,12 +137,16 @@ final class Verifier {
         }
     }
 
-    private static boolean belongsIn(Manifest backup, Version version, boolean firstOfKey) {
+    private static boolean belongsIn(Manifest backup, List<Span> withBase, Version version, boolean firstOfKey) {
         if (version.timestamp() <= 0 || version.timestamp() > backup.asOf()) {
             return false;
         }
         boolean isChange = version.timestamp() > backup.firstRestorable();
-        return isChange || (backup.startsChain() && firstOfKey && version.isLive());
+        return isChange || (firstOfKey && version.isLive() && isIn(withBase, version.key()));
+    }
+
+    private static boolean isIn(List<Span> spans, Key key) {
+        return spans.stream().anyMatch(span -> span.contains(key));
     }
 
     private void count(Checked checked) {

@@ -21,8 +21,8 @@ public interface SealedData {
     /**
      * Reads one page from a snapshot that lasts only for this call, which waits for the disk. If the replica ends
      * before {@code end}, so does the page, and it resumes at the boundary. Fails with NOT_HERE unless a replica here
-     * owns the cursor's key and is sealed at {@code selection.to()}; with TOOOLD if GC has passed {@code
-     * selection.from()}; and with RESTORING if {@code selection.to()} falls inside a restore.
+     * owns the cursor's key and is sealed at {@code selection.to()}, and with TOOOLD if GC has passed {@code
+     * selection.from()}. It also reads behind a restore's fence.
      */
     Page read(Cursor cursor, Key end, Selection selection, PageLimits limits);
 

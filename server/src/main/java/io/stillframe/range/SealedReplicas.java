@@ -3,11 +3,9 @@ package io.stillframe.range;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
-import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.peer.PeerMessage;
-import io.stillframe.range.state.Fences;
 import io.stillframe.storage.Cursor;
 import io.stillframe.storage.Page;
 import io.stillframe.storage.PageLimits;
@@ -47,9 +45,6 @@ final class SealedReplicas implements SealedData {
         }
         Span wanted = new Span(cursor.key(), end);
         Span part = wanted.intersect(view.shape().span());
-        if (view.shape().fences().hide(part, selection.to(), Request.NO_JOB)) {
-            throw new StillframeException(Fences.REFUSAL.code(), Fences.REFUSAL.message());
-        }
         try (Store.Snapshot snapshot = node.store.snapshot()) {
             // Only now, with the snapshot pinned, does ownership prove that the snapshot has the keys.
             if (replica.view().shape() != view.shape()) {

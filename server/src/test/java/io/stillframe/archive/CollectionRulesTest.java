@@ -114,7 +114,7 @@ class CollectionRulesTest {
 
     @Test
     void aTimeDuringARestoreIsRefusedAndNeverReplacesAnOlderBackup() {
-        List<Window> restoring = List.of(new Window(150, 200));
+        List<RunningRestore> restoring = List.of(new RunningRestore(new Window(150, 200), Key.EMPTY));
         history.backUp(
                 archive,
                 History.full(100),
@@ -196,7 +196,8 @@ class CollectionRulesTest {
         List<Object> messages = new ArrayList<>(history.export(archive, "job", history.stateAt(100)));
         messages.addAll(archive.slices(archive.chain(null), Span.ALL, 100));
         messages.add(archive.fingerprint(archive.chain(null), Span.ALL, Runnable::run));
-        messages.add(new BackupSpec("id", "c", Kind.FULL_WITH_HISTORY, 1, 9, List.of(new Window(2, 3))));
+        messages.add(new BackupSpec(
+                "id", "c", Kind.FULL_WITH_HISTORY, 1, 9, List.of(new RunningRestore(new Window(2, 3), Key.of("a")))));
 
         for (Object message : messages) {
             assertThat((Object) Json.fromBytes(Json.toBytes(message), message.getClass()))

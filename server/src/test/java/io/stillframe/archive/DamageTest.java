@@ -114,7 +114,7 @@ class DamageTest {
     @Test
     void aManifestOfALaterFormatAsksForAnUpgrade() {
         backUp(false);
-        rewriteManifest(json -> json.replace("\"format\":1", "\"format\":2"));
+        rewriteManifest(json -> json.replace("\"format\":1", "\"format\":3"));
 
         assertThatThrownBy(() -> new Archive(destination, null).list()).hasMessageContaining("newer Stillframe");
     }

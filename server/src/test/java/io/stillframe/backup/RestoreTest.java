@@ -146,7 +146,7 @@ class RestoreTest extends ClusterFixture {
     }
 
     @Test
-    void noBackupOrLaterRestoreLandsInTheMiddleOfARestore() {
+    void noBackupOrLaterRestoreLandsInTheMiddleOfARestoreOfAllKeys() {
         cluster.write(IntStream.range(0, KEYS).mapToObj(TestCluster::key).toList(), -1);
         cluster.set("restore.rate", "1KiB");
         JobInfo restore = cluster.until(cluster.startRestore(NEWEST, ""), shown -> shown.doneBytes() > 0);
@@ -182,7 +182,7 @@ class RestoreTest extends ClusterFixture {
 
     @Test
     void statusNamesARestoreThatHoldsUpBackups() {
-        JobInfo restore = startSlowly("key/001");
+        JobInfo restore = startSlowly("");
         assertThat(target.status().warnings()).isEmpty();
 
         target.call(new JobCalls.PauseJob(restore.job()));

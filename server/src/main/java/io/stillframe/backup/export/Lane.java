@@ -184,8 +184,7 @@ final class Lane {
     private void onFailure(Extent from, Throwable failure) {
         sealed = null;
         ErrorCode code = Futures.codeOf(failure);
-        // No job reads inside a restore, so RESTORING means that this replica has yet to hear that one has ended.
-        if (code != ErrorCode.NOT_HERE && code != ErrorCode.UNAVAILABLE && code != ErrorCode.RESTORING) {
+        if (code != ErrorCode.NOT_HERE && code != ErrorCode.UNAVAILABLE) {
             assignment.fail(Trouble.of(failure));
         } else if (!advancedSinceSeal) {
             assignment.refuse(from);

@@ -31,7 +31,9 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times) implements Pr
         return switch (job.phase()) {
             case PREPARING -> prepare(job, run);
             case WORKING ->
-                run.work(new Work.Export(job.order().collection(), job.name(), selection(job)))
+                run.read(
+                                times.portions(selection(job)),
+                                versions -> new Work.Export(job.order().collection(), job.name(), versions))
                         .thenApply(outcome -> job.with(outcome).in(Phase.FINISHING));
             case FINISHING -> publish(job, run).thenApply(_ -> job.in(Phase.ENDED));
             default -> throw new IllegalStateException("a backup is never " + job.phase());

@@ -3,6 +3,7 @@ package io.stillframe.backup.jobs;
 import io.stillframe.archive.Fingerprint;
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Work;
+import io.stillframe.storage.Selection;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,7 +18,7 @@ record FingerprintProcedure(Term term, JobStore store, ReadTimes times) implemen
                         .thenApply(now -> job.with(Plan.toExport(0, times.choose(job.order(), now)))
                                 .in(Phase.WORKING));
             case WORKING ->
-                run.work(new Work.Hash(job.plan().asOf()))
+                run.read(times.portions(Selection.stateAt(job.plan().asOf())), state -> new Work.Hash(state.to()))
                         .thenApply(done -> job.with(new Outcome(done.state(), done.at(), done.totals(), null, sum(job)))
                                 .in(Phase.ENDED));
             default -> throw new IllegalStateException("a fingerprint is never " + job.phase());

@@ -48,10 +48,11 @@ public record Job(
     /** The timestamps at which a restore's span may be half loaded, and so cannot be read. */
     @Nullable
     Window restoreWindow() {
-        if (plan.fencedAfter() == 0) {
+        if (plan.fencedAfter() == 0 || plan.emptyAt() == Plan.NOT_LOADING) {
             return null;
         }
-        return new Window(plan.fencedAfter() + 1, plan.visibleAt() == 0 ? Long.MAX_VALUE : plan.visibleAt());
+        long first = Math.max(plan.fencedAfter(), plan.emptyAt()) + 1;
+        return new Window(first, plan.visibleAt() == 0 ? Long.MAX_VALUE : plan.visibleAt() - 1);
     }
 
     Job in(Phase next) {

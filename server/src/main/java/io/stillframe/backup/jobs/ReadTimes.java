@@ -1,15 +1,19 @@
 package io.stillframe.backup.jobs;
 
+import io.stillframe.archive.RunningRestore;
 import io.stillframe.archive.Window;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
+import io.stillframe.storage.Selection;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
-/** Which timestamps the whole keyspace can be read at: none in the future, and none in the middle of a restore. */
+/** Which timestamps a job can read at, and which versions it must read there in view of the restores. */
 final class ReadTimes {
     private final JobStore store;
 
@@ -23,7 +27,7 @@ final class ReadTimes {
         long asOf = given ? order.asOf() : now;
         requireNotFuture(asOf, now);
         for (Job job : store.all()) {
-            Window window = job.restoreWindow();
+            Window window = job.plan().holdsUpBackups() ? job.restoreWindow() : null;
             if (given && window != null && window.contains(asOf)) {
                 throw new StillframeException(
                         ErrorCode.ERR,
@@ -37,9 +41,9 @@ final class ReadTimes {
         return asOf;
     }
 
-    /** Fails for now if the order is for the newest state, and a restore is under way. */
+    /** Fails for now if the order is for the newest state, and a restore that holds up backups is under way. */
     void requireNoRestoreAhead(Order order) {
-        List<Job> restores = fencedRestores();
+        List<Job> restores = restoresInTheWay();
         if (order.asOf() == JobCalls.NEWEST && !restores.isEmpty()) {
             throw waitFor(restores.getFirst());
         }
@@ -49,23 +53,34 @@ final class ReadTimes {
     List<String> warnings() {
         boolean backupWaits =
                 store.unfinished().stream().anyMatch(job -> job.kind().isBackup() && job.phase() == Phase.PREPARING);
-        return fencedRestores().stream()
+        return restoresInTheWay().stream()
                 .filter(restore -> restore.paused() || backupWaits)
                 .map(restore -> "no backup can start until job %d, a %s restore, is complete or cancelled"
                         .formatted(restore.id(), restore.state()))
                 .toList();
     }
 
-    /** The restores that were under way at some time in the period. */
-    List<Window> restoresDuring(long from, long to) {
-        return store.all().stream()
-                .map(Job::restoreWindow)
-                .filter(Objects::nonNull)
-                .filter(window -> window.first() <= to && window.last() >= from)
-                .toList();
+    /** Once a job has chosen its time, this no longer changes. */
+    List<Portion> portions(Selection wanted) {
+        return Portion.of(wanted, restoresDuring(wanted.from(), wanted.to()));
     }
 
-    /** The highest timestamp that a job reads at, or has read at. A new fence must be stamped above it. */
+    /** The restores that were under way at some time in the period. */
+    List<RunningRestore> restoresDuring(long from, long to) {
+        List<RunningRestore> restores = new ArrayList<>();
+        for (Job job : store.all()) {
+            Window window = job.restoreWindow();
+            if (window != null && window.first() <= to && window.last() >= from) {
+                Key prefix = job.plan().holdsUpBackups()
+                        ? Key.EMPTY
+                        : job.order().span().start();
+                restores.add(new RunningRestore(new Window(window.first(), Math.min(window.last(), to)), prefix));
+            }
+        }
+        return restores;
+    }
+
+    /** The highest timestamp that a job reads at, or has read at. A restore may neither begin nor end below it. */
     long highestInUse() {
         return store.all().stream()
                 .filter(job -> job.kind() != JobKind.RESTORE)
@@ -74,16 +89,19 @@ final class ReadTimes {
                 .orElse(0);
     }
 
-    private List<Job> fencedRestores() {
+    private List<Job> restoresInTheWay() {
         return store.unfinished().stream()
-                .filter(job -> job.restoreWindow() != null)
+                .filter(job -> job.plan().holdsUpBackups())
                 .toList();
     }
 
     private static StillframeException waitFor(Job restore) {
         return new StillframeException(
                 ErrorCode.UNAVAILABLE,
-                "the end of job " + restore.id() + ", since no snapshot can be taken in the middle of a restore");
+                "the end of job " + restore.id()
+                        + (restore.order().span().equals(Span.ALL)
+                                ? ", which is restoring all keys"
+                                : ", a restore that began before every node was upgraded"));
     }
 
     private static void requireNotFuture(long asOf, long now) {

@@ -32,10 +32,12 @@ final class RestoreProcedure implements Procedure {
 
     private final Term term;
     private final ReadTimes times;
+    private final Upgrade upgrade;
 
-    RestoreProcedure(Term term, ReadTimes times) {
+    RestoreProcedure(Term term, ReadTimes times, Upgrade upgrade) {
         this.term = term;
         this.times = times;
+        this.upgrade = upgrade;
     }
 
     @Override
@@ -69,27 +71,34 @@ final class RestoreProcedure implements Procedure {
         run.waitFor("the collection");
         return term.archives()
                 .call(job.order().collection(), archive -> archive.chain(asked == JobCalls.NEWEST ? null : asked))
-                .thenCompose(chain -> checkEmpty(job, run)
-                        .thenApply(checkedAt -> job.with(new Plan(0, chain.asOf(), chain.ids(), 0, checkedAt, 0))
-                                .in(Phase.FENCING)));
+                .thenCompose(chain -> plan(job, run, chain))
+                .thenApply(plan -> job.with(plan).in(Phase.FENCING));
     }
 
-    /**
-     * A fence stops traffic, so a span that is in use must be refused without one. Reading at a timestamp also seals
-     * the ranges there, which puts the fence above every running backup.
-     */
-    private CompletableFuture<Long> checkEmpty(Job job, Run run) {
+    /** A fence stops traffic, so a span that is in use must be refused without one. */
+    private CompletableFuture<Plan> plan(Job job, Run run, Chain chain) {
+        long emptyAt = allowsBackups(job) ? Plan.NOT_LOADING : Plan.HOLDS_UP_BACKUPS;
+        return checkEmpty(job, run, new Fence(term.sender(), Request.NO_JOB))
+                .thenApply(checkedAt -> new Plan(0, chain.asOf(), chain.ids(), 0, checkedAt, emptyAt, 0));
+    }
+
+    /** Beside a restore of all keys a backup would hold none, and yet be the newest, which a restore picks by default. */
+    private boolean allowsBackups(Job job) {
+        return !job.order().span().equals(Span.ALL) && upgrade.isComplete();
+    }
+
+    /** Reading at a timestamp also seals the ranges there, which puts what follows above every running backup. */
+    private CompletableFuture<Long> checkEmpty(Job job, Run run, Fence fence) {
         run.waitFor("the check that no key is in use");
-        Fence none = new Fence(term.sender(), Request.NO_JOB);
         return term.cluster().now().thenCompose(now -> {
             long asOf = Math.max(now, times.highestInUse());
-            return walk(job, run, span -> none.requireEmpty(span, asOf))
+            return walk(job, run, span -> fence.requireEmpty(span, asOf))
                     .exceptionallyCompose(RestoreProcedure::retryIfTooOld)
                     .thenApply(_ -> requireAboveBackups(asOf));
         });
     }
 
-    /** Backups do not wait for a restore that has fenced nothing, so one may have chosen its time during the check. */
+    /** A backup may have chosen its time during the check. */
     private long requireAboveBackups(long checkedAt) {
         if (times.highestInUse() > checkedAt) {
             throw new StillframeException(
@@ -118,8 +127,9 @@ final class RestoreProcedure implements Procedure {
                 .thenCompose(slices -> term.leader()
                         .splitAndScatter(boundaries(slices))
                         .thenCompose(_ -> walk(job, run, fence::raise))
-                        .thenCompose(_ -> walk(job, run, span -> fence.requireEmpty(span, Request.LATEST)))
-                        .thenApply(_ -> job.with(job.plan().withExpectedBytes(bytesOf(slices)))
+                        .thenCompose(_ -> checkEmpty(job, run, fence))
+                        .thenApply(emptyAt -> job.with(
+                                        job.plan().withEmptyAt(emptyAt).withExpectedBytes(bytesOf(slices)))
                                 .in(Phase.WORKING)));
     }
 
@@ -139,11 +149,16 @@ final class RestoreProcedure implements Procedure {
                 .thenCompose(_ -> run.dispatch(new Work.Erase(fence.token()), everything, _ -> {}));
     }
 
-    /** Every range must lift its fence with the same timestamp, so that is committed first. */
+    /**
+     * Every range must lift its fence with the same timestamp, so that is committed first. A backup that has chosen its
+     * time counts the restore as still running.
+     */
     private CompletableFuture<Job> afterLastWrite(Job job, Phase next) {
         return term.cluster()
                 .now()
-                .thenApply(now -> job.with(job.plan().withVisibleAt(now)).in(next));
+                .thenApply(now -> Math.max(now, times.highestInUse() + 1))
+                .thenApply(visibleAt ->
+                        job.with(job.plan().withVisibleAt(visibleAt)).in(next));
     }
 
     private CompletableFuture<Job> lift(Job job, Run run, Fence fence) {

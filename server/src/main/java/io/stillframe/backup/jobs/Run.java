@@ -5,12 +5,19 @@ import io.stillframe.backup.work.Dispatcher;
 import io.stillframe.backup.work.Extent;
 import io.stillframe.backup.work.ExtentSet;
 import io.stillframe.backup.work.Output;
+import io.stillframe.backup.work.Totals;
 import io.stillframe.backup.work.Work;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.storage.Selection;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,16 +43,27 @@ final class Run {
 
     /** Has the nodes do what is not yet checkpointed of the job's span, and checkpoints what they finish. */
     CompletableFuture<Outcome> work(Work work) {
-        ExtentSet remaining = new ExtentSet();
-        remaining.add(Extent.of(job.order().span()));
-        for (Output output : store.checkpoints(job.id())) {
-            output.extents().forEach(remaining::remove);
+        return dispatch(work, remainingIn(List.of(job.order().span())), this::checkpoint)
+                .thenApply(_ -> success());
+    }
+
+    /** The same for portions of the keyspace, with one pass for each selection. */
+    CompletableFuture<Outcome> read(List<Portion> portions, Function<Selection, Work> work) {
+        Map<Selection, List<Span>> passes = new LinkedHashMap<>();
+        for (Portion portion : portions) {
+            if (portion.selection() == null) {
+                skip(portion.span());
+            } else {
+                passes.computeIfAbsent(portion.selection(), _ -> new ArrayList<>())
+                        .add(portion.span());
+            }
         }
-        return dispatch(work, remaining.toList(), output -> {
-                    store.checkpoint(job.id(), output);
-                    progress.add(output);
-                })
-                .thenApply(_ -> new Outcome(JobState.COMPLETE, term.time(), store.totals(job.id()), null, null));
+        CompletableFuture<Boolean> done = CompletableFuture.completedFuture(true);
+        for (Map.Entry<Selection, List<Span>> pass : passes.entrySet()) {
+            done = done.thenCompose(
+                    _ -> dispatch(work.apply(pass.getKey()), remainingIn(pass.getValue()), this::checkpoint));
+        }
+        return done.thenApply(_ -> success());
     }
 
     /** Completes once the nodes have finished every extent. */
@@ -107,5 +125,30 @@ final class Run {
         if (dispatcher != null) {
             dispatcher.stop();
         }
+    }
+
+    private List<Extent> remainingIn(List<Span> spans) {
+        ExtentSet remaining = new ExtentSet();
+        remaining.add(Extent.of(job.order().span()));
+        for (Output output : store.checkpoints(job.id())) {
+            output.extents().forEach(remaining::remove);
+        }
+        return remaining.toList().stream()
+                .flatMap(
+                        extent -> spans.stream().filter(extent.span()::overlaps).map(extent::within))
+                .toList();
+    }
+
+    private void skip(Span span) {
+        remainingIn(List.of(span)).forEach(extent -> checkpoint(Output.of(List.of(extent), Totals.NONE, null)));
+    }
+
+    private void checkpoint(Output output) {
+        store.checkpoint(job.id(), output);
+        progress.add(output);
+    }
+
+    private Outcome success() {
+        return new Outcome(JobState.COMPLETE, term.time(), store.totals(job.id()), null, null);
     }
 }

@@ -51,6 +51,13 @@ public record Extent(Cursor start, Cursor end) {
         return start.key().isBefore(key) && endsAfter(Cursor.at(key));
     }
 
+    /** The part of the extent that lies in the span, which must overlap it. */
+    public Extent within(Span span) {
+        Extent bounds = of(span);
+        return new Extent(
+                start.key().isBefore(span.start()) ? bounds.start : start, bounds.endsBefore(this) ? bounds.end : end);
+    }
+
     public Extent withStart(Cursor newStart) {
         return new Extent(newStart, end);
     }

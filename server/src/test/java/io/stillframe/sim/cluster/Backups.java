@@ -73,15 +73,17 @@ final class Backups {
         return new Archive(copy, null);
     }
 
-    static void checkChain(World world, Archive archive, String id, long asOf) {
+    /** Returns the state that the chain gives. */
+    static List<Version> checkChain(World world, Archive archive, String id, long asOf) {
         List<Version> state = new ArrayList<>();
         archive.liveKeys(archive.chain(asOf), Span.ALL).forEachRemaining(state::add);
-        world.history().sawExactly("The chain to " + id, state, Span.ALL, Selection.stateAt(asOf));
+        world.history().backedUp("The chain to " + id, state, Selection.stateAt(asOf));
+        return state;
     }
 
     static void checkVersions(World world, Archive archive, String id, Selection selection) {
         List<Version> versions = new ArrayList<>();
         archive.dump(id).forEachRemaining(versions::add);
-        world.history().sawExactly("Backup " + id, versions, Span.ALL, selection);
+        world.history().backedUp("Backup " + id, versions, selection);
     }
 }

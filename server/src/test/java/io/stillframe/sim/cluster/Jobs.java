@@ -22,9 +22,7 @@ final class Jobs {
             "the destination is unavailable",
             "Take a full backup, and use a schedule",
             "Choose a later time",
-            "is in the future",
-            "middle of a restore",
-            "held part of a restore");
+            "is in the future");
 
     private final Simulator simulator;
     private final Terminal terminal;
@@ -53,6 +51,11 @@ final class Jobs {
             simulator.count("jobs refused: " + excuseIn(refusal.getMessage()));
             return null;
         }
+    }
+
+    /** It stays paused until {@link #finish}. */
+    void pause(JobInfo job) {
+        terminal.send(new JobCalls.PauseJob(job.job()));
     }
 
     JobInfo finish(JobInfo started) {

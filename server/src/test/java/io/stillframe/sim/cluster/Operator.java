@@ -30,7 +30,7 @@ final class Operator {
         switch (random.nextInt(backups.complete().isEmpty() ? 4 : 6)) {
             case 0 -> restores.fill();
             case 1, 2, 3 -> beginBackup().run();
-            default -> restores.restore(timeCoveredBy(simulator.pick(backups.complete())));
+            default -> restores.restore(timeCoveredBy(simulator.pick(backups.complete())), this::maybeBackUpBeside);
         }
         alongside.run();
         simulator.runFor(Duration.ofMillis(random.nextInt(1000)));
@@ -41,8 +41,19 @@ final class Operator {
         jobs.expectCalm();
         restores.fill();
         backups.begin(false, false, JobCalls.NEWEST).run();
-        restores.restore(backups.complete().getLast().asOf());
+        restores.restore(backups.complete().getLast().asOf(), _ -> {});
         backups.checkCollection();
+    }
+
+    /** Backups must complete beside a restore, even a paused one. */
+    private void maybeBackUpBeside(JobInfo restore) {
+        while (simulator.chance(0.5)) {
+            simulator.runFor(Duration.ofNanos(simulator.between(Duration.ofMillis(1), Duration.ofSeconds(1))));
+            if (simulator.chance(0.5)) {
+                jobs.pause(restore);
+            }
+            beginBackup().run();
+        }
     }
 
     private Runnable beginBackup() {

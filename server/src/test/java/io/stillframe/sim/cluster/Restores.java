@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
+import io.stillframe.client.AsyncClient;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.sim.Simulator;
 import io.stillframe.storage.Selection;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Fills, empties and restores the keys that are kept for this, and knows at each moment what they must hold. */
 final class Restores {
@@ -35,19 +38,46 @@ final class Restores {
         overwrite(0.8);
     }
 
-    /** One that does not complete must leave nothing behind. */
-    void restore(long asOf) {
+    /** One that does not complete must leave nothing behind. The given action runs while it is unfinished. */
+    void restore(long asOf, Consumer<JobInfo> meanwhile) {
         overwrite(0);
         long newestBefore =
                 versionsWhenIdle.stream().mapToLong(Version::timestamp).max().orElse(0);
         long requestId = simulator.random().nextLong();
         JobInfo job = jobs.start(new JobCalls.StartRestore(requestId, Jobs.URI, null, asOf, Keyspace.RESTORED_PREFIX));
-        if (job != null && jobs.finish(job).state() == JobState.COMPLETE) {
-            expected = valuesOf(world.ledger().select(Keyspace.RESTORED, Selection.stateAt(asOf)));
+        if (job != null) {
+            meanwhile.accept(job);
+            expected = jobs.finish(job).state() == JobState.COMPLETE ? valuesOf(backedUpAt(asOf)) : expected;
         }
         versionsWhenIdle = world.ledger().all(Keyspace.RESTORED);
         requireExpected();
-        world.history().endRestore(Keyspace.RESTORED, newestBefore);
+        world.history().endRestore(Keyspace.RESTORED, newestBefore, terminal.await("the time", AsyncClient::now));
+        List<Version> written =
+                world.ledger().select(Keyspace.RESTORED, Selection.changes(newestBefore, Long.MAX_VALUE));
+        if (!written.isEmpty()) {
+            tryScanAsOf(simulator.pick(written).timestamp());
+        }
+    }
+
+    /** Users seldom hit a time inside a restore. It is usually refused, and any answer is judged. */
+    private void tryScanAsOf(long asOf) {
+        terminal.await(
+                "a scan",
+                client -> client.scan(Keyspace.RESTORED, asOf, 100)
+                        .thenAccept(page -> {
+                            Span covered = page.resume() == null
+                                    ? Keyspace.RESTORED
+                                    : Keyspace.RESTORED.withEnd(page.resume());
+                            world.history().sawExactly("A scan", page.rows(), covered, Selection.stateAt(asOf));
+                        })
+                        .handle((_, failure) -> failure == null));
+    }
+
+    /** The history judges whether the collection is right about it. */
+    private List<Version> backedUpAt(long asOf) {
+        return Backups.checkChain(world, Backups.openCopyOf(world.destination()), "a restore", asOf).stream()
+                .filter(version -> Keyspace.RESTORED.contains(version.key()))
+                .toList();
     }
 
     /** Gives each key a new value with this probability, and deletes it otherwise. */

@@ -1,5 +1,7 @@
 package io.stillframe.sim.history;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Response;
@@ -35,7 +37,16 @@ public final class History {
     private Map<Version, WriteCall> authors = new HashMap<>();
     private long newestAcknowledged;
 
-    private record Hidden(Span span, long from, long until) {}
+    /** A restore is partial from {@code from} up to {@code until}, and has ended some time up to {@code endedBy}. */
+    private record Hidden(Span span, long from, long until, long endedBy) {
+        boolean isPartialAt(long timestamp) {
+            return from <= timestamp && timestamp < until;
+        }
+
+        boolean mayRunAt(long timestamp) {
+            return from <= timestamp && timestamp < endedBy;
+        }
+    }
 
     public History(Simulator simulator, Ledger ledger) {
         this.simulator = simulator;
@@ -125,7 +136,7 @@ public final class History {
         checks.add(() -> {
             ledger.requireExactly(what, versions, span, selection);
             for (Hidden period : hidden) {
-                boolean inside = period.from() <= selection.to() && selection.to() < period.until();
+                boolean inside = period.isPartialAt(selection.to());
                 require(
                         !inside || !span.overlaps(period.span()),
                         what,
@@ -136,11 +147,60 @@ public final class History {
     }
 
     /**
+     * Records a backup of all keys. It has none of a restore that was running at its end, and all of one that was
+     * running at its start and has ended since. All restores must have had the same span.
+     */
+    public void backedUp(String what, List<Version> versions, Selection selection) {
+        checks.add(() -> {
+            Span restored = hidden.isEmpty() ? Span.ALL : hidden.getFirst().span();
+            Map<Boolean, List<Version>> found =
+                    versions.stream().collect(partitioningBy(each -> restored.contains(each.key())));
+            List<Version> others = ledger.select(Span.ALL, selection).stream()
+                    .filter(each -> !restored.contains(each.key()))
+                    .toList();
+            if (!others.equals(found.get(false)) || hidden.isEmpty()) {
+                ledger.requireExactly(what, versions, Span.ALL, selection);
+            }
+            List<List<Version>> allowed = allowedBesideRestores(restored, selection);
+            require(
+                    allowed.contains(found.get(true)),
+                    what,
+                    "is wrong for " + selection + " beside " + hidden,
+                    found.get(true));
+        });
+    }
+
+    private List<List<Version>> allowedBesideRestores(Span span, Selection selection) {
+        List<Long> ends = new ArrayList<>();
+        List<Boolean> bases = new ArrayList<>();
+        for (Hidden restore : hidden) {
+            if (restore.mayRunAt(selection.to())) {
+                ends.add(restore.from() - 1);
+            }
+            if (restore.mayRunAt(selection.from())) {
+                bases.add(true);
+            }
+        }
+        if (hidden.stream().noneMatch(restore -> restore.isPartialAt(selection.to()))) {
+            ends.add(selection.to());
+        }
+        if (hidden.stream().noneMatch(restore -> restore.isPartialAt(selection.from()))) {
+            bases.add(selection.withBase());
+        }
+        return ends.stream()
+                .flatMap(to -> bases.stream()
+                        .map(withBase -> to < selection.from()
+                                ? List.<Version>of()
+                                : ledger.select(span, new Selection(selection.from(), to, withBase))))
+                .toList();
+    }
+
+    /**
      * Records that a restore has ended, and that the span's versions above {@code after} are its work. Nobody may have
      * read the span as of a time between the first of them and the last that changed a value. A repeated request may
      * write a value again, which leaves the restore whole.
      */
-    public void endRestore(Span span, long after) {
+    public void endRestore(Span span, long after, long endedBy) {
         List<Version> written = ledger.select(span, Selection.changes(after, Long.MAX_VALUE));
         long first = written.stream().mapToLong(Version::timestamp).min().orElse(0);
         long lastChange = written.stream()
@@ -148,7 +208,9 @@ public final class History {
                 .mapToLong(Version::timestamp)
                 .max()
                 .orElse(0);
-        hidden.add(new Hidden(span, first, lastChange));
+        if (!written.isEmpty()) {
+            hidden.add(new Hidden(span, first, Math.max(first, lastChange), endedBy));
+        }
     }
 
     /** Only client writes may have made the versions in {@code clientKeys}. */

@@ -84,10 +84,26 @@ class HistoryTest {
     }
 
     @Test
+    void catchesABackupOfHalfARestore() {
+        history.backedUp("A backup", List.of(put(A, 10, "x")), Selection.stateAt(15));
+        put(B, 20, "y");
+        history.endRestore(Span.ALL, 0, 100);
+        assertFault("is wrong for");
+    }
+
+    @Test
+    void catchesAnIncrementalThatLacksTheEarlyRowsOfARestore() {
+        put(A, 10, "x");
+        history.backedUp("A backup", List.of(put(B, 20, "y")), Selection.changes(15, 200));
+        history.endRestore(Span.ALL, 0, 100);
+        assertFault("is wrong for");
+    }
+
+    @Test
     void catchesAScanOfHalfARestore() {
         history.sawExactly("A scan", List.of(put(A, 10, "x")), Span.ALL, Selection.stateAt(15));
         put(B, 20, "y");
-        history.endRestore(Span.ALL, 0);
+        history.endRestore(Span.ALL, 0, 100);
         assertFault("half of a restore");
     }
 
@@ -96,7 +112,7 @@ class HistoryTest {
         history.sawExactly("A scan", List.of(put(A, 10, "x")), Span.ALL, Selection.stateAt(15));
         acknowledge(begin(Step.delete(A)), 20);
         ledger.add(new Version(A, 20, null));
-        history.endRestore(Span.ALL, 0);
+        history.endRestore(Span.ALL, 0, 100);
         assertFault("half of a restore");
     }
 
@@ -104,7 +120,7 @@ class HistoryTest {
     void acceptsAScanOfAWholeRestoreThatLaterRepeatsARow() {
         history.sawExactly("A scan", List.of(put(A, 10, "x"), put(B, 12, "y")), Span.ALL, Selection.stateAt(15));
         put(A, 20, "x");
-        history.endRestore(Span.ALL, 0);
+        history.endRestore(Span.ALL, 0, 100);
 
         assertThatCode(() -> history.check(List.of(Span.ALL))).doesNotThrowAnyException();
     }

@@ -1,0 +1,49 @@
+package io.stillframe.backup.jobs;
+
+import io.stillframe.archive.RunningRestore;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import io.stillframe.storage.Selection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some keys, and which of their versions a job reads: none, if the selection is null. A restore's rows count only once
+ * it has ended. So a job whose time falls inside it stops short of them, and the incremental that starts there takes
+ * them in, however early they were loaded.
+ */
+record Portion(Span span, @Nullable Selection selection) {
+
+    /** Portions that tile the keyspace, in order. */
+    static List<Portion> of(Selection wanted, List<RunningRestore> restores) {
+        NavigableSet<Key> starts = new TreeSet<>(List.of(Key.EMPTY));
+        for (RunningRestore restore : restores) {
+            if (restore.window().contains(wanted.from()) || restore.window().contains(wanted.to())) {
+                starts.add(restore.span().start());
+                starts.add(restore.span().end());
+            }
+        }
+        List<Portion> portions = new ArrayList<>();
+        for (Key start : starts) {
+            Key next = starts.higher(start);
+            Span span = new Span(start, next == null ? Key.EMPTY : next);
+            portions.add(new Portion(span, selectionAt(start, wanted, restores)));
+        }
+        return portions;
+    }
+
+    private static @Nullable Selection selectionAt(Key key, Selection wanted, List<RunningRestore> restores) {
+        long to = wanted.to();
+        boolean withBase = wanted.withBase();
+        for (RunningRestore restore : restores) {
+            if (restore.span().contains(key) && restore.window().contains(wanted.to())) {
+                to = restore.window().first() - 1;
+            }
+            withBase |= restore.span().contains(key) && restore.window().contains(wanted.from());
+        }
+        return to < wanted.from() ? null : new Selection(wanted.from(), to, withBase);
+    }
+}
