@@ -10,16 +10,12 @@ import org.HdrHistogram.Recorder;
  * p99, backs off quickly when that has risen, and speeds up slowly when it has not.
  *
  * <p>The usual p99 is learnt while nothing is exported, and also at the floor: what is still slow there is not slow
- * because of exports. The floor holds whatever the latency, since a starved backup fails just as a stalled write does.
+ * because of exports. The {@link Floor} holds whatever the latency.
  */
 final class AdaptiveRate {
     static final Duration PERIOD = Duration.ofMillis(250);
 
-    /** Saves 40 TB on 60 nodes in six hours. */
-    static final long FLOOR_BYTES_PER_SECOND = 31_000_000;
-
-    /** A job loses time between pages and at both its ends, so the bucket must fill faster to deliver the floor. */
-    private static final double LOWEST_RATE = FLOOR_BYTES_PER_SECOND * 1.15;
+    private static final double LOWEST_RATE = Floor.PACE;
 
     /** The floor makes up for versions that are scanned and not saved, but a span of garbage must not lift it far. */
     private static final double SCANNED_PER_SAVED_MAX = 6;
@@ -41,6 +37,15 @@ final class AdaptiveRate {
     private static final int SAMPLES_MIN = 20;
     private static final int QUIET_PERIODS = 4;
 
+    /**
+     * What exports did in one period.
+     *
+     * @param exporting whether any page ran or waited for its turn
+     * @param owing whether the node had anything to export, even if that waited for something else
+     */
+    record Period(double seconds, boolean exporting, boolean owing, long scannedBytes, long savedBytes) {}
+
+    private final Floor floor = new Floor();
     private final Recorder recorder = new Recorder(2);
     private final Histogram samples = new Histogram(2);
     private Histogram interval = recorder.getIntervalHistogram();
@@ -58,20 +63,26 @@ final class AdaptiveRate {
 
     /** In bytes scanned. */
     long bytesPerSecond() {
-        return (long) (rate * scannedPerSaved);
+        return (long) (Math.max(rate, floor.bytesPerSecond()) * scannedPerSaved);
     }
 
-    /** Ends a period in which exports ran, or waited, and scanned and saved this many bytes. */
-    void endPeriod(boolean exporting, long scannedBytes, long savedBytes) {
-        if (scannedBytes > 0) {
-            double lately = Math.clamp((double) scannedBytes / Math.max(1, savedBytes), 1, SCANNED_PER_SAVED_MAX);
+    /** The ceiling is the operator's, in bytes scanned. */
+    void endPeriod(Period period, long ceilingBytesPerSecond) {
+        double savedBytes = Math.max((double) period.savedBytes(), period.scannedBytes() / SCANNED_PER_SAVED_MAX);
+        if (period.scannedBytes() > 0) {
+            double lately = Math.max(1, period.scannedBytes() / savedBytes);
             scannedPerSaved += LEARNING_WEIGHT_OF_YIELD * (lately - scannedPerSaved);
+        }
+        if (period.owing()) {
+            floor.account(period.seconds(), savedBytes, ceilingBytesPerSecond / scannedPerSaved);
+        } else {
+            floor.forgive();
         }
         interval = recorder.getIntervalHistogram(interval);
         samples.add(interval);
         periodsSampled++;
         if (samples.getTotalCount() >= SAMPLES_MIN) {
-            adapt(samples.getValueAtPercentile(99), exporting, scannedBytes / scannedPerSaved * 1e9 / PERIOD.toNanos());
+            adapt(samples.getValueAtPercentile(99), period.exporting(), savedBytes / period.seconds());
         } else if (periodsSampled >= QUIET_PERIODS) {
             // With next to no writes, there is nobody to disturb.
             rate = ByteRate.UNLIMITED;

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,8 @@ public final class Admission implements AutoCloseable {
     private long scannedBytes;
     private long scannedBytesBeforePeriod;
     private long savedBytesInPeriod;
+    private long periodStartNanos;
+    private BooleanSupplier hasWork = () -> false;
 
     public Admission(Loop loop, Executor workers, SealedData data, ExportLimits limits) {
         this.loop = loop;
@@ -54,6 +57,7 @@ public final class Admission implements AutoCloseable {
         this.limits = limits;
         this.rate = new ByteRate(loop);
         this.rate.set(limits.bytesPerSecond());
+        this.periodStartNanos = loop.nanoTime();
         this.adapting = loop.repeat(AdaptiveRate.PERIOD, this::adapt);
     }
 
@@ -83,6 +87,11 @@ public final class Admission implements AutoCloseable {
     public void configure(ExportLimits newLimits) {
         limits = newLimits;
         applyRate();
+    }
+
+    /** Says how to tell that the node has something to export even while no page is queued, and so is losing time. */
+    public void watchWork(BooleanSupplier nodeHasWork) {
+        hasWork = nodeHasWork;
     }
 
     public ExportLimits limits() {
@@ -135,7 +144,13 @@ public final class Admission implements AutoCloseable {
     private void adapt() {
         long scanned = scannedBytes - scannedBytesBeforePeriod;
         scannedBytesBeforePeriod = scannedBytes;
-        adaptive.endPeriod(scanned > 0 || running() > 0 || !turns.isEmpty(), scanned, savedBytesInPeriod);
+        double seconds = Math.max(1, loop.nanoTime() - periodStartNanos) / 1e9;
+        periodStartNanos = loop.nanoTime();
+        boolean exporting = scanned > 0 || running() > 0 || !turns.isEmpty();
+        adaptive.endPeriod(
+                new AdaptiveRate.Period(
+                        seconds, exporting, exporting || hasWork.getAsBoolean(), scanned, savedBytesInPeriod),
+                limits.bytesPerSecond());
         savedBytesInPeriod = 0;
         applyRate();
     }

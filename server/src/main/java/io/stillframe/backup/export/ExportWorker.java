@@ -13,9 +13,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One job's export on one node: a few {@link Lane}s, and the uploads of what they have read. */
 final class ExportWorker implements Worker {
+    private static final Logger LOG = LoggerFactory.getLogger(ExportWorker.class);
+
     /** A disk or a destination that takes longer over one page or file has stalled, and others should try. */
     private static final Duration STALL = Duration.ofSeconds(20);
 
@@ -29,6 +33,7 @@ final class ExportWorker implements Worker {
     private final List<Lane> lanes = new ArrayList<>();
 
     private final long startedAtNanos;
+    private final Timesheet timesheet;
     private @Nullable Supplier<Sink> sinks;
     private int sealsAsked;
 
@@ -44,6 +49,7 @@ final class ExportWorker implements Worker {
         this.selection = selection;
         this.onStop = onStop;
         this.startedAtNanos = node.loop().nanoTime();
+        this.timesheet = new Timesheet(startedAtNanos);
         watch(readySinks.thenAccept(ready -> sinks = ready));
     }
 
@@ -60,6 +66,7 @@ final class ExportWorker implements Worker {
             lanes.removeLast();
         }
         List.copyOf(lanes).forEach(Lane::advance);
+        noteActivity();
     }
 
     @Override
@@ -86,9 +93,19 @@ final class ExportWorker implements Worker {
 
     @Override
     public void stop() {
+        noteActivity();
+        LOG.info("Job {}: this node exported {}", assignment.job(), timesheet.summary());
         lanes.forEach(Lane::stop);
         node.forget(this);
         onStop.run();
+    }
+
+    boolean hasWork() {
+        return assignment.queued() > 0 || active() > 0;
+    }
+
+    void noteActivity() {
+        timesheet.turnTo(activity(), node.loop().nanoTime());
     }
 
     /** Extents that wait for their turn on this node. */
@@ -130,8 +147,19 @@ final class ExportWorker implements Worker {
         if (!node.uploads().hasRoom(assignment.job())) {
             return false;
         }
-        watch(node.uploads().store(assignment.job(), batch).thenAccept(assignment::finish));
+        watch(node.uploads().store(assignment.job(), batch).thenAccept(output -> {
+            timesheet.addSaved(output.totals().logicalBytes());
+            assignment.finish(output);
+        }));
         return true;
+    }
+
+    private String activity() {
+        String waitingFor = waitingFor();
+        if (waitingFor != null) {
+            return "waiting for " + waitingFor;
+        }
+        return hasWork() ? "reading and compressing" : "with nothing left to read";
     }
 
     private void watch(CompletableFuture<Void> call) {

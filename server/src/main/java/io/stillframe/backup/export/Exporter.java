@@ -30,6 +30,7 @@ public final class Exporter {
         this.archives = archives;
         this.random = random;
         this.uploads = new Uploads(archives.blocking(), admission);
+        admission.watchWork(() -> workers.stream().anyMatch(ExportWorker::hasWork));
     }
 
     public Worker start(Work.Export export, Assignment assignment) {

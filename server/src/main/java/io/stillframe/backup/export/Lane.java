@@ -170,6 +170,7 @@ final class Lane {
             halve(rest.middle());
         }
         advance();
+        worker.noteActivity();
     }
 
     private void halve(@Nullable Key middle) {

@@ -20,7 +20,7 @@ final class Uploads {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
     /** Uploads share the export rate, so that they flow as evenly as pages. But a file must not delay its checkpoint. */
-    private static final long BYTES_PER_SECOND_MIN = 16 << 20;
+    private static final long BYTES_PER_SECOND_MIN = 32 << 20;
 
     private record Upload(long job, long sinceNanos) {}
 

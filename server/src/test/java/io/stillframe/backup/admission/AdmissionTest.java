@@ -159,14 +159,38 @@ class AdmissionTest {
     void theAdaptiveThrottleNeverStarvesABackup() {
         startAdaptiveExport(rate -> rate > 0 ? simulator.nowNanos() / 10 : MILLISECOND);
 
-        assertThat(scannedInASecond()).isBetween(AdaptiveRate.FLOOR_BYTES_PER_SECOND, 36_000_000L);
+        assertThat(scannedInASecond()).isBetween(Floor.PROMISED_BYTES_PER_SECOND, 36_000_000L);
     }
 
     @Test
     void theAdaptiveThrottleStaysAtItsFloorWhileWritesAreSlowEvenIfTheyUsuallyAre() {
         startAdaptiveExport(_ -> 20 * MILLISECOND);
 
-        assertThat(scannedInASecond()).isBetween(AdaptiveRate.FLOOR_BYTES_PER_SECOND, 38_000_000L);
+        assertThat(scannedInASecond()).isBetween(Floor.PROMISED_BYTES_PER_SECOND, 38_000_000L);
+    }
+
+    @Test
+    void theFloorMakesUpForLostTimeGentlyAndThenSettles() {
+        startAdaptiveExport(_ -> 20 * MILLISECOND);
+        long before = data.scannedBytes;
+        node.machine().stallDisk(ofSeconds(4).toNanos());
+
+        for (int second = 0; second < 20; second++) {
+            assertThat(scannedInASecond()).isLessThan(2 * Floor.PROMISED_BYTES_PER_SECOND);
+        }
+        assertThat((data.scannedBytes - before) / 20).isBetween(35_000_000L, 36_500_000L);
+        assertThat(scannedInASecond()).isLessThan(38_000_000L);
+    }
+
+    @Test
+    void whatTheCeilingHeldBackIsNotMadeUp() {
+        startAdaptiveExport(_ -> 20 * MILLISECOND);
+        configure(new ExportLimits(4, MIB, MIB, true));
+        simulator.runFor(ofSeconds(20));
+        configure(new ExportLimits(4, 200 * MIB, MIB, true));
+        simulator.runFor(ofSeconds(1));
+
+        assertThat(scannedInASecond()).isLessThan(38_000_000L);
     }
 
     @ParameterizedTest
@@ -175,7 +199,7 @@ class AdmissionTest {
         data.savedPercent = savedPercent;
         startAdaptiveExport(rate -> rate > 0 ? simulator.nowNanos() / 10 : MILLISECOND);
 
-        assertThat(scannedInASecond() / timesTheFloor).isBetween(AdaptiveRate.FLOOR_BYTES_PER_SECOND, 36_000_000L);
+        assertThat(scannedInASecond() / timesTheFloor).isBetween(Floor.PROMISED_BYTES_PER_SECOND, 36_000_000L);
     }
 
     /** Runs writes, whose latency depends on the export rate, for a while without an export and then with one. */

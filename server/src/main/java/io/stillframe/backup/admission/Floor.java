@@ -1,0 +1,38 @@
+package io.stillframe.backup.admission;
+
+/**
+ * The lowest rate that the adaptive throttle allows, in bytes saved. A starved backup fails just as a stalled write
+ * does, so this is a pace to keep, and not only a limit: a node that has lost time, to a busy processor, a cold client
+ * or a slow upload, is allowed more until it has made that up.
+ */
+final class Floor {
+    /** Saves 40 TB on 60 nodes in six hours. */
+    static final long PROMISED_BYTES_PER_SECOND = 31_000_000;
+
+    /** A job also spends time before its first page and after its last, and its nodes do not all end together. */
+    static final double PACE = PROMISED_BYTES_PER_SECOND * 1.15;
+
+    private static final double CATCH_UP_SECONDS = 1;
+
+    /** Catching up must not become the disturbance that the throttle is there to prevent. */
+    private static final double CATCH_UP_RATE_MAX = PACE / 2;
+
+    /** An outage of the destination is not made up. */
+    private static final double ARREARS_MAX = 30 * PACE;
+
+    private double arrearsBytes;
+
+    double bytesPerSecond() {
+        return PACE + Math.min(arrearsBytes / CATCH_UP_SECONDS, CATCH_UP_RATE_MAX);
+    }
+
+    /** Counts a time in which the node had something to export. What the operator's ceiling held back is not owed. */
+    void account(double seconds, double savedBytes, double ceilingBytesPerSecond) {
+        double dueBytes = Math.min(PACE, ceilingBytesPerSecond) * seconds;
+        arrearsBytes = Math.clamp(arrearsBytes + dueBytes - savedBytes, 0, ARREARS_MAX);
+    }
+
+    void forgive() {
+        arrearsBytes = 0;
+    }
+}
