@@ -1,6 +1,7 @@
 package io.stillframe.meta;
 
 import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
@@ -47,7 +48,7 @@ final class Handlers {
     }
 
     static Internal.AskLeader wrap(Call<?> call) {
-        return new Internal.AskLeader(call.getClass().getSimpleName(), Json.MAPPER.valueToTree(call));
+        return new Internal.AskLeader(call.getClass().getSimpleName(), new POJONode(call));
     }
 
     static <R> R replyTo(Call<R> call, Internal.LeaderAnswer answer) {

@@ -1,10 +1,12 @@
 package io.stillframe.meta;
 
-import io.stillframe.meta.placement.RangeState;
+import com.fasterxml.jackson.databind.node.POJONode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.stillframe.meta.placement.SizeMap;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
-import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Locate;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
@@ -65,6 +67,10 @@ final class Leader implements MetaLeader {
         if (!isLeading()) {
             return Futures.failed(ErrorCode.NOT_HERE, "this node no longer leads the metadata group");
         }
+        if (call instanceof Locate) {
+            // A route is only a hint, and a request may be waiting for it, so it does not queue behind jobs' commits.
+            return handlers.answer(call);
+        }
         // A refusal waits too: it may report a row, such as a job's failure, that the next leader would never see.
         CompletableFuture<R> decided = handlers.answer(call);
         return decided.handle((_, _) -> rows.settled())
@@ -77,9 +83,8 @@ final class Leader implements MetaLeader {
     CompletableFuture<Internal.LeaderAnswer> answerWrapped(Internal.AskLeader request) {
         return answer(handlers.unwrap(request))
                 .handle((reply, failure) -> failure == null
-                        ? new Internal.LeaderAnswer(Json.MAPPER.valueToTree(reply), null)
-                        : new Internal.LeaderAnswer(
-                                Json.MAPPER.valueToTree(Futures.messageOf(failure)), Futures.codeOf(failure)));
+                        ? new Internal.LeaderAnswer(new POJONode(reply), null)
+                        : new Internal.LeaderAnswer(new TextNode(Futures.messageOf(failure)), Futures.codeOf(failure)));
     }
 
     /** NOT_HERE from this method must mean only that the term is over. */
@@ -173,9 +178,8 @@ final class Leader implements MetaLeader {
     }
 
     @Override
-    public long estimateBytes(Route route) {
-        RangeState state = catalog.directory().get(route.range().id());
-        return state == null ? 0 : state.figures().bytes();
+    public SizeMap sizes() {
+        return new SizeMap(catalog.directory());
     }
 
     @Override

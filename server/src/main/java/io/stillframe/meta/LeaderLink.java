@@ -72,7 +72,10 @@ final class LeaderLink {
         Waiting<R> entry = new Waiting<>(call);
         waiting.add(entry);
         entry.answer.whenComplete((_, _) -> waiting.remove(entry));
-        if (!inDoubt) {
+        if (inDoubt) {
+            // The leader may only have been slow, and a large cluster's next search can be seconds away.
+            nextSearchNanos = cluster.loop().nanoTime();
+        } else {
             send(entry);
         }
         return entry.answer;

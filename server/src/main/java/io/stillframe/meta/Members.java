@@ -5,6 +5,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -101,6 +102,13 @@ final class Members {
     boolean isLive(int id) {
         Member member = byId.get(id);
         return member != null && member.state().mayReturn() && silentNanos(id) < LIVE_NANOS;
+    }
+
+    /** The ids of the live nodes, for a caller that asks about every range. */
+    BitSet live() {
+        BitSet live = new BitSet();
+        byId.keySet().forEach(id -> live.set(id, isLive(id)));
+        return live;
     }
 
     Internal.NodeFigures figures(int id) {

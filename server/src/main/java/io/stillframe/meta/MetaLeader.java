@@ -1,5 +1,6 @@
 package io.stillframe.meta;
 
+import io.stillframe.meta.placement.SizeMap;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Route;
@@ -57,8 +58,8 @@ public interface MetaLeader {
     /** Hints that tile the span, in key order. The first and last may reach beyond it. */
     List<Route> routes(Span span);
 
-    /** The range's last reported size, history included, or 0 if there is none. */
-    long estimateBytes(Route route);
+    /** The ranges' last reported sizes, history included. This walks the whole directory. */
+    SizeMap sizes();
 
     /**
      * Prepares for a bulk load: makes each key's group start a range, unpinned, and gives placement a few seconds to

@@ -6,6 +6,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.StillframeException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
@@ -61,9 +62,10 @@ final class NodeCommands {
             throw refusal("node %d is live and holds %d replicas; run `stillframe node drain %d` first"
                     .formatted(id, held.size(), id));
         }
+        BitSet liveNodes = members.live();
         for (long rangeId : held) {
             RangeState state = Objects.requireNonNull(directory.get(rangeId));
-            if (2 * liveVoters(state) <= state.voters().size()) {
+            if (2 * countIn(liveNodes, state.voters()) <= state.voters().size()) {
                 throw refusal("range %d has no majority without node %d; bring back its nodes %s first"
                         .formatted(rangeId, id, state.voters()));
             }
@@ -74,10 +76,11 @@ final class NodeCommands {
     /** Only a range with a voter that is down can be unavailable, but any can have too few voters. */
     Shortfall shortfall() {
         int factor = settings.get().get(Setting.REPLICATION_FACTOR);
+        BitSet liveNodes = members.live();
         int underReplicated = 0;
         int unavailable = 0;
         for (RangeState state : directory.from(Key.EMPTY)) {
-            int live = liveVoters(state);
+            int live = countIn(liveNodes, state.voters());
             // A dead voter that has a successor still raises the majority, until it is removed.
             int spare = live - (state.voters().size() / 2 + 1);
             underReplicated += live < factor || spare < factor / 2 ? 1 : 0;
@@ -100,12 +103,12 @@ final class NodeCommands {
         return warnings;
     }
 
-    private int liveVoters(RangeState state) {
-        int live = 0;
-        for (int voter : state.voters()) {
-            live += members.isLive(voter) ? 1 : 0;
+    private static int countIn(BitSet nodes, List<Integer> voters) {
+        int count = 0;
+        for (int voter : voters) {
+            count += nodes.get(voter) ? 1 : 0;
         }
-        return live;
+        return count;
     }
 
     private NodeStatus describe(Member member) {

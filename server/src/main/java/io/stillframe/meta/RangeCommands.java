@@ -25,7 +25,9 @@ import java.util.stream.Stream;
 
 /** The operator's commands on ranges. */
 final class RangeCommands {
-    private static final int LIST_BYTES_MAX = 4 << 20;
+    /** A page is made in one turn of the loop, which splits and lookups wait for. */
+    private static final int LIST_BYTES_MAX = 512 << 10;
+
     private static final int LIST_BYTES_PER_RANGE = 160;
     private static final int SCATTERED_PER_NODE = 4;
     private static final int SCATTERED_AT_ONCE_MAX = 128;

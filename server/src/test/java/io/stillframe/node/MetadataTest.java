@@ -10,6 +10,7 @@ import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.Protection;
 import io.stillframe.meta.Setting;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Locate;
 import io.stillframe.protocol.Now;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
@@ -65,6 +66,23 @@ class MetadataTest {
                     .isGreaterThanOrEqualTo(written);
         }
         assertThatThrownBy(cluster::status).hasMessageContaining("metadata group has no leader");
+    }
+
+    @Test
+    void aLookupDoesNotWaitForTheMetadataGroupsCommits() {
+        TestCluster cluster = TestCluster.of(3);
+        Cluster agent = cluster.result(cluster.nodes.getFirst().node.cluster());
+        cluster.status();
+        cluster.nodes.forEach(node -> node.stall("wal-write", Duration.ofSeconds(1)));
+        CompletableFuture<?> commit = cluster.send(cluster.nodes.getFirst(), new Admin.SetSetting("export.slots", "2"));
+        cluster.runFor(Duration.ofMillis(100));
+
+        CompletableFuture<?> lookup = CompletableFuture.completedFuture(new Locate(Key.of("a"), 1))
+                .thenComposeAsync(agent::callLeader, agent.loop());
+        cluster.runFor(Duration.ofMillis(100));
+
+        assertThat(lookup).isCompleted();
+        assertThat(commit).isNotDone();
     }
 
     @Test

@@ -3,14 +3,10 @@ package io.stillframe.backup.jobs;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.work.Extent;
 import io.stillframe.backup.work.Output;
-import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Route;
-import io.stillframe.protocol.Span;
+import io.stillframe.meta.placement.SizeMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates how far a job's work has come, and how fast it goes. Only operators rely on it. */
@@ -28,9 +24,7 @@ final class Progress {
     private final Job job;
     private final Deque<Sample> samples = new ArrayDeque<>();
 
-    /** For each range's start, the bytes in all the ranges before it. */
-    private final NavigableMap<Key, Long> bytesBefore = new TreeMap<>();
-
+    private SizeMap sizes = SizeMap.EMPTY;
     private long totalBytes;
     private long coveredBytes;
     private long samplesTaken;
@@ -44,8 +38,8 @@ final class Progress {
 
     void add(Output output) {
         for (Extent extent : output.extents()) {
-            coveredBytes += position(extent.end().key(), totalBytes)
-                    - position(extent.start().key(), 0);
+            coveredBytes +=
+                    sizes.bytesBetween(extent.start().key(), extent.end().key());
         }
     }
 
@@ -92,22 +86,10 @@ final class Progress {
             totalBytes = job.plan().expectedBytes();
             return;
         }
-        bytesBefore.clear();
-        totalBytes = 0;
+        sizes = term.leader().sizes();
+        totalBytes = sizes.totalBytes();
         coveredBytes = 0;
-        for (Route route : term.leader().routes(Span.ALL)) {
-            bytesBefore.putIfAbsent(route.range().span().start(), totalBytes);
-            totalBytes += Math.max(1, term.leader().estimateBytes(route));
-        }
         store.checkpoints(job.id()).forEach(this::add);
-    }
-
-    private long position(Key key, long atEdge) {
-        var range = bytesBefore.floorEntry(key);
-        if (range == null) {
-            return 0;
-        }
-        return key.isEmpty() ? atEdge : range.getValue();
     }
 
     private long doneBytes() {

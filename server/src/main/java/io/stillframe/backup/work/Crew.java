@@ -9,6 +9,8 @@ import io.stillframe.backup.work.WorkCalls.Revoke;
 import io.stillframe.meta.Cluster;
 import io.stillframe.protocol.Call;
 import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +24,9 @@ final class Crew {
         void onReport(Crew crew, Report report);
 
         void onTrouble(Crew crew, Trouble trouble);
+
+        /** How long the node's next news may wait. */
+        Duration pollPause(Crew crew);
     }
 
     private final Cluster cluster;
@@ -36,6 +41,7 @@ final class Crew {
     private int active;
     private int giveBack;
     private @Nullable String waitingFor;
+    private Loop.@Nullable Timer pause;
     private boolean assigned;
     private boolean sending;
     private boolean dismissed;
@@ -55,6 +61,10 @@ final class Crew {
     /** About how many extents the node has to do. */
     int load() {
         return queued + active + sendingExtents + unsent.size();
+    }
+
+    boolean isIdle() {
+        return outstanding.isEmpty();
     }
 
     @Nullable
@@ -104,9 +114,9 @@ final class Crew {
         sending = false;
         queued += sendingExtents;
         sendingExtents = 0;
-        if (!assigned) {
+        if (!assigned || pause != null) {
             assigned = true;
-            call(new Poll(id), this::onReport);
+            poll();
         }
         send();
     }
@@ -122,10 +132,23 @@ final class Crew {
         if (dismissed) {
             return;
         }
-        if (report.trouble() == null) {
-            call(new Poll(id), this::onReport);
-        } else {
+        Duration wait = listener.pollPause(this);
+        if (report.trouble() != null) {
             listener.onTrouble(this, report.trouble());
+        } else if (wait.isZero() || report.outputs().size() == WorkCalls.OUTPUTS_MAX) {
+            poll();
+        } else {
+            pause = cluster.loop().schedule(wait, this::poll);
+        }
+    }
+
+    private void poll() {
+        if (pause != null) {
+            pause.cancel();
+            pause = null;
+        }
+        if (!dismissed) {
+            call(new Poll(id), this::onReport);
         }
     }
 

@@ -11,7 +11,9 @@ import io.stillframe.protocol.Route;
 import io.stillframe.runtime.Loop;
 import io.stillframe.storage.Cursor;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Hands out a job's extents, and moves no data. At every moment each extent is unassigned, with exactly one {@link
  * Crew}, or finished. A node that fails, freezes or falls behind loses its extents to other replicas.
  *
- * <p>Each range is looked at when it is handed out and when it is finished. In between, the cost is one poll a second
- * for each node.
+ * <p>Each range is looked at when it is handed out and when it is finished. The loop also serves splits and
+ * lookups, so no turn of it takes on more than a slice of the ranges, and the rate of polls does not grow with the nodes.
  */
 public final class Dispatcher {
     private static final Duration TICK = Duration.ofMillis(200);
@@ -36,6 +38,15 @@ public final class Dispatcher {
 
     /** Work moves to a node that has this many times less to do. */
     private static final int FAR_AHEAD = 4;
+
+    private static final int RANGES_PER_SLICE = 1_000;
+    private static final Duration SLICE_PAUSE = Duration.ofMillis(10);
+    private static final int RELIEFS_PER_TICK = 64;
+
+    /** Each crew beyond this many lengthens every crew's pause between polls, which keeps them to about 300 a second. */
+    private static final int UNPACED_CREWS_MAX = 16;
+
+    private static final Duration POLL_PAUSE_PER_CREW = Duration.ofMillis(3);
 
     /** Hears how the work goes. After {@code onFinished} or {@code onFailed} the dispatcher has stopped. */
     public interface Listener {
@@ -59,9 +70,14 @@ public final class Dispatcher {
     private final Map<Integer, Crew> crews = new TreeMap<>();
     private final Bench bench;
     private final Loop.Timer ticking;
-    private List<Unassigned> unassigned = new ArrayList<>();
+    private final List<Unassigned> unassigned = new ArrayList<>();
+
+    /** What the present pass of handing out has yet to look at. */
+    private final Deque<Unassigned> handingOut = new ArrayDeque<>();
+
+    private int busyCrews;
+    private long ticks;
     private @Nullable String blockedBy;
-    private long ticksBlocked;
     private boolean preferLeaders;
     private boolean stopped;
 
@@ -118,10 +134,17 @@ public final class Dispatcher {
                 dismiss(crew, "it has stopped reporting");
             }
         }
-        if (blockedBy == null || ++ticksBlocked % TICKS_PER_RETRY == 0) {
-            handOut();
+        ticks++;
+        if (handingOut.isEmpty() && (blockedBy == null || ticks % TICKS_PER_RETRY == 0)) {
+            handingOut.addAll(unassigned);
+            unassigned.clear();
+            blockedBy = null;
+            handOutSlice();
         }
-        crews.values().forEach(this::relieveIfBehind);
+        if (handingOut.isEmpty()) {
+            relieveSome();
+        }
+        busyCrews = (int) crews.values().stream().filter(crew -> !crew.isIdle()).count();
         crews.values().forEach(Crew::send);
     }
 
@@ -144,25 +167,24 @@ public final class Dispatcher {
         release(crew.dismiss(), crew.node());
     }
 
-    private void handOut() {
-        List<Unassigned> waiting = unassigned;
-        unassigned = new ArrayList<>();
-        blockedBy = null;
-        waiting.forEach(next -> handOutByRange(next.extent(), next.avoid()));
+    private void handOutSlice() {
+        for (int i = 0; i < RANGES_PER_SLICE && !handingOut.isEmpty() && !stopped; i++) {
+            handOutFirstRange(handingOut.removeFirst());
+        }
+        if (!handingOut.isEmpty() && !stopped) {
+            cluster.loop().schedule(SLICE_PAUSE, this::handOutSlice);
+        }
     }
 
-    private void handOutByRange(Extent extent, int avoid) {
-        Extent rest = extent;
-        while (true) {
-            Route route = leader.route(rest.start().key());
-            Key rangeEnd = route.range().span().end();
-            if (!rest.straddles(rangeEnd)) {
-                handOutInRange(rest, route, avoid);
-                return;
-            }
-            handOutInRange(rest.withEnd(Cursor.at(rangeEnd)), route, avoid);
-            rest = rest.withStart(Cursor.at(rangeEnd));
+    private void handOutFirstRange(Unassigned next) {
+        Extent extent = next.extent();
+        Route route = leader.route(extent.start().key());
+        Key rangeEnd = route.range().span().end();
+        if (extent.straddles(rangeEnd)) {
+            handingOut.addFirst(new Unassigned(extent.withStart(Cursor.at(rangeEnd)), next.avoid()));
+            extent = extent.withEnd(Cursor.at(rangeEnd));
         }
+        handOutInRange(extent, route, next.avoid());
     }
 
     private void handOutInRange(Extent extent, Route route, int avoid) {
@@ -204,6 +226,14 @@ public final class Dispatcher {
         return (load + 1) * (rightKind ? 1 : WRONG_KIND_COST);
     }
 
+    /** In a large cluster the crews take turns. */
+    private void relieveSome() {
+        int turns = Math.ceilDiv(crews.size(), RELIEFS_PER_TICK);
+        crews.values().stream()
+                .filter(crew -> crew.node() % turns == ticks % turns)
+                .forEach(this::relieveIfBehind);
+    }
+
     /** Takes work back from a node when another replica of that work has run out, or nearly. */
     private void relieveIfBehind(Crew crew) {
         Extent spare = crew.spare();
@@ -242,6 +272,14 @@ public final class Dispatcher {
             } else {
                 dismiss(crew, trouble.reason());
             }
+        }
+
+        /** As crews run out of work the others are heard sooner, so that the job's end is not held up. */
+        @Override
+        public Duration pollPause(Crew crew) {
+            int paced = (crew.isIdle() ? crews.size() : busyCrews) - UNPACED_CREWS_MAX;
+            long pauseNanos = paced * POLL_PAUSE_PER_CREW.toNanos();
+            return Duration.ofNanos(Math.clamp(pauseNanos, 0, WorkCalls.POLL_PAUSE_MAX.toNanos()));
         }
     }
 }

@@ -13,6 +13,9 @@ final class WorkCalls {
     /** A node answers a poll after this long even with nothing to tell, so that its silence means something. */
     static final Duration POLL_HOLD = Duration.ofSeconds(1);
 
+    /** The longest that a coordinator waits between an answer and its next poll. */
+    static final Duration POLL_PAUSE_MAX = Duration.ofSeconds(3);
+
     static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     /** A node drops an assignment that has not been polled for this long. */

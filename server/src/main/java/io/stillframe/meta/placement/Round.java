@@ -3,10 +3,12 @@ package io.stillframe.meta.placement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,12 @@ public final class Round {
     private final long replicaCountMin;
     private final SequencedSet<Integer> emptiestFirst;
     private final SequencedSet<Integer> coolestFirst;
+
+    /** Neighbours mostly share their voters, so most of a sweep would repeat a search that has just found nothing. */
+    private final Set<Search> fruitless = new HashSet<>();
+
+    /** All that the search for a better copyset asks of a range. */
+    private record Search(List<Integer> voters, long load) {}
 
     Round(Directory directory, Topology topology, Copysets copysets, Policy policy, long nowNanos) {
         this.directory = directory;
@@ -112,6 +120,7 @@ public final class Round {
 
     private void expectOn(RangeState state, List<Integer> voters) {
         replicas.shift(state.range().members(), voters, state.figures().load());
+        fruitless.clear();
         // Cheaper than sorting again, and it gives the other idle nodes their turn.
         for (int node : Tally.without(voters, state.range().members())) {
             if (emptiestFirst.contains(node)) {
@@ -166,9 +175,18 @@ public final class Round {
     }
 
     private @Nullable List<Integer> betterCopyset(RangeState state) {
-        if (emptiestFirst.isEmpty()) {
+        Search search = new Search(state.voters(), state.figures().load());
+        if (emptiestFirst.isEmpty() || fruitless.contains(search)) {
             return null;
         }
+        List<Integer> best = searchCopysets(state);
+        if (best == null) {
+            fruitless.add(search);
+        }
+        return best;
+    }
+
+    private @Nullable List<Integer> searchCopysets(RangeState state) {
         List<Integer> voters = state.voters();
         boolean stray = topology.receivers().size() >= NODES_FOR_STRICT_COPYSETS
                 && !copysets.contains(voters.stream().sorted().toList());

@@ -33,6 +33,23 @@ class DirectoryTest {
     }
 
     @Test
+    void stretchesOfASizeMapAddUpToTheTotalAndAreCloseToTheirOwnSizes() {
+        ModelCluster cluster = new ModelCluster(3, 1, 10_000);
+        List<RangeState> ranges = cluster.ranges();
+        ranges.subList(0, 1_000)
+                .forEach(range ->
+                        cluster.directory.measure(range.route(), new RangeFigures(List.of(), 100, 0, null), 0));
+        Key cut = ranges.get(555).span().start();
+
+        SizeMap sizes = new SizeMap(cluster.directory);
+
+        assertThat(sizes.totalBytes()).isEqualTo(1_000 * 100 + 9_000);
+        assertThat(sizes.bytesBetween(Key.EMPTY, cut)).isBetween(54_500L, 55_500L);
+        assertThat(sizes.bytesBetween(Key.EMPTY, cut) + sizes.bytesBetween(cut, Key.EMPTY))
+                .isEqualTo(sizes.totalBytes());
+    }
+
+    @Test
     void lateNewsOfAMergedRangeIsIgnored() {
         offer(2, 2, "", "m", 1, 2, 3);
         offer(3, 2, "m", "", 4, 5, 6);

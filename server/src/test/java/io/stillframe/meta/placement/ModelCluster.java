@@ -17,6 +17,10 @@ import java.util.function.ToLongFunction;
 final class ModelCluster {
     final Directory directory = new Directory();
     int copies;
+
+    /** As when the budget for copies is spent: the leader plans such moves, and does not start them. */
+    boolean refusesCopies;
+
     private final Planner planner = new Planner(directory);
     private final SortedMap<Integer, Topology.Node> nodes = new TreeMap<>();
     private final int zones;
@@ -71,7 +75,7 @@ final class ModelCluster {
             Round round = planner.round(new Topology(List.copyOf(nodes.values())), policy, 0);
             for (RangeState state : all.subList(first, Math.min(all.size(), first + 500))) {
                 Move move = round.plan(state, false);
-                if (move != null) {
+                if (move != null && !(refusesCopies && move instanceof Move.Relocate)) {
                     round.expect(state, move);
                     apply(state, move);
                     moves++;

@@ -95,4 +95,19 @@ class PlannerTest {
         assertThat(cluster.perNode(held -> held.leaseLoad).getMax()).isEqualTo(10_000);
         assertEven(cluster);
     }
+
+    @Test
+    void aHotNodeShedsLeasesWhileNoCopyCanStart() {
+        ModelCluster cluster = settled(30, 3, 3_000);
+        int hot = cluster.ranges().getFirst().leader();
+        cluster.ranges().stream()
+                .filter(range -> range.leader() == hot)
+                .forEach(range -> cluster.setLoad(range, 1_000));
+        long loadBefore = cluster.directory.holdings(hot).leaseLoad;
+        cluster.refusesCopies = true;
+
+        cluster.settle();
+
+        assertThat(cluster.perNode(held -> held.leaseLoad).getMax()).isLessThan(loadBefore / 2);
+    }
 }
