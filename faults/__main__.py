@@ -1,24 +1,28 @@
-"""python3 -m faults local|record|check"""
+"""python3 -m faults local|record|drill|check"""
 
 import argparse
+import os
 import shutil
 import signal
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 from faults import record
+from faults.checker.findings import ALWAYS_TESTED, Promise
 from faults.checker.verdict import Verdict
 from faults.command_line import CommandLine
 from faults.local import isolation, nemesis
 from faults.local.cluster import Cluster
 from faults.recorder import recorder
+from faults.recorder.drills import DRILLS, Drills
 
 LAUNCHER = Path(__file__).resolve().parent.parent / "bin" / "stillframe"
 
 
 def run_check(options):
-    verdict = Verdict(record.read(options.dir))
+    verdict = Verdict(record.read(options.dir), list(Promise) if options.every_promise else ALWAYS_TESTED)
     print(verdict.report())
     return verdict.passed()
 
@@ -26,6 +30,17 @@ def run_check(options):
 def run_record(options):
     cli = CommandLine(options.stillframe, options.addr.split(","), options.certs)
     recorder.Recorder(cli, options.backups, record.Writer(options.dir, "clients"), options).run()
+    return True
+
+
+def run_drill(options):
+    cli = CommandLine(options.stillframe, options.addr.split(","), options.certs)
+    drills = Drills(cli, options.backups, record.Writer(options.dir, f"drill-{os.getpid()}"))
+    if options.kind == "fill-logs":
+        with drills.filling_logs():
+            time.sleep(options.seconds)
+    else:
+        drills.run(options.kind)
     return True
 
 
@@ -42,9 +57,11 @@ def run_local(options):
     first_program = options.upgrade_from or options.stillframe
     cluster = Cluster(first_program, options.dir, options.nodes, options.isolate, options.tls)
     try:
+        cluster.arrange(options.zones, options.node_cores, own_clocks=set(kinds) & set(nemesis.CLOCK_FAULTS))
         cluster.start(options.replicas, options.memory)
-        faults = nemesis.Nemesis(cluster, kinds, events, options.stillframe)
-        recording = recorder.Recorder(cluster.cli, str(options.dir / "backups"), events, options)
+        backups = str(options.dir / "backups")
+        faults = nemesis.Nemesis(cluster, kinds, events, options.stillframe, Drills(cluster.cli, backups, events))
+        recording = recorder.Recorder(cluster.cli, backups, events, options)
         recording.run(faults.run, cluster.await_health)
     finally:
         cluster.stop()
@@ -67,23 +84,32 @@ def parse_options():
     local.add_argument("--dir", type=Path, help="a new folder to keep everything in; else only a failed run is kept")
     local.add_argument("--nodes", type=int, default=4, help="drains need more nodes than replicas")
     local.add_argument("--replicas", type=int, default=3, choices=[3, 5], help="of each range")
+    local.add_argument("--zones", type=int, default=0, help="spread the nodes over this many")
+    local.add_argument("--node-cores", nargs="+", metavar="CORES", help="for each node, such as 0-1 2-3 4-5 6-7")
     local.add_argument("--tls", action="store_true", help="use certificates")
     local.add_argument("--isolate", action="store_true", help="add network and volume faults; needs root and nft")
     local.add_argument("--memory", default="32MiB", help="of each node: little, so that the store is always at work")
     local.add_argument("--upgrade-from", metavar="COMMAND", help="start on this older build, and upgrade under load")
-    local.add_argument("--faults", nargs="+", choices=nemesis.FAULTS + nemesis.ISOLATED_FAULTS, metavar="FAULT",
-                       help="only these of: %(choices)s")
+    local.add_argument("--faults", nargs="+", choices=nemesis.FAULTS + nemesis.ISOLATED_FAULTS + nemesis.CLOCK_FAULTS,
+                       metavar="FAULT", help="only these of: %(choices)s")
 
     remote = command("record", run_record, "record a new, empty cluster while something else breaks it")
-    remote.add_argument("dir", type=Path, help="a new folder for the record")
-    remote.add_argument("--addr", required=True, help="every node's HOST:PORT, with commas between")
-    remote.add_argument("--backups", required=True, help="an empty shared directory or s3:// prefix")
-    remote.add_argument("--certs", help="the cluster's certificates")
-
+    drill = command("drill", run_drill, "add a drill to a record that is being made on this machine")
+    check = command("check", run_check, "check a record")
+    for using in (remote, drill, check):
+        using.add_argument("dir", type=Path, help="the record's folder")
+    drill.add_argument("kind", choices=[*DRILLS, "fill-logs"])
+    drill.add_argument("--seconds", type=int, default=20, help="how long to fill logs")
+    for connecting in (remote, drill):
+        connecting.add_argument("--addr", required=True, help="every node's HOST:PORT, with commas between")
+        connecting.add_argument("--backups", required=True, help="a shared directory or s3:// prefix, at first empty")
+        connecting.add_argument("--certs", help="the cluster's certificates")
+    for running in (local, remote, drill):
+        running.add_argument("--stillframe", default=LAUNCHER, help="the command to test")
     for recording in (local, remote):
-        recording.add_argument("--stillframe", default=LAUNCHER, help="the command to test")
         recorder.add_options(recording)
-    command("check", run_check, "check a record").add_argument("dir", type=Path, help="the record's folder")
+    for checking in (local, check):
+        checking.add_argument("--every-promise", action="store_true", help="fail if any was not put to the test")
     return parser.parse_args()
 
 

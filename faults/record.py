@@ -5,13 +5,26 @@ Times are seconds on the recorder's monotonic clock. Keys and values are ASCII. 
 request   `connection`, `node`, `start`, `end`, `command`, and `reply` or `error`. The commands of one pipeline have the
           same `start`. A transaction is ["EXEC", command...], and `watched` is what it read under WATCH.
 backup    `start`, `id`, `kind` (full, history or incremental), `after`, `as_of`, `latest` (no time was asked for), and
-          `versions`: the [key, timestamp, value] that `backup dump` printed.
+          `versions`: the [key, timestamp, value] that `backup dump` printed. `restored_versions` counts those
+          under RESTORED_PREFIX.
 restore   `prefix`, `as_of`, the job's `state` (running, complete or cancelled), its `start` and `end`, and `rows`: the
           [key, value] that a scan found then.
+restoring `prefix`, `source`: a restore to that moment was filling an empty span from the timestamp `begun` to `after`.
 fault     `kind`, `nodes` (their Redis addresses), `start`, `end`, and `tolerated`: other nodes must give no errors.
 note      `what`: something that was done, to be counted.
 failure   `time`, `what`, `detail`: something that had to work and did not. If it was a job, `job` is its `job show`.
 retention `seconds`: the cluster's `history.retention`.
+setting   `name`, `value` (a number of bytes or seconds), and the `start` and `end` of the change.
+reshape   `action` (split, merge or move-lease), `key`, `start`, `end`, `error`.
+probe     `caller` (a role, stranger or nobody), `what` it asked for, the `request`, `start`, `end`, `error`.
+metrics   `node`, `start`, `end`, and the fields of `recorder.monitor.METRICS` that the node gave.
+jobs      `start`, `end`, and the jobs that `changed` since the last listing.
+window    `client`, `start`, `end`, `write_p99_ms`: five seconds of the load generator.
+flood     `client`, and `answers`: a `count` and the `longest` wait for each outcome.
+clock     `wall_offset`: the recorder's wall clock less its monotonic one.
+timed     Nodes and clients had cores of their own, so times are judged.
+export_queue          `start`, `end`: exports stood nearly still, with ranges queued.
+restore_of_a_restore  `prefix`, `as_of`, `rows`: at that moment a restore to `source` was in the state `state_then`.
 """
 
 import json
@@ -22,6 +35,12 @@ PLAIN_PREFIX = "ft/"
 GROUP_PREFIX = "{ft"
 # Backups are compared with the record for these keys. Any other key may be written meanwhile.
 CLIENT_PREFIXES = (PLAIN_PREFIX, GROUP_PREFIX)
+# Written once. Its keys are then erased and restored again and again, while faults strike.
+RESTORED_PREFIX = "fr/"
+# The `node` of requests that the Java client made. It talks to all nodes, so no one node's fault excuses its errors.
+JAVA_CLIENT = "java"
+# A Java client's first seconds are not timed, since they would measure its own compiler.
+WARM_UP_SECONDS = 10
 
 
 class Writer:
@@ -33,7 +52,10 @@ class Writer:
         self._lock = threading.Lock()
 
     def add(self, event_type, **fields):
-        line = json.dumps({"type": event_type, **fields}, separators=(",", ":"))
+        self.copy({"type": event_type, **fields})
+
+    def copy(self, event):
+        line = json.dumps(event, separators=(",", ":"))
         with self._lock:
             self._file.write(line + "\n")
 

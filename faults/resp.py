@@ -30,11 +30,11 @@ def ask(address, tls, commands):
     return replies
 
 
-def tls_context(certs):
+def tls_context(certs, role="write"):
     if certs is None:
         return None
     context = ssl.create_default_context(cafile=Path(certs, "ca.crt"))
-    context.load_cert_chain(Path(certs, "write.crt"), Path(certs, "write.key"))
+    context.load_cert_chain(Path(certs, role + ".crt"), Path(certs, role + ".key"))
     return context
 
 

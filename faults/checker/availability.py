@@ -1,8 +1,9 @@
-"""What each fault cost the clients of the other nodes. Errors break a promise; delays are only reported."""
+"""What each fault cost the clients of the other nodes. Errors break a promise; `latency` judges the delays."""
 
 from typing import NamedTuple
 
 from faults.checker.findings import Promise
+from faults.checker.periods import overlaps
 
 
 class Impact(NamedTuple):
@@ -22,8 +23,16 @@ def check(operations, faults, findings):
         impacts.append(_impact(fault["kind"], fault["start"], [item for item in during if item not in excused]))
     for operation in operations:
         if operation not in excused:
-            findings.expect(Promise.NO_ERRORS, not _is_error(operation), operation.__str__)
+            findings.expect(Promise.NO_ERRORS, not is_error(operation), operation.__str__)
     return [_impact("no fault", 0, [item for item in operations if item not in disturbed]), *impacts]
+
+
+def check_load_generator(windows, faults, findings):
+    """Its requests are counted by the five seconds in which they ended."""
+    outages = [fault for fault in faults if not fault["tolerated"]]
+    for window in windows:
+        if not overlaps(window["start"], window["end"], outages):
+            findings.expect(Promise.NO_ERRORS, not window["errors"], lambda: f"{window}")
 
 
 def check_failures(failures, faults, retention_seconds, findings):
@@ -47,9 +56,9 @@ def _held_seconds(job):
 
 def _impact(kind, start, operations):
     stall_seconds = max((item.end - item.start for item in operations if item.changes), default=0)
-    return Impact(kind, start, stall_seconds, sum(map(_is_error, operations)))
+    return Impact(kind, start, stall_seconds, sum(map(is_error, operations)))
 
 
-def _is_error(operation):
+def is_error(operation):
     # Clients ask on purpose for moments that GC may have passed.
     return bool(operation.error) and not ("ASOF" in operation.command and operation.error.startswith("TOOOLD"))

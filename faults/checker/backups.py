@@ -3,7 +3,7 @@
 import collections
 
 from faults.checker.findings import Promise
-from faults.record import CLIENT_PREFIXES
+from faults.record import CLIENT_PREFIXES, RESTORED_PREFIX
 
 
 def check_backup(backup, ledger, findings):
@@ -28,6 +28,26 @@ def check_restore(restore, ledger, findings):
     wrong = _differences(expected, restore["rows"])
     promise = Promise.CANCELLED_RESTORE if cancelled else Promise.RESTORE
     findings.expect(promise, not wrong, lambda: f"{restore['prefix']} as of {restore['as_of']} {wrong}")
+
+
+def check_restore_of_a_restore(restore, ledger, findings):
+    """At `as_of`, a restore to `source` was under way. Unless it had ended, the span may also come back empty."""
+    keys = [key for key in ledger.keys() if key.startswith(restore["prefix"])]
+    whole = [(key, value) for key, _, value in _state(ledger, keys, restore["source"])]
+    allowed = {"running": [whole, []], "complete": [whole], "cancelled": [[]]}[restore["state_then"]]
+    wrong = [_differences(expected, restore["rows"]) for expected in allowed]
+    findings.expect(Promise.HALF_RESTORE, not all(wrong),
+                    lambda: f"as of {restore['as_of']}, with a restore {restore['state_then']}: {wrong[0]}")
+
+
+def check_backups_during(restoring, backups, ledger, findings):
+    keys = [key for key in ledger.keys() if key.startswith(RESTORED_PREFIX)]
+    whole = len(_state(ledger, keys, restoring["source"]))
+    for backup in backups:
+        if (restoring["prefix"] == RESTORED_PREFIX and backup["kind"] == "full"
+                and restoring["begun"] <= backup["as_of"] <= restoring["after"]):
+            findings.expect(Promise.HALF_RESTORE, backup["restored_versions"] in (0, whole),
+                            lambda: f"backup {backup['id']} has {backup['restored_versions']} of {whole} rows")
 
 
 def _state(ledger, keys, timestamp):

@@ -23,12 +23,37 @@ class Promise(enum.Enum):
     CANCELLED_RESTORE = "A cancelled restore leaves its span empty"
     NO_ERRORS = "While a minority is faulty, the other nodes give no errors"
     RECOVERY = "Jobs finish, nodes keep running, and the cluster heals"
+    ASYNC_ORDER = "A Java client's asynchronous writes of a key take effect in the order made"
+    TRUE_TIME = "Timestamps stay near the true time, whatever a minority's clocks say (seconds off)"
+    BAD_REQUEST = "A bad request, or a backup of history that is gone, is refused with its reason"
+    ROLES = "Strangers are refused, and each role can do only its own part"
+    HALF_RESTORE = "No backup gives back half of a restore"
+    SLOTS = "A node runs at most export.slots exports (exports)"
+    RATE = "A node scans at most 10% over export.rate (times the rate)"
+    NO_WAIT = "No request, split or lease move waits on the export queue (seconds)"
+    CHECKPOINTS = "A job keeps its checkpoints"
+    REDONE = "A fault costs a backup at most 10 s of work (seconds)"
+    REBUILT = "A dead node's replicas are rebuilt after dead-after, with no operator (seconds after it)"
+    OVERLOAD = "Overload is refused as OVERLOADED"
+    MEMORY = "A node's memory is bounded (GiB)"
+    WRITE_P99 = "While exports run, write p99 is under 50 ms in every five seconds (ms)"
+    SPLIT = "A split takes at most 2 s (seconds)"
+    QUEUED_SPLIT = "A split takes at most 2 s with exports queued (seconds)"
+    FAILOVER = "Writes resume within 2 s of a kill, freeze or cut (seconds)"
+    RESTART = "A graceful restart stalls no write for over 100 ms (ms)"
+    QUICK_REFUSAL = "Overload is refused within 3 s (seconds)"
+    QUICK_RECOVERY = "From 1 s after overload ends, no request takes over 1 s (seconds)"
+
+
+# Any run must put these to the test. The others need TLS, a certain fault, or cores of the run's own.
+ALWAYS_TESTED = list(Promise)[:list(Promise).index(Promise.ASYNC_ORDER)]
 
 
 class Findings:
     def __init__(self):
         self.checked = collections.Counter()
         self.broken = collections.defaultdict(list)
+        self.figures = collections.defaultdict(list)
 
     def expect(self, promise, holds, describe):
         """Counts one check. `describe` is called only if it failed."""
@@ -36,3 +61,10 @@ class Findings:
         if not holds:
             self.broken[promise].append(describe())
         return holds
+
+    def expect_at_most(self, promise, figure, limit, describe):
+        self.note_figure(promise, figure)
+        self.expect(promise, figure <= limit, lambda: f"{figure:.4g}: {describe()}")
+
+    def note_figure(self, promise, figure):
+        self.figures[promise].append(figure)

@@ -6,6 +6,9 @@ import itertools
 
 from faults.checker.findings import Promise
 from faults.checker.operations import Outcome
+from faults.record import JAVA_CLIENT
+
+CLOCK_ERROR_SECONDS_MAX = 60
 
 
 class Highest:
@@ -40,6 +43,29 @@ def check_expiry(operations, retention_seconds, findings):
                 age_seconds = (nows[later].timestamp - int(read.command[read.command.index("ASOF") + 1])) / 1e9
                 findings.expect(Promise.AS_OF, age_seconds >= retention_seconds,
                                 lambda: f"{read}, though that was at most {age_seconds:.1f} s ago")
+
+
+def check_async_order(operations, ledger, findings):
+    """A write with an unknown outcome may take effect at any later time, so it holds nobody back."""
+    last = {}
+    for write in operations:
+        if write.node == JAVA_CLIENT and write in ledger.placed:
+            key = write.changes[0].key
+            earlier = last.get(key)
+            if earlier and earlier.end >= write.start:
+                findings.expect(Promise.ASYNC_ORDER, ledger.placed[earlier] < ledger.placed[write],
+                                lambda: f"{write} overtook {earlier}")
+            if write.outcome is Outcome.DONE:
+                last[key] = write
+
+
+def check_true_time(operations, clocks, findings):
+    for clock in clocks:
+        for now in operations:
+            if now.timestamp and not now.changes:
+                told = now.timestamp / 1e9 - clock["wall_offset"]
+                findings.expect_at_most(Promise.TRUE_TIME, max(0, now.start - told, told - now.end),
+                                        CLOCK_ERROR_SECONDS_MAX, now.__str__)
 
 
 def _check_connections(operations, ledger, findings):

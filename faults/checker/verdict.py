@@ -4,22 +4,24 @@ import collections
 import math
 import statistics
 
-from faults.checker import attribution, availability, backups, operations, real_time, timestamps
-from faults.checker.findings import Findings, Promise
+from faults.checker import (attribution, availability, backups, exports, healing, latency, operations, overload, probes,
+                            real_time, timestamps)
+from faults.checker.findings import ALWAYS_TESTED, Findings, Promise
 from faults.checker.ledger import Ledger
 
 EXAMPLES_SHOWN = 5
 
 
 class Verdict:
-    def __init__(self, events, not_attempted=()):
-        self._required = [promise for promise in Promise if promise not in not_attempted]
+    def __init__(self, events, required=ALWAYS_TESTED):
+        self._required = required
         by_type = collections.defaultdict(list)
         for event in events:
             by_type[event["type"]].append(operations.parse(event) if event["type"] == "request" else event)
         # The sort is stable, so a pipeline stays together and in order.
         self._requests = sorted(by_type["request"], key=lambda request: (request.start, request.connection))
-        self._notes = by_type["note"]
+        self._notes = by_type["note"] + [{"what": item["action"]} for item in by_type["reshape"] if not item["error"]]
+        self._most_queued = max((sample.get("queued", 0) for sample in by_type["metrics"]), default=0)
         self._restores_during_faults = sum(
             any(fault["start"] <= restore["end"] and restore["start"] <= fault["end"] for fault in by_type["fault"])
             for restore in by_type["restore"] if restore["state"] != "running")
@@ -36,6 +38,26 @@ class Verdict:
         retention_seconds = min((event["seconds"] for event in by_type["retention"]), default=math.inf)
         availability.check_failures(by_type["failure"], by_type["fault"], retention_seconds, findings)
         timestamps.check_expiry(self._requests, retention_seconds, findings)
+        timestamps.check_async_order(self._requests, ledger, findings)
+        timestamps.check_true_time(self._requests, by_type["clock"], findings)
+        for restore in by_type["restore_of_a_restore"]:
+            backups.check_restore_of_a_restore(restore, ledger, findings)
+        for restoring in by_type["restoring"]:
+            backups.check_backups_during(restoring, by_type["backup"], ledger, findings)
+        self._check_operation(by_type)
+
+    def _check_operation(self, events):
+        findings, timed = self.findings, bool(events["timed"])
+        availability.check_load_generator(events["window"], events["fault"], findings)
+        probes.check(events["probe"], events["fault"], findings)
+        exports.check_limits(events, findings)
+        exports.check_queue(self._requests, events, findings)
+        exports.check_checkpoints(events, findings)
+        exports.check_redone_work(events, findings)
+        healing.check_rebuilds(events, findings)
+        overload.check(self._requests, events, timed, findings)
+        if timed:
+            latency.check(self._requests, self.impacts, events, findings)
 
     def passed(self):
         """A promise that the record never put to the test is not shown to hold."""
@@ -55,6 +77,7 @@ class Verdict:
         for note in self._notes:
             done[note["what"]] += note.get("count", 1)
         yield "Also: " + _counts(done)
+        yield f"Most exports queued on a node: {self._most_queued:.0f}"
 
     def _stalls(self):
         yield f"{'Longest write on the other nodes':<36}{'times':>6}{'median ms':>11}{'worst ms':>10}{'errors':>8}"
@@ -65,10 +88,14 @@ class Verdict:
                    f"{sum(impact.errors for impact in impacts):>8}")
 
     def _promises(self):
-        for promise in self._required:
+        for promise in Promise:
             broken, checked = self.findings.broken.get(promise, []), self.findings.checked[promise]
-            state = f"BROKEN {len(broken):,} of" if broken else "held" if checked else "UNTESTED"
-            yield f"{promise.value}: {state} {checked:,} times"
+            state = f"BROKEN {len(broken):,} of {checked:,} times" if broken else f"held {checked:,} times"
+            if not checked:
+                state = "UNTESTED" if promise in self._required else "not attempted"
+            if figures := self.findings.figures[promise]:
+                state += f"; median {statistics.median(figures):.4g}, worst {max(figures):.4g}"
+            yield f"{promise.value}: {state}"
             yield from (f"    {example}" for example in broken[:EXAMPLES_SHOWN])
 
 

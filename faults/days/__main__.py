@@ -15,7 +15,7 @@ import tempfile
 from pathlib import Path
 
 from faults import record
-from faults.checker.findings import Promise
+from faults.checker.findings import ALWAYS_TESTED, Promise
 from faults.checker.verdict import Verdict
 from faults.days import run, s3
 from faults.days.cluster import LocalCluster
@@ -77,7 +77,7 @@ def main():
     folder = Path(tempfile.mkdtemp(prefix="stillframe-days-"))
     print(f"The record and the nodes' logs are in {folder}, which is kept if the run fails.", flush=True)
     use = live_and_restore(options, folder)
-    verdict = Verdict(record.read(folder), not_attempted=[Promise.CANCELLED_RESTORE])
+    verdict = Verdict(record.read(folder), set(ALWAYS_TESTED) - {Promise.CANCELLED_RESTORE})
     verdict.findings.expect(Promise.RECOVERY, has_levelled_off(use), lambda: f"disk use did not level off: {use}")
     print(verdict.report())
     if not verdict.passed():

@@ -10,6 +10,7 @@ import subprocess
 from faults import resp
 from faults.command_line import CommandLine, Failed, persist, redis_address
 from faults.local import disks, isolation
+from faults.local.clock import Clock
 from faults.local.volume import Volume
 
 PORTS_PER_NODE = 3
@@ -27,13 +28,18 @@ class Node:
         self.address = f"{ip}:{port}"
         self.redis_address = redis_address(self.address)
         self.arguments = []
+        self.zone = ""
+        self.cores = None
+        self.clock = None
         self._process = None
 
-    def start(self):
-        command = [*(self.host.launcher.split() if self.host else []), self.program, "node", "start", *self.arguments]
+    def start(self, *options):
+        launcher = self.host.launcher.split() if self.host else []
+        launcher += ["taskset", "--cpu-list", self.cores] if self.cores else []
+        command = [*launcher, self.program, "node", "start", *self.arguments, *options]
+        environment = {"STILLFRAME_HEAP": "1g", **os.environ, **(self.clock.environment() if self.clock else {})}
         with open(self.folder.with_suffix(".log"), "a") as log:
-            self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
-                                             env={"STILLFRAME_HEAP": "1g", **os.environ})
+            self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment)
 
     def await_listening(self):
         def connect():
@@ -64,6 +70,12 @@ class Cluster:
             self.nodes.append(Node(program, folder / f"node-{number}", host.ip if host else "127.0.0.1", port, host))
         self.cli = CommandLine(program, [node.address for node in self.nodes], folder / "certs" if tls else None)
 
+    def arrange(self, zones, cores, own_clocks):
+        for number, node in enumerate(self.nodes):
+            node.zone = f"zone{number % zones}" if zones else ""
+            node.cores = cores[number % len(cores)] if cores else None
+            node.clock = Clock(node.folder.with_suffix(".clock")) if own_clocks else None
+
     def start(self, replicas, memory):
         self.replicas = replicas
         security = ["--insecure"]
@@ -73,7 +85,7 @@ class Cluster:
             security = ["--certs", self.cli.certs]
         for node in self.nodes:
             node.arguments = ["--dir", node.folder, "--listen", node.address, "--join", ",".join(self.cli.addresses),
-                              "--memory", memory, *security]
+                              "--memory", memory, *security, *(["--zone", node.zone] if node.zone else [])]
             node.start()
         persist(lambda: self.cli("init"), HEAL_SECONDS)
         persist(lambda: self.cli("config", "set", "replication.factor", replicas), HEAL_SECONDS)
@@ -108,18 +120,21 @@ class Cluster:
         addresses = [item["addr"] for item in status["nodes"] if item["id"] == status["meta_leader"]]
         return next(node for node in self.nodes if node.address in addresses)
 
-    def await_health(self):
+    def await_health(self, without=None):
         """Waits until every node serves and every range has all its replicas, so that one more fault is survivable."""
-        persist(self._require_health, HEAL_SECONDS)
+        persist(lambda: self._require_health([node for node in self.nodes if node is not without]), HEAL_SECONDS)
 
-    def _require_health(self):
-        for node in self.nodes:
+    def require_serving(self, nodes):
+        for node in nodes:
             if not node.is_running():
                 raise Failed(f"{node.folder.name} has stopped by itself")
             resp.ask(node.redis_address, resp.tls_context(self.cli.certs), [("SF.NOW",)])
+
+    def _require_health(self, nodes):
+        self.require_serving(nodes)
         status = self.cli("status")
         live = {item["id"]: item["addr"] for item in status["nodes"] if item["live"]}
-        if (sorted(live.values()) != sorted(self.cli.addresses) or status["under_replicated_ranges"]
+        if (sorted(live.values()) != sorted(node.address for node in nodes) or status["under_replicated_ranges"]
                 or status["unavailable_ranges"] or len(live.keys() & set(status["meta_voters"])) < self.replicas):
             raise Failed(f"the cluster has not healed: {status}")
 

@@ -20,6 +20,14 @@ def await_file_change(folder, seconds):
     return None
 
 
+def await_truncation(folder, seconds):
+    """Returns True as the log drops its oldest file."""
+    oldest, deadline = min(folder.glob(LOGS)), time.monotonic() + seconds
+    while oldest.exists() and time.monotonic() < deadline:
+        time.sleep(0.0002)
+    return not oldest.exists()
+
+
 def forget_position(folder):
     """Removes the note of the log's position that a node keeps in the machine's memory, as a reboot would."""
     for owner in folder.glob("data/owner"):

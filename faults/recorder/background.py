@@ -2,8 +2,10 @@
 
 import json
 import subprocess
+import time
 
 from faults.command_line import Failed, persist
+from faults.record import WARM_UP_SECONDS
 
 
 class Background:
@@ -14,7 +16,8 @@ class Background:
         self._puts = options.dir / "background.rec"
 
     def load(self):
-        self._cli("workload", "load", "--keys", self._options.background_keys, "--ranges", 6, timeout=600)
+        keys, ranges = self._options.background_keys, self._options.background_ranges
+        self._cli("workload", "load", "--keys", keys, "--ranges", ranges, timeout=600)
 
     def run(self):
         """It uses the Java client and checks its own answers, so a wrong one is a failure too."""
@@ -25,7 +28,7 @@ class Background:
         done = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL)
         if done.returncode != 0:
             raise Failed(f"workload run: {done.stderr.strip()[-1000:]}")
-        self._record.add("note", what="background operations", count=json.loads(done.stdout)["operations"])
+        self._record_report(json.loads(done.stdout))
 
     def await_start(self):
         """The command refuses to start during an outage. It makes its file once it has connected."""
@@ -38,3 +41,14 @@ class Background:
     def check(self, backup_uri):
         """Each key in the newest backup must hold its last acknowledged put."""
         self._cli.offline("workload", "check", backup_uri, "--record", self._puts)
+
+    def _record_report(self, report):
+        self._record.add("note", what="background operations", count=report["operations"])
+        for code, count in report["errors_by_code"].items():
+            self._record.add("note", what=f"background {code}", count=count)
+        wall_offset = time.time() - time.monotonic()
+        for window in report["windows"]:
+            if window["start_millis"] >= report["windows"][0]["start_millis"] + 1000 * WARM_UP_SECONDS:
+                start = window["start_millis"] / 1000 - wall_offset
+                self._record.add("window", client="load generator", start=start, end=start + window["millis"] / 1000,
+                                 write_p99_ms=window["writes"]["p99_ms"], errors=window["errors"])

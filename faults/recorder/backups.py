@@ -7,12 +7,12 @@ import random
 import time
 
 from faults.command_line import Failed, persist
-from faults.record import CLIENT_PREFIXES
+from faults.record import CLIENT_PREFIXES, RESTORED_PREFIX
 from faults.recorder.jobs import PATIENCE_SECONDS, await_job
 
 OPTIONS = {"full": [], "history": ["--with-history"], "incremental": ["--incremental"]}
 # Each prefix has three bytes, so all its keys start alike in base64. Other lines need not be parsed.
-MARKS = ['"' + base64.b64encode(prefix.encode()).decode() for prefix in CLIENT_PREFIXES]
+MARKS = ['"' + base64.b64encode(prefix.encode()).decode() for prefix in (*CLIENT_PREFIXES, RESTORED_PREFIX)]
 
 
 def collection(root_uri, name):
@@ -23,6 +23,7 @@ def collection(root_uri, name):
 class Backups:
     def __init__(self, cli, uri, record):
         self.uri = uri
+        self.moments = []
         self._cli = cli
         self._record = record
 
@@ -34,8 +35,12 @@ class Backups:
         if pause:
             self._pause_and_resume(job)
         done = await_job(self._cli, job)
+        versions = list(self._dump(done["id"]))
         self._record.add("backup", start=start, id=done["id"], kind=kind, after=int(done["from"]),
-                         as_of=int(done["as_of"]), latest=True, versions=list(self._dump(done["id"])))
+                         as_of=int(done["as_of"]), latest=True,
+                         versions=[version for version in versions if version[0].startswith(CLIENT_PREFIXES)],
+                         restored_versions=sum(version[0].startswith(RESTORED_PREFIX) for version in versions))
+        self.moments.append(int(done["as_of"]))
         return int(done["as_of"])
 
     def verify(self):
@@ -67,9 +72,7 @@ class Backups:
         for line in self._cli.lines("backup", "dump", self.uri, "--id", backup_id):
             if any(mark in line for mark in MARKS):
                 version = json.loads(line)
-                key = _decode(version["key"])
-                if key.startswith(CLIENT_PREFIXES):
-                    yield key, int(version["ts"]), _decode(version["value"])
+                yield _decode(version["key"]), int(version["ts"]), _decode(version["value"])
 
 
 def _decode(text):

@@ -3,7 +3,7 @@
 import itertools
 import random
 
-from faults.record import GROUP_PREFIX, PLAIN_PREFIX
+from faults.record import GROUP_PREFIX, PLAIN_PREFIX, RESTORED_PREFIX
 
 REGISTERS = [f"{PLAIN_PREFIX}{number:04}" for number in range(1000)]
 HOT_REGISTERS = REGISTERS[::50]
@@ -12,11 +12,11 @@ GROUPS = [f"{GROUP_PREFIX}{number:02}}}" for number in range(24)]
 GROUP_REGISTERS = "abc"
 GROUP_COUNTERS = "xy"
 
-# Written once. They are then erased and restored again and again, while faults strike.
-RESTORED_PREFIX = "fr/"
 RESTORED = [f"{RESTORED_PREFIX}{number:04}" for number in range(200)]
 
 BOUNDARIES = REGISTERS[40::80] + GROUPS[::6] + RESTORED[::70]
+# One in each range of the registers. Writes to them are meant to fail.
+NEVER_WRITTEN = [f"{key}/never" for key in REGISTERS[40::80]]
 
 _numbers = itertools.count(1)
 

@@ -8,15 +8,17 @@ import time
 import traceback
 
 from faults.command_line import Failed, persist, redis_address
-from faults.record import CLIENT_PREFIXES
-from faults.recorder import keyspace
+from faults.record import CLIENT_PREFIXES, RESTORED_PREFIX
+from faults.recorder import java, keyspace, monitor
 from faults.recorder.background import Background
 from faults.recorder.backups import Backups, collection
 from faults.recorder.clients import Client
 from faults.recorder.jobs import PATIENCE_SECONDS, JobFailed
+from faults.recorder.probes import Probes
 from faults.recorder.reshaper import Reshaper
 from faults.recorder.restores import Restores
 from faults.recorder.session import Session
+from faults.recorder.settings import Settings
 from faults.resp import Error, tls_context
 
 BUSY_CLIENTS_PER_NODE = 4
@@ -27,11 +29,13 @@ def add_options(parser):
     parser.add_argument("--seconds", type=int, default=120, help="how long clients run")
     parser.add_argument("--rate", type=int, default=600, help="recorded actions a second, at most")
     parser.add_argument("--background-keys", type=int, default=20_000, help="keys of `stillframe workload`")
+    parser.add_argument("--background-ranges", type=int, default=6, help="its ranges: many, for a long export queue")
     parser.add_argument("--background-rate", type=int, default=2000, help="its operations a second; 0 for none")
     parser.add_argument("--background-mix", default="get=78,put=22", help="its kinds of operation")
     parser.add_argument("--export-rate", default="1MiB", help="slow enough that faults strike during backups")
     parser.add_argument("--retention", type=int, default=60, help="seconds: few, so that GC runs; more than an outage")
     parser.add_argument("--restores", type=int, default=3, help="random moments to restore at the end")
+    parser.add_argument("--timed", action="store_true", help="judge times too: nodes and clients have their own cores")
 
 
 class Recorder:
@@ -43,6 +47,8 @@ class Recorder:
         self._tls = tls_context(cli.certs)
         self._stop = threading.Event()
         self._timestamps = collections.deque(maxlen=20_000)
+        self._settings = Settings(cli, record)
+        self._refused_uri = collection(backup_uri, "refused")
         self._background = Background(cli, options, record)
         # The chain is one full backup and incrementals, so that it holds every version of the run.
         self._chain = Backups(cli, collection(backup_uri, "chain"), record)
@@ -53,6 +59,10 @@ class Recorder:
         """`inject_faults(stop)` runs beside the clients, and leaves the cluster whole. `check_cluster()` runs last."""
         first_as_of = self._prepare()
         print("Clients are running.", flush=True)
+        settled = threading.Event()
+        monitors = [self._start(monitor.watch_jobs, self._cli, self._record, settled)]
+        monitors += [self._start(monitor.scrape, node, self._tls, self._record, settled)
+                     for node in self._cli.addresses]
         threads = [self._start(*task) for task in self._tasks(first_as_of)]
         if self._options.background_rate:
             self._guard(self._background.await_start)
@@ -70,20 +80,28 @@ class Recorder:
         self._guard(self._settle, first_as_of)
         self._guard(self._require_equal_replicas)
         self._guard(check_cluster)
+        settled.set()
+        for thread in monitors:
+            thread.join()
 
     def _prepare(self):
+        self._record.add("clock", wall_offset=time.time() - time.monotonic())
+        if self._options.timed:
+            self._record.add("timed")
         if self._options.background_rate:
             self._background.load()
         self._cli("range", "split", *keyspace.BOUNDARIES[::2])
         self._cli("config", "set", "history.retention", f"{self._options.retention}s")
         self._record.add("retention", seconds=self._options.retention)
-        self._cli("config", "set", "export.page-size", "16KiB")
+        self._settings.set("export.page-size", "16KiB")
+        self._settings.set("export.slots", "2")
+        self._settings.set("replication.dead-after", self._settings.get("replication.dead-after"))
         self._cli("config", "set", "replication.check-rate", "2MiB")
         self._timestamps += self._insist([("SF.PUT", key, keyspace.unique().zfill(200)) for key in keyspace.RESTORED])
         as_of = self._chain.take("full")
-        self._cli("config", "set", "export.rate", self._options.export_rate)
+        self._settings.set("export.rate", self._options.export_rate)
         self._cli("config", "set", "restore.rate", "2KiB")  # So that even a short run has one cancel that is in time.
-        self._restores.restore(keyspace.RESTORED_PREFIX, as_of, cancel_after_seconds=0)
+        self._restores.restore(RESTORED_PREFIX, as_of, cancel_after_seconds=0)
         self._cli("config", "set", "restore.rate", "12KiB")  # So that faults meet half-loaded spans.
         return as_of
 
@@ -97,14 +115,16 @@ class Recorder:
                 yield self._client(node).run_idle, stop
         yield self._repeat, 2, self._chain.take, "incremental"
         yield self._repeat, 2, self._fulls.take_any_full
-        yield self._repeat, 6, self._restores.restore_or_cancel, keyspace.RESTORED_PREFIX, first_as_of
+        yield self._repeat, 6, self._restores.restore_or_cancel, RESTORED_PREFIX, first_as_of
         yield self._repeat, 0.7, Reshaper(self._cli, self._record).reshape
+        yield self._repeat, 1, Probes(self._cli, self._options.dir, self._refused_uri, first_as_of, self._record).probe
+        yield java.stream, self._cli, self._record, stop
         if self._options.background_rate:
             yield (self._background.run,)
 
     def _settle(self, first_as_of):
         for setting in ("export.rate", "restore.rate"):
-            persist(lambda: self._cli("config", "set", setting, "unlimited"), PATIENCE_SECONDS)
+            self._settings.set(setting, "unlimited")
         self._insist([("SF.SCAN", prefix, keyspace.prefix_end(prefix), "LIMIT", "5000") for prefix in CLIENT_PREFIXES])
         last_as_of = self._chain.take("incremental")
         self._guard(self._chain.compare_with_cluster, last_as_of)
@@ -113,6 +133,7 @@ class Recorder:
         self._fulls.verify()
         if self._options.background_rate:
             self._guard(self._background.check, self._fulls.uri)
+        self._restores.restore_restores(RESTORED_PREFIX, first_as_of, self._chain.moments, self._options.restores)
         self._restores.restore(CLIENT_PREFIXES[0], last_as_of)
         for prefix in itertools.islice(itertools.cycle(CLIENT_PREFIXES[::-1]), self._options.restores):
             self._restores.restore_some_moment(prefix, first_as_of, last_as_of)

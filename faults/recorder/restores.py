@@ -1,5 +1,6 @@
 """Erases a prefix, restores it, and records what comes back."""
 
+import collections
 import contextlib
 import random
 import time
@@ -10,6 +11,9 @@ from faults.recorder.keyspace import prefix_end
 from faults.resp import ask
 
 MOMENTS_TRIED = 30
+
+# Timestamps from before a restore's span was erased, after the job began, and after it ended.
+_Period = collections.namedtuple("_Period", "before begun after state")
 
 
 class _DuringRestore(Exception):
@@ -25,7 +29,7 @@ class Restores:
         self._tls = tls
         self._uri = uri
         self._record = record
-        self._busy_periods = []  # Timestamps from before and after each restore.
+        self._busy_periods = []
 
     def restore_some_moment(self, prefix, earliest, latest):
         """A moment at which an earlier restore was running is rightly refused, so it tries others."""
@@ -34,10 +38,23 @@ class Restores:
             try:
                 return self.restore(prefix, as_of)
             except _DuringRestore as refusal:
-                if not any(before <= as_of <= after for before, after in self._busy_periods):
+                if not any(period.before <= as_of <= period.after for period in self._busy_periods):
                     raise Failed(f"no restore was running at {as_of}, but: {refusal}") from None
                 self._record.add("note", what="moment refused as being during a restore")
         raise Failed("every moment was refused as being during a restore")
+
+    def restore_restores(self, prefix, source, backup_moments, count):
+        """Goes back to the middle and to the end of earlier restores, which all were of that prefix to `source`."""
+        periods = [period for period in self._busy_periods if period.after <= backup_moments[-1]]
+        random.shuffle(periods)
+        # First those that one backup ends in and the next begins in.
+        periods.sort(key=lambda period: not any(period.begun <= moment <= period.after for moment in backup_moments))
+        for period in periods[:count]:
+            self._restore_restore(prefix, source, period.after, period.state)
+            try:
+                self._restore_restore(prefix, source, random.randint(period.begun, period.after), "running")
+            except _DuringRestore:
+                self._record.add("note", what="moment refused as being during a restore")
 
     def restore_or_cancel(self, prefix, as_of):
         self.restore(prefix, as_of, random.choice([None, None, random.uniform(0, 3)]))
@@ -52,8 +69,9 @@ class Restores:
                 look("running")
 
         before = self._now()
-        job = persist(lambda: self._start(prefix, as_of), PATIENCE_SECONDS)
+        job = persist(lambda: self._start(prefix, as_of), PATIENCE_SECONDS)["job"]
         start, end = time.monotonic(), None
+        begun = self._now()
         good_ends = ["complete"]
         if cancel_after_seconds is not None:
             good_ends.append("cancelled")
@@ -62,13 +80,20 @@ class Restores:
                 self._cli("job", "cancel", job)
         ended = await_job(self._cli, job, peek, good_ends)
         end = time.monotonic()
-        self._busy_periods.append((before, self._now()))
+        self._busy_periods.append(_Period(before, begun, self._now(), ended["state"]))
+        self._record.add("restoring", prefix=prefix, source=as_of, begun=begun, after=self._busy_periods[-1].after)
         persist(lambda: _unfenced(look, ended["state"]), PATIENCE_SECONDS)
+
+    def _restore_restore(self, prefix, source, as_of, state_then):
+        await_job(self._cli, persist(lambda: self._start(prefix, as_of), PATIENCE_SECONDS)["job"])
+        rows = [(key, value) for key, value, _ in persist(lambda: self._scan(prefix), PATIENCE_SECONDS)]
+        self._record.add("restore_of_a_restore", prefix=prefix, as_of=as_of, source=source, state_then=state_then,
+                         rows=rows)
 
     def _start(self, prefix, as_of):
         self._erase(prefix)
         try:
-            return self._cli("restore", self._uri, "--prefix", prefix, "--as-of", as_of, "--detach")["job"]
+            return self._cli("restore", self._uri, "--prefix", prefix, "--as-of", as_of, "--detach")
         except Failed as refusal:
             if "part of a restore" in str(refusal):
                 raise _DuringRestore(refusal) from None

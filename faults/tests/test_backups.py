@@ -71,3 +71,27 @@ class BackupTest(HistoryTest):
     def test_a_cancelled_restore_that_left_its_rows(self):
         self.restore(25, [(A, "1"), (B, "2")], "cancelled")
         self.assert_breaks(Promise.CANCELLED_RESTORE)
+
+    def restore_a_restore(self, state_then, *rows):
+        self.add("restore_of_a_restore", prefix="ft/", as_of=99, source=25, state_then=state_then, rows=rows)
+
+    def test_a_backup_of_half_a_restore(self):
+        self.restore_a_restore("running")
+        self.restore_a_restore("running", (A, "1"), (B, "2"))
+        self.assert_holds(Promise.HALF_RESTORE)
+        self.restore_a_restore("running", (A, "1"))
+        self.assert_breaks(Promise.HALF_RESTORE)
+
+    def test_a_backup_that_lacks_a_finished_restore(self):
+        self.restore_a_restore("complete")
+        self.assert_breaks(Promise.HALF_RESTORE)
+
+    def test_a_full_backup_with_some_rows_of_a_restore(self):
+        self.send("SF.PUT fr/a 8", "1")
+        self.send("SF.PUT fr/b 9", "2")
+        self.add("restoring", prefix="fr/", source=5, begun=15, after=25)
+        self.backup("full", 0, 20, A1, B1)
+        self.events[-1]["restored_versions"] = 2
+        self.assert_holds(Promise.HALF_RESTORE)
+        self.events[-1]["restored_versions"] = 1
+        self.assert_breaks(Promise.HALF_RESTORE)

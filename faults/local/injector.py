@@ -1,0 +1,250 @@
+"""Each kind of fault. A method breaks its victims and then starts to mend them."""
+
+import itertools
+import random
+import shutil
+import signal
+import time
+
+from faults.command_line import Failed, persist
+from faults.local import disks
+from faults.local.cluster import HEAL_SECONDS
+
+
+class Injector:
+    def __init__(self, cluster, record, new_program, drills):
+        self._cluster = cluster
+        self._record = record
+        self._new_program = new_program
+        self._drills = drills
+
+    def kill(self, victims, change_disk=lambda folder: None):
+        for node in victims:
+            node.send_signal(signal.SIGKILL)
+        for node in victims:
+            node.stop()
+            change_disk(node.folder)
+        _let_it_last()
+        for node in victims:
+            node.start()
+
+    kill_coordinator = kill_all = kill
+
+    def power_cut(self, victims):
+        if pattern := disks.await_file_change(random.choice(victims).folder, seconds=5):
+            self._record.add("note", what=f"power cut at a change of {pattern}")
+        _cut_power(victims)
+        self.kill(victims)
+
+    power_cut_all = power_cut
+
+    def truncation(self, victims):
+        """A power cut just as a log drops its oldest file, which it does only once it holds 1 GiB."""
+        with self._drills.filling_logs():
+            if not disks.await_truncation(random.choice(victims).folder, HEAL_SECONDS):
+                raise Failed("the log dropped no file")
+            _cut_power(victims)
+            self.kill(victims)
+
+    truncation_all = truncation
+
+    def lost_node(self, victims):
+        """After a power cut on all nodes, one is gone for good. The others are told, and must serve without it."""
+        [lost] = victims
+        lost_id = self._cluster.id_of(lost)
+        others = [node for node in self._cluster.nodes if node is not lost]
+        _cut_power(self._cluster.nodes)
+        for node in others:
+            node.start("--lost-node", str(lost_id))
+        persist(lambda: self._cluster.require_serving(others), HEAL_SECONDS)
+        _let_it_last()
+        disks.erase(lost.folder)
+        lost.start()
+        self._cluster.await_new_id(lost, lost_id)
+
+    def lose_node(self, victims):
+        """Once the cluster calls itself whole without the dead node, it must be able to lose another."""
+        [dead] = victims
+        dead.stop()
+        self._cluster.await_health(without=dead)
+        victims.append(random.choice([node for node in self._cluster.nodes if node is not dead]))
+        time.sleep(2)  # For the monitor to see it.
+        self.kill(victims)
+
+    def clock_jump(self, victims, meanwhile=lambda victims: None):
+        [node] = victims
+        node.clock.set_offset(hours=random.choice([-5, 5]))
+        meanwhile(victims)
+        self._cluster.await_health()
+        _let_it_last()
+        node.clock.set_offset(hours=0)
+
+    def clock_jump_restart(self, victims):
+        self.clock_jump(victims, self.kill)
+
+    def freeze(self, victims):
+        for node in victims:
+            node.send_signal(signal.SIGSTOP)
+        _let_it_last()
+        for node in victims:
+            node.send_signal(signal.SIGCONT)
+
+    def restart(self, victims):
+        for node in victims:
+            node.stop(signal.SIGTERM)
+            node.start()
+
+    def upgrade(self, victims):
+        for node in victims:
+            node.program = self._new_program
+        self.restart(victims)
+        if all(node.program == self._new_program for node in self._cluster.nodes):
+            self._cluster.cli.program = str(self._new_program)
+
+    def storm(self, victims):
+        """Short freezes and kills that overlap, so that they strike during elections and recovery."""
+        for _ in range(10):
+            node = random.choice(victims)
+            if random.random() < 0.3:
+                node.stop()
+                node.start()
+            else:
+                node.send_signal(random.choice([signal.SIGSTOP, signal.SIGCONT]))
+            time.sleep(random.uniform(0, 1.5))
+        for node in victims:
+            node.send_signal(signal.SIGCONT)
+
+    def drain(self, victims):
+        cli, node_id = self._cluster.cli, self._cluster.id_of(*victims)
+        cli("node", "drain", node_id, timeout=HEAL_SECONDS)
+        cli("node", "drain", node_id, "--undo")
+
+    def empty_disk(self, victims):
+        self._lose_data(*victims, disks.erase)
+
+    def copied_disk(self, victims):
+        self._old_disk(*victims, disks.copy_back)
+
+    def rolled_back_disk(self, victims):
+        self._old_disk(*victims, disks.roll_back)
+
+    def rolled_back_unseen(self, victims):
+        """Only one peer sees the node go past its snapshot, and that peer is down when the node returns from it."""
+        [node] = victims
+        old_id = self._cluster.id_of(node)
+        witness, *unaware = random.sample([other for other in self._cluster.nodes if other is not node],
+                                          len(self._cluster.nodes) - 1)
+        for other in unaware:
+            other.stop()
+        node.send_signal(signal.SIGSTOP)
+        node.volume.take_snapshot()
+        node.send_signal(signal.SIGCONT)
+        time.sleep(8)
+        witness.stop()
+        node.stop()
+        if random.random() < 0.5:
+            disks.forget_position(node.folder)
+        node.volume.roll_back()
+        for other in (node, *unaware):
+            other.start()
+        for other in (node, *unaware):
+            other.await_listening()
+        time.sleep(12)
+        witness.start()
+        self._cluster.await_new_id(node, old_id)
+
+    def _old_disk(self, node, put_back):
+        saved = node.folder.with_suffix(".saved")
+        self.kill([node], lambda folder: shutil.copytree(folder, saved))
+        self._cluster.await_health()
+        _let_it_last()
+        self._lose_data(node, lambda folder: put_back(saved, folder))
+        shutil.rmtree(saved)
+
+    def _lose_data(self, node, change_disk):
+        old_id = self._cluster.id_of(node)
+        self.kill([node], change_disk)
+        self._cluster.await_new_id(node, old_id)
+
+    def torn_tail(self, victims):
+        self.kill(victims, disks.tear_log_tail)
+
+    def damaged_log(self, victims):
+        self._damage(*victims, disks.damage_log)
+
+    def damaged_table(self, victims):
+        self._damage(*victims, disks.damage_table)
+
+    def _damage(self, node, damage):
+        old_id = self._cluster.id_of(node)
+        self.kill([node], damage)
+        self._keep_running(node, seconds=15)
+        if self._cluster.id_of(node) == old_id:
+            # Nothing has read that byte yet. If it stayed, a later fault could be the second on the same data.
+            self._record.add("note", what="damage not met within 15 s")
+            self.empty_disk([node])
+
+    def full_disk(self, victims):
+        [node] = victims
+        node.volume.fill()
+        time.sleep(15)
+        node.volume.free()
+        self._keep_running(node, seconds=3)
+
+    def _keep_running(self, node, seconds):
+        """A node may stop over a bad disk. This starts it again, as a service manager would."""
+        for _ in range(seconds):
+            time.sleep(1)
+            if not node.is_running():
+                self._record.add("note", what="node stopped over its disk")
+                node.start()
+
+    def cut(self, victims):
+        for victim, other in self._links(victims):
+            victim.host.drop_packets_from(other.host)
+            other.host.drop_packets_from(victim.host)
+        self._heal_later()
+
+    cut_zone = cut
+
+    def cut_one_way(self, victims):
+        outward = random.random() < 0.5
+        for victim, other in self._links(victims):
+            caller, callee = (victim, other) if outward else (other, victim)
+            callee.host.drop_calls_from(caller.host, callee.port)
+        self._heal_later()
+
+    def cut_one_link(self, victims):
+        victim, other = random.choice(self._links(victims))
+        victims.append(other)  # The clients of each cannot reach the other's ranges.
+        victim.host.drop_packets_from(other.host)
+        self._heal_later()
+
+    def cut_all(self, victims):
+        for node, other in itertools.permutations(victims, 2):
+            if random.random() < 0.7:
+                node.host.drop_packets_from(other.host)
+        self._heal_later()
+
+    def _links(self, victims):
+        return [(victim, other) for victim in victims for other in self._cluster.nodes if other not in victims]
+
+    def _heal_later(self):
+        _let_it_last()
+        for node in self._cluster.nodes:
+            node.host.heal()
+
+
+def _cut_power(nodes):
+    for node in nodes:
+        disks.forget_position(node.folder)
+        node.send_signal(signal.SIGKILL)
+        node.volume.cut_power()
+    for node in nodes:
+        node.stop()
+        node.volume.unmount()
+        node.volume.mount()
+
+
+def _let_it_last():
+    time.sleep(random.uniform(2.5, 7))

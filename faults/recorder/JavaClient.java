@@ -1,0 +1,159 @@
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import module java.base;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.stillframe.client.AsyncClient;
+import io.stillframe.client.ClientOptions;
+import io.stillframe.client.StillframeClient;
+import io.stillframe.net.Tls;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
+
+/**
+ * The fault test's user of the Java client. It prints events of the record until its input is closed.
+ *
+ * <p>Arguments: ADDRESSES CERTS, and then "stream REGISTERS COUNTERS" or "flood KEYS VALUE_BYTES:OUTSTANDING_BYTES...".
+ * Lists have commas, and CERTS may be empty. On Linux, System.nanoTime is the recorder's monotonic clock.
+ */
+final class JavaClient {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final int BURST = 6;
+    private static final int BURST_PAUSE_MILLIS = 40;
+    private static final int IN_FLIGHT_MAX = 1000;
+
+    /** Above every value and amount that the recorder's other clients use. */
+    private long lastUnique = 1_000_000_000;
+
+    private final Queue<Map<String, Object>> events = new ConcurrentLinkedQueue<>();
+    private final Semaphore inFlight = new Semaphore(IN_FLIGHT_MAX);
+    private final Random random = new Random();
+    private volatile boolean stopped;
+    private ClientOptions options;
+    private Tls tls;
+
+    void main(String[] arguments) throws Exception {
+        options = ClientOptions.of(arguments[0].split(","));
+        tls = arguments[1].isEmpty() ? null : Tls.load(Path.of(arguments[1]));
+        Thread.ofPlatform().daemon().start(() -> {
+            IO.readln();
+            stopped = true;
+        });
+        List<String> keys = List.of(arguments[3].split(","));
+        if (arguments[2].equals("stream")) {
+            stream(keys, List.of(arguments[4].split(",")));
+        } else {
+            flood(keys, List.of(arguments).subList(4, arguments.length));
+        }
+        printEvents();
+    }
+
+    /** It never waits for an answer, so a change of leader meets many writes of one key in flight. */
+    private void stream(List<String> registers, List<String> counters) throws Exception {
+        try (StillframeClient client = StillframeClient.connect(options, tls)) {
+            client.now(); // So that no recorded request waits for the first connections.
+            while (!stopped) {
+                String register = pick(registers);
+                String counter = pick(counters);
+                for (int i = 0; i < BURST; i++) {
+                    sendAny(client.async(), register, counter);
+                }
+                printEvents();
+                Thread.sleep(BURST_PAUSE_MILLIS);
+            }
+            inFlight.acquire(IN_FLIGHT_MAX);
+        }
+    }
+
+    private void sendAny(AsyncClient client, String register, String counter) throws InterruptedException {
+        long number = ++lastUnique;
+        String text = Long.toString(number);
+        Key key = Key.of(register);
+        switch (random.nextInt(6)) {
+            case 0 -> send(List.of("SF.GET", register), () -> client.get(key).thenApply(JavaClient::asReply));
+            case 1, 2 -> send(List.of("INCRBY", counter, text), () -> client.increment(Key.of(counter), number));
+            default -> send(List.of("SF.PUT", register, text), () -> client.put(key, text.getBytes(US_ASCII)));
+        }
+    }
+
+    private void send(List<String> command, Supplier<CompletableFuture<?>> call) throws InterruptedException {
+        inFlight.acquire();
+        Map<String, Object> event = new HashMap<>(
+                Map.of("type", "request", "connection", 0, "node", "java", "command", command, "start", now()));
+        call.get().whenComplete((reply, failure) -> {
+            event.put("end", now());
+            event.put(failure == null ? "reply" : "error", failure == null ? reply : describe(failure));
+            events.add(event);
+            inFlight.release();
+        });
+    }
+
+    private void flood(List<String> keys, List<String> clients) throws Exception {
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            List<Callable<Boolean>> floods = new ArrayList<>();
+            for (String sizes : clients) {
+                int[] bytes = Stream.of(sizes.split(":")).mapToInt(Integer::parseInt).toArray();
+                floods.add(() -> events.add(floodFromOneClient(keys, bytes[0], bytes[1])));
+            }
+            for (Future<Boolean> flood : threads.invokeAll(floods)) {
+                flood.get();
+            }
+        }
+    }
+
+    /** No key has version 1, so these writes pass through the log and leave nothing for backups to carry. */
+    private Map<String, Object> floodFromOneClient(List<String> keys, int valueBytes, int outstandingBytes)
+            throws InterruptedException {
+        byte[] value = new byte[valueBytes];
+        random.nextBytes(value);
+        Map<String, Answers> answers = new ConcurrentHashMap<>();
+        Semaphore unanswered = new Semaphore(Integer.MAX_VALUE);
+        try (var client = StillframeClient.connect(options.withOutstandingBytesMax(outstandingBytes), tls)) {
+            while (!stopped) {
+                double start = now();
+                unanswered.acquire();
+                var write = client.async().putIfVersion(Key.of(pick(keys)), value, 1);
+                write.whenComplete((_, failure) -> {
+                    String outcome = failure == null ? "answered" : describe(failure).split(" ")[0];
+                    answers.merge(outcome, new Answers(1, now() - start), Answers::plus);
+                    unanswered.release();
+                });
+                if (write.isCompletedExceptionally()) {
+                    Thread.sleep(1);
+                }
+            }
+            unanswered.acquire(Integer.MAX_VALUE);
+        }
+        return Map.of("type", "flood", "client", "Java, " + valueBytes + " B", "answers", answers);
+    }
+
+    record Answers(long count, double longest) {
+        Answers plus(Answers other) {
+            return new Answers(count + other.count, Math.max(longest, other.longest));
+        }
+    }
+
+    private void printEvents() throws IOException {
+        while (!events.isEmpty()) {
+            IO.println(JSON.writeValueAsString(events.remove()));
+        }
+    }
+
+    private String pick(List<String> keys) {
+        return keys.get(ThreadLocalRandom.current().nextInt(keys.size()));
+    }
+
+    private static List<Object> asReply(Version version) {
+        return version.isLive() ? List.of(new String(version.value(), US_ASCII), version.timestamp()) : null;
+    }
+
+    private static String describe(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        return cause instanceof StillframeException known ? known.code() + " " + known.getMessage() : "CRASH " + cause;
+    }
+
+    private static double now() {
+        return System.nanoTime() / 1e9;
+    }
+}

@@ -1,0 +1,51 @@
+"""Runs JavaClient.java, and copies its events into the record."""
+
+import json
+import subprocess
+import threading
+from pathlib import Path
+
+from faults.command_line import Failed
+from faults.recorder import keyspace
+from faults.recorder.jobs import PATIENCE_SECONDS
+
+LAUNCHER = Path(__file__).with_name("java-client")
+
+
+def stream(cli, record, stop):
+    """Asynchronous writes and reads, of keys that the Redis clients use too."""
+    keys = ",".join(keyspace.HOT_REGISTERS[::4]), ",".join(keyspace.COUNTERS[::4])
+    with JavaClient(cli, record.copy, "stream", *keys):
+        stop.wait()
+
+
+def flood(cli, on_event, clients):
+    """Each client is the size of its values, and the most bytes that it leaves unanswered."""
+    sizes = (f"{value_bytes}:{outstanding_bytes}" for value_bytes, outstanding_bytes in clients)
+    return JavaClient(cli, on_event, "flood", ",".join(keyspace.NEVER_WRITTEN), *sizes)
+
+
+class JavaClient:
+    """Runs until the end of a `with` block."""
+
+    def __init__(self, cli, on_event, *arguments):
+        self._command = [LAUNCHER, cli.program, ",".join(cli.addresses), cli.certs or "", *arguments]
+        self._on_event = on_event
+
+    def __enter__(self):
+        self._process = subprocess.Popen(self._command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self._reader = threading.Thread(target=self._read, daemon=True)
+        self._reader.start()
+
+    def __exit__(self, *_):
+        self._process.stdin.close()
+        self._reader.join(PATIENCE_SECONDS)
+        if self._reader.is_alive():
+            self._process.kill()
+            raise Failed("the Java client never answered some requests")
+        if self._process.wait() != 0:
+            raise Failed(f"the Java client ended with status {self._process.returncode}")
+
+    def _read(self):
+        for line in self._process.stdout:
+            self._on_event(json.loads(line))
