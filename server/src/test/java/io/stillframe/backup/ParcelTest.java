@@ -111,6 +111,8 @@ class ParcelTest extends ClusterFixture {
         pass(10);
 
         for (TestNode node : target.nodes) {
+            // A file that was ingested is in use, but looks like a waiting one until the store has listed it.
+            node.disk.store().flush();
             node.cutPower();
             assertThat(withWaitingParcels(node, (_, _) -> {})).isEmpty();
         }
