@@ -25,7 +25,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
-        WarmUp.begin();
+        WarmUp.begin(args);
         System.exit(parserFor(args).execute(args));
     }
 

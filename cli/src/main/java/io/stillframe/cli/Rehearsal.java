@@ -7,6 +7,7 @@ import io.stillframe.backup.api.JobInfo;
 import io.stillframe.meta.Admin;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.net.NettyEnvironment;
+import io.stillframe.net.Tls;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
@@ -19,13 +20,16 @@ import io.stillframe.rpc.RpcServer;
 import io.stillframe.rpc.Self;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Runs typical commands against a stand-in for a node, so that the JVM can record the classes that they load. The
  * launcher does this once, and starts later commands from that record. What the commands answer does not matter.
+ * The one argument is a directory of throw-away certificates.
  */
 final class Rehearsal {
     private static final List<String> COMMANDS = List.of(
@@ -36,24 +40,26 @@ final class Rehearsal {
     private Rehearsal() {}
 
     public static void main(String[] args) throws IOException, InterruptedException {
-        WarmUp.begin();
+        WarmUp.begin("--certs");
         WarmUp.await();
+        Path certs = Path.of(args[0]);
         String address = LocalPorts.HOST + ":" + LocalPorts.freeBasePort(1);
-        try (NettyEnvironment environment = NettyEnvironment.forClient(null);
+        try (NettyEnvironment environment = NettyEnvironment.forClient(Tls.load(certs, Role.NODE));
                 RpcServer node = new RpcServer(environment, Self.CLIENT)) {
             standIn(node, address).listen(address);
             // The user's first command waits for this, so it must end even if a command does not.
             environment.newLoop("deadline").schedule(TIME_MAX, () -> System.exit(0));
             for (String command : COMMANDS) {
-                run(command + " --addr " + address);
-                run(command + " --json --addr " + address);
+                run(command + " --addr " + address, "--certs=" + certs);
+                run(command + " --json --addr " + address, "--certs=" + certs);
             }
         }
         run("--help");
     }
 
-    private static void run(String command) {
-        String[] words = command.split(" ", -1);
+    private static void run(String command, String... more) {
+        String[] words = Stream.concat(Stream.of(command.split(" ", -1)), Stream.of(more))
+                .toArray(String[]::new);
         Main.parserFor(words).execute(words);
     }
 

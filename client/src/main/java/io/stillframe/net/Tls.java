@@ -9,16 +9,21 @@ import io.netty.handler.ssl.SslProvider;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
-import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.Principal;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Locale;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Mutual TLS from a directory that holds {@code ca.crt}, and {@code ROLE.crt} with {@code ROLE.key}. Only that CA is
@@ -30,24 +35,38 @@ public final class Tls {
 
     private static final String[] PROTOCOLS = {"TLSv1.3", "TLSv1.2"};
 
+    /** The store never leaves memory, and the default type spends 10,000 rounds of hashing on each use of the key. */
+    private static final String KEY_STORE_TYPE = "JKS";
+
     private final SslContext client;
 
-    private final SslContext server;
+    private final SslContextBuilder serverBuilder;
 
-    private Tls(File ca, File certificate, File key) throws SSLException {
-        client = build(
-                SslContextBuilder.forClient().keyManager(certificate, key).endpointIdentificationAlgorithm(null), ca);
-        server = build(SslContextBuilder.forServer(certificate, key), ca);
+    /** Made on first use, since that takes Netty half a second, and most processes only dial. */
+    private @Nullable SslContext server;
+
+    private Tls(Path caFile, Path certificateFile, Path keyFile) throws IOException, GeneralSecurityException {
+        List<X509Certificate> ca = Pem.certificates(caFile);
+        List<X509Certificate> chain = Pem.certificates(certificateFile);
+        PrivateKey key = Pem.keyOf(chain.getFirst(), keyFile);
+        client = configure(SslContextBuilder.forClient().keyManager(key, chain), ca)
+                .endpointIdentificationAlgorithm(null)
+                .build();
+        serverBuilder = configure(SslContextBuilder.forServer(key, chain), ca);
     }
 
     /** Loads one role's certificate. */
     public static Tls load(Path directory, Role role) {
         try {
-            return new Tls(
+            Tls tls = new Tls(
                     readable(certificateFile(directory, CA_NAME)),
                     readable(certificateFile(directory, nameOf(role))),
                     readable(keyFile(directory, nameOf(role))));
-        } catch (SSLException | IllegalArgumentException e) {
+            if (role == Role.NODE) {
+                tls.server(); // Now, and not on a loop that carries traffic.
+            }
+            return tls;
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new StillframeException(
                     ErrorCode.ERR,
                     "cannot use the certificates in " + directory + ": " + e.getMessage()
@@ -99,7 +118,7 @@ public final class Tls {
 
     /** A handler for an accepted channel. A handshake that stalls for 10 s fails. */
     public SslHandler newServerHandler(ByteBufAllocator allocator, ClientAuth clientAuth) {
-        SslHandler handler = server.newHandler(allocator);
+        SslHandler handler = server().newHandler(allocator);
         SSLEngine engine = handler.engine();
         switch (clientAuth) {
             case REQUIRE -> engine.setNeedClientAuth(true);
@@ -114,18 +133,27 @@ public final class Tls {
         return client.newHandler(allocator);
     }
 
-    private static SslContext build(SslContextBuilder builder, File ca) throws SSLException {
-        return builder.sslProvider(SslProvider.JDK)
-                .protocols(PROTOCOLS)
-                .trustManager(ca)
-                .build();
+    private synchronized SslContext server() {
+        try {
+            server = server == null ? serverBuilder.build() : server;
+            return server;
+        } catch (SSLException e) {
+            throw new StillframeException(ErrorCode.ERR, "cannot serve with these certificates: " + e.getMessage());
+        }
     }
 
-    private static File readable(Path file) {
+    private static SslContextBuilder configure(SslContextBuilder builder, List<X509Certificate> ca) {
+        return builder.sslProvider(SslProvider.JDK)
+                .protocols(PROTOCOLS)
+                .keyStoreType(KEY_STORE_TYPE)
+                .trustManager(ca);
+    }
+
+    private static Path readable(Path file) {
         if (!Files.isReadable(file)) {
             throw new StillframeException(
                     ErrorCode.ERR, "cannot read " + file + "; copy it from where `stillframe cert` made it");
         }
-        return file.toFile();
+        return file;
     }
 }
