@@ -17,8 +17,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     private final @Nullable Tls tls;
     private final List<EventLoopGroup> loopGroups = new CopyOnWriteArrayList<>();
     private final List<ExecutorService> workerPools = new CopyOnWriteArrayList<>();
+    private final List<Loop> networkLoops;
     private final NettyNetwork network;
 
     /**
@@ -48,6 +51,7 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
         this.onFailure = onFailure;
         this.tls = tls;
         EventLoopGroup group = newLoopGroup("network", networkThreads);
+        networkLoops = new ServerLoops(group, onFailure).all();
         network = new NettyNetwork(group, newWorkers("resolver", RESOLVER_THREADS), tls, onFailure);
     }
 
@@ -63,23 +67,22 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
 
     @Override
     public Executor newWorkers(String name, int threads) {
-        return newPool(threads, daemons(name));
+        return newPool(threads, Thread.ofPlatform().name(name + "-", 1).daemon().factory());
     }
 
     @Override
     public Executor newBackgroundWorkers(String name, int threads) {
-        ThreadFactory daemons = daemons(name);
+        AtomicInteger started = new AtomicInteger();
         return newPool(
                 threads,
-                work -> daemons.newThread(() -> {
-                    Niceness.lowerThisThread();
-                    TimeSlice.resetForThisThread();
-                    work.run();
-                }));
+                work -> new BackgroundThread(name + "-" + started.incrementAndGet(), work, this::onAnyNetworkLoop));
     }
 
-    private static ThreadFactory daemons(String name) {
-        return Thread.ofPlatform().name(name + "-", 1).daemon().factory();
+    /** Not the group's own choice, which is the one that shares out connections. */
+    private void onAnyNetworkLoop(Runnable task) {
+        networkLoops
+                .get(ThreadLocalRandom.current().nextInt(networkLoops.size()))
+                .execute(task);
     }
 
     private Executor newPool(int threads, ThreadFactory factory) {

@@ -47,7 +47,13 @@ final class Transport {
                         handlers,
                         Integer.MAX_VALUE,
                         RejectedExecutionHandlers.reject(),
-                        TASK_QUANTUM_MILLIS);
+                        TASK_QUANTUM_MILLIS) {
+                    @Override
+                    protected void run() {
+                        ((MarkedThread) Thread.currentThread()).loop = this;
+                        super.run();
+                    }
+                };
             }
         };
     }
@@ -61,8 +67,15 @@ final class Transport {
     }
 
     private static final class MarkedThread extends FastThreadLocalThread implements LoopThread {
+        private Executor loop = Runnable::run;
+
         MarkedThread(Runnable task, String name) {
             super(task, name);
+        }
+
+        @Override
+        public void enqueue(Runnable task) {
+            loop.execute(task);
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.stillframe.rpc;
 
 import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Codec;
 import io.stillframe.protocol.ErrorCode;
@@ -33,9 +34,16 @@ final class Frames {
     }
 
     static byte[] response(long id, long clock, Response response) {
-        return Codec.writeResponse(
-                        FrameKind.RESPONSE.start(HEADER_BYTES).writeVarint(id).writeLong(clock), response)
+        ByteWriter out = FrameKind.RESPONSE.start(expectedBytes(response));
+        return Codec.writeResponse(out.writeVarint(id).writeLong(clock), response)
                 .toBytes();
+    }
+
+    /** Enough for the commonest answer, which is one value. */
+    private static int expectedBytes(Response response) {
+        return response instanceof Response.Values(var versions) && versions.size() == 1
+                ? HEADER_BYTES + versions.getFirst().logicalBytes()
+                : HEADER_BYTES;
     }
 
     static byte[] call(long id, Call<?> call) {

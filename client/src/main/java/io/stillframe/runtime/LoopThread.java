@@ -5,4 +5,15 @@ public interface LoopThread {
     static boolean isCurrent() {
         return Thread.currentThread() instanceof LoopThread;
     }
+
+    /** Runs the task once this thread's loop has handled the input that it has in hand. Off a loop, it runs at once. */
+    static void afterThisTurn(Runnable task) {
+        if (Thread.currentThread() instanceof LoopThread thread) {
+            thread.enqueue(task);
+        } else {
+            task.run();
+        }
+    }
+
+    void enqueue(Runnable task);
 }

@@ -7,6 +7,7 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.SealedData;
+import io.stillframe.runtime.Courtesy;
 import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
@@ -91,6 +92,7 @@ public final class SpanHasher {
             for (Version version : page.versions()) {
                 if (part.contains(version.key())) {
                     contents.add(version);
+                    Courtesy.giveWay();
                     timestampSum += version.timestamp();
                 }
             }

@@ -34,11 +34,15 @@ final class Reads {
     /** Gets of very many keys take seconds, so they queue only behind each other. */
     private final ReadPool largeReaders;
 
+    /** The readers again, for single keys. */
+    private final ReadPool lookups;
+
     private record ReadPool(Executor threads, Budget budget) {}
 
     Reads(NodeContext node) {
         this.node = node;
         this.readers = newPool("read", READERS);
+        this.lookups = new ReadPool(new ReadBatcher(readers.threads(), node.loop::nanoTime), readers.budget());
         this.largeReaders = newPool("large-read", LARGE_READERS);
     }
 
@@ -133,7 +137,7 @@ final class Reads {
             reply.accept(Fences.REFUSAL);
         } else {
             read(
-                    readers,
+                    lookups,
                     replica,
                     view,
                     key.length(),

@@ -8,8 +8,10 @@ import java.util.List;
 final class Drain {
     private final Catalog catalog;
     private final LatestCache cache;
+    private final Runnable giveWay;
 
-    Drain(Catalog catalog, LatestCache cache) {
+    Drain(Catalog catalog, LatestCache cache, Runnable giveWay) {
+        this.giveWay = giveWay;
         this.catalog = catalog;
         this.cache = cache;
     }
@@ -40,6 +42,7 @@ final class Drain {
             SegmentWriter writer = catalog.newSegment();
             while (rows.hasRow() && !writer.isFull()) {
                 take(rows, writer);
+                giveWay.run();
             }
             slices.add(catalog.finish(writer));
         }

@@ -1,6 +1,7 @@
 package io.stillframe.storage;
 
 import io.stillframe.protocol.Span;
+import io.stillframe.runtime.Courtesy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,8 +53,9 @@ final class Maintenance {
             Background background) {
         this.front = front;
         this.catalog = catalog;
-        this.drain = new Drain(catalog, cache);
-        this.upkeep = new Upkeep(catalog, sizes, policy, scans, threshold, stored -> front.install(stored, 0));
+        this.drain = new Drain(catalog, cache, this::giveWay);
+        this.upkeep =
+                new Upkeep(catalog, sizes, policy, scans, threshold, stored -> front.install(stored, 0), this::giveWay);
         this.threshold = threshold;
         this.background = background;
         this.runsMax = RUNS_MAX_FACTOR * sizes.runsWanted();
@@ -101,6 +103,14 @@ final class Maintenance {
             }
         } finally {
             lock.unlock();
+        }
+    }
+
+    /** Stops being polite well before the writer would have to wait for the lock. */
+    private void giveWay() {
+        Layers layers = front.layers();
+        if (layers.frozen().size() < FROZEN_TABLES_MAX && layers.stored().runs().size() < runsMax / 2) {
+            Courtesy.giveWay();
         }
     }
 

@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
 final class Merge {
     private final Catalog catalog;
     private final StoreSizes sizes;
+    private final Runnable giveWay;
     private final List<Long> inputIds;
     private final long outputId;
     private final Run.Origin origin;
 
-    Merge(Catalog catalog, StoreSizes sizes, List<Run> inputs) {
+    Merge(Catalog catalog, StoreSizes sizes, List<Run> inputs, Runnable giveWay) {
         this.catalog = catalog;
+        this.giveWay = giveWay;
         this.sizes = sizes;
         this.inputIds = inputs.stream().map(Run::id).toList();
         this.outputId = catalog.newRunId();
@@ -77,6 +79,7 @@ final class Merge {
             leader = rows.leader();
             leadBytes += rows.rowBytes();
             writer.add(rows);
+            giveWay.run();
         }
         return catalog.finish(writer);
     }

@@ -30,6 +30,7 @@ final class Upkeep {
     private final ScanDemand scans;
     private final GcThreshold threshold;
     private final Consumer<Stored> publish;
+    private final Runnable giveWay;
     private final AtomicLong collectedVersions = new AtomicLong();
 
     /** The last one started goes first, so that a long merge does not let new runs pile up. */
@@ -44,7 +45,9 @@ final class Upkeep {
             FreezePolicy policy,
             ScanDemand scans,
             GcThreshold threshold,
-            Consumer<Stored> publish) {
+            Consumer<Stored> publish,
+            Runnable giveWay) {
+        this.giveWay = giveWay;
         this.catalog = catalog;
         this.sizes = sizes;
         this.policy = policy;
@@ -81,7 +84,7 @@ final class Upkeep {
         List<Run> inputs = MergePolicy.choose(
                 catalog.stored().runs(), this::isFree, sizes.runsWanted(), scans, this::hasOnePeriod);
         if (!inputs.isEmpty()) {
-            merges.push(new Merge(catalog, sizes, inputs));
+            merges.push(new Merge(catalog, sizes, inputs, giveWay));
         }
         if (merges.isEmpty()) {
             return false;
