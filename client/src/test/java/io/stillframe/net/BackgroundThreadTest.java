@@ -24,7 +24,7 @@ class BackgroundThreadTest {
         long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
         while (thread.getState() != Thread.State.TIMED_WAITING) {
             assertThat(System.nanoTime() - deadlineNanos).isNegative();
-            Thread.yield();
+            Thread.onSpinWait();
         }
         seenAsleep.countDown();
         thread.join(TimeUnit.MINUTES.toMillis(1));
