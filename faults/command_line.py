@@ -49,7 +49,8 @@ class CommandLine:
     def lines(self, *words):
         """Yields the lines of an output that may not fit in memory."""
         with tempfile.TemporaryFile("w+") as errors:
-            with subprocess.Popen([self.program, *words], stdout=subprocess.PIPE, stderr=errors, text=True) as process:
+            command = ["nice", self.program, *words]  # It must not delay the clients that are being timed.
+            with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors, text=True) as process:
                 yield from process.stdout
             if process.returncode != 0:
                 errors.seek(0)

@@ -20,7 +20,6 @@ OUTAGES = {"kill-all", "cut-all", "storm", "power-cut-all", "rolled-back-unseen"
 # Only the victim of one of these may give up its data, and join again under a new id.
 DATA_LOSSES = {"empty-disk", "copied-disk", "rolled-back-disk", "rolled-back-unseen", "damaged-log", "damaged-table",
                "lost-node"}
-SHORT_DEAD_AFTER, USUAL_DEAD_AFTER = "15s", "2m"
 
 
 class Nemesis:
@@ -44,14 +43,15 @@ class Nemesis:
             print(f"{time.strftime('%X')} {time.monotonic():.1f} {kind}: {names}", flush=True)
             if kind in DRILLS:
                 self._drills.run(kind)
+            elif kind == "lose-node":
+                with self._settings.changed("replication.dead-after", "15s"):
+                    self._inject(kind, victims)
             else:
                 self._inject(kind, victims)
             if self._cluster.ids_of(sound) != ids:
                 raise Failed(f"one of the nodes {ids} gave up sound data after {kind}")
 
     def _inject(self, kind, victims):
-        if kind == "lose-node":
-            self._settings.set("replication.dead-after", SHORT_DEAD_AFTER)
         start = time.monotonic()
         try:
             getattr(self._injector, kind.replace("-", "_"))(victims)
@@ -59,8 +59,6 @@ class Nemesis:
         finally:
             self._record.add("fault", kind=kind, nodes=[node.redis_address for node in victims], start=start,
                              end=time.monotonic(), tolerated=kind not in OUTAGES)
-        if kind == "lose-node":
-            self._settings.set("replication.dead-after", USUAL_DEAD_AFTER)
 
     def _is_possible(self, kind):
         if kind in ("drain", "lose-node"):

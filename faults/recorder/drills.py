@@ -13,7 +13,7 @@ from faults.recorder.jobs import PATIENCE_SECONDS, await_job
 from faults.recorder.reshaper import Reshaper
 from faults.recorder.settings import Settings
 
-DRILLS = ["calm", "export-queue", "overload"]
+DRILLS = ["calm", "export-queue", "full-speed", "overload"]
 SECONDS = 20
 KIB, MIB = 2**10, 2**20
 # Together they keep about 700 MiB unanswered.
@@ -26,7 +26,7 @@ AFTER_FLOOD_SECONDS = 8
 class Drills:
     def __init__(self, cli, backup_uri, record):
         self._cli = cli
-        self._uri = collection(backup_uri, "queued")
+        self._uri = collection(backup_uri, "drills")
         self._record = record
         self._settings = Settings(cli, record)
 
@@ -39,10 +39,8 @@ class Drills:
 
     def export_queue(self):
         """Nearly stops the exports with every range queued, and splits ranges that are waiting."""
-        usual_rate = self._settings.get("export.rate")
-        self._settings.set("export.rate", "16KiB")
-        job = self._cli("backup", "create", self._uri, "--detach")["job"]
-        try:
+        with self._settings.changed("export.rate", "16KiB"):
+            job = self._cli("backup", "create", self._uri, "--detach")["job"]
             persist(lambda: self._require_throttled(job), PATIENCE_SECONDS)
             start = time.monotonic()
             reshaper = Reshaper(self._cli, self._record)
@@ -51,10 +49,15 @@ class Drills:
                 time.sleep(1)
             self._require_throttled(job)
             self._record.add("export_queue", start=start, end=time.monotonic())
-        finally:
             self._cli("job", "cancel", job)
             await_job(self._cli, job, good_ends=["cancelled"])
-            self._settings.set("export.rate", usual_rate)
+
+    def full_speed(self):
+        """Backups back to back, with the default rate and pages."""
+        with self._settings.changed("export.rate", "200MiB"), self._settings.changed("export.page-size", "1MiB"):
+            deadline = time.monotonic() + SECONDS
+            while time.monotonic() < deadline:
+                self._cli("backup", "create", self._uri, timeout=PATIENCE_SECONDS)
 
     def overload(self):
         start = time.monotonic()

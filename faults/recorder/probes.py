@@ -5,6 +5,7 @@ import http.client
 import itertools
 import random
 import shutil
+import socket
 import ssl
 import time
 from pathlib import Path
@@ -86,7 +87,11 @@ class Probes:
         return resp.tls_context(self._certs.get(caller), caller if caller in ROLES else "admin")
 
     def _any_node(self):
-        return random.choice(self._cli.addresses)
+        """A destroyed node may never come back."""
+        for address in random.sample(self._cli.addresses, len(self._cli.addresses)):
+            with contextlib.suppress(OSError), socket.create_connection(address.rsplit(":", 1), timeout=1):
+                return address
+        raise ConnectionError("no node listens")
 
 
 def _callers_certificates(cli, folder):

@@ -1,5 +1,6 @@
 """Changes settings, and records when each value was in force."""
 
+import contextlib
 import math
 import re
 import time
@@ -22,6 +23,15 @@ class Settings:
         start = time.monotonic()
         persist(lambda: self._cli("config", "set", name, text), PATIENCE_SECONDS)
         self._record.add("setting", name=name, value=_number(text), start=start, end=time.monotonic())
+
+    @contextlib.contextmanager
+    def changed(self, name, text):
+        usual = self.get(name)
+        self.set(name, text)
+        try:
+            yield
+        finally:
+            self.set(name, usual)
 
 
 def _number(text):
