@@ -66,6 +66,11 @@ final class AdaptiveRate {
         return (long) (Math.max(rate, floor.bytesPerSecond()) * scannedPerSaved);
     }
 
+    /** How many pages may run together while this rate is in force. */
+    int pagesAtOnce() {
+        return floor.pagesAtOnce();
+    }
+
     /** The ceiling is the operator's, in bytes scanned. */
     void endPeriod(Period period, long ceilingBytesPerSecond) {
         double savedBytes = Math.max((double) period.savedBytes(), period.scannedBytes() / SCANNED_PER_SAVED_MAX);

@@ -125,15 +125,20 @@ public final class Admission implements AutoCloseable {
                 : limits.bytesPerSecond();
     }
 
+    /** Whether the adaptive throttle holds exports below the operator's limits. */
+    public boolean isGivingWay() {
+        return bytesPerSecond() < limits.bytesPerSecond();
+    }
+
     /** The job's pages in the queue. */
     public int waiting(long job) {
         Deque<Waiter<?>> waiters = turns.get(job);
         return waiters == null ? 0 : waiters.size();
     }
 
-    /** Whether the queue is held up by the rate, with a slot free. */
+    /** Whether the queue is held up by a throttle, with a slot free. */
     public boolean isThrottled() {
-        return wakeUp != null;
+        return !turns.isEmpty() && running() < limits.slots();
     }
 
     @Override
@@ -165,7 +170,7 @@ public final class Admission implements AutoCloseable {
             wakeUp.cancel();
             wakeUp = null;
         }
-        while (running() < limits.slots() && !turns.isEmpty()) {
+        while (running() < usableSlots() && !turns.isEmpty()) {
             // Half a burst leaves the bucket room to go on filling if the timer is late.
             int budgetBytes = Math.clamp(rate.burstBytes() / 2, 1, limits.pageBytes());
             Duration delay = rate.delayFor(budgetBytes);
@@ -175,6 +180,10 @@ public final class Admission implements AutoCloseable {
             }
             start(nextWaiter(), budgetBytes);
         }
+    }
+
+    private int usableSlots() {
+        return isGivingWay() ? Math.min(limits.slots(), adaptive.pagesAtOnce()) : limits.slots();
     }
 
     private Waiter<?> nextWaiter() {

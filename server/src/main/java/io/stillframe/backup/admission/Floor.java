@@ -20,7 +20,14 @@ final class Floor {
     /** An outage of the destination is not made up. */
     private static final double ARREARS_MAX = 30 * PACE;
 
+    private static final double ARREARS_PER_EXTRA_PAGE = PACE / 4;
+
     private double arrearsBytes;
+
+    /** Several pages at once take cores from the foreground, however nice their threads are. So one, unless behind. */
+    int pagesAtOnce() {
+        return 1 + (int) (arrearsBytes / ARREARS_PER_EXTRA_PAGE);
+    }
 
     double bytesPerSecond() {
         return PACE + Math.min(arrearsBytes / CATCH_UP_SECONDS, CATCH_UP_RATE_MAX);

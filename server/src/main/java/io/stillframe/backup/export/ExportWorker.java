@@ -86,7 +86,7 @@ final class ExportWorker implements Worker {
         if (!admission.isThrottled()) {
             return "a free export slot (export.slots)";
         }
-        return admission.bytesPerSecond() < admission.limits().bytesPerSecond()
+        return admission.isGivingWay()
                 ? "the adaptive throttle, which gives way to foreground writes (export.throttle)"
                 : "the rate limit (export.rate)";
     }

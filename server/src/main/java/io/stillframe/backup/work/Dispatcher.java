@@ -1,19 +1,16 @@
 package io.stillframe.backup.work;
 
+import io.stillframe.backup.work.Round.Unassigned;
 import io.stillframe.backup.work.WorkCalls.AssignmentId;
 import io.stillframe.backup.work.WorkCalls.Report;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.Setting;
-import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Route;
 import io.stillframe.runtime.Loop;
-import io.stillframe.storage.Cursor;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -57,9 +54,6 @@ public final class Dispatcher {
         void onFailed(String reason);
     }
 
-    /** An extent without a crew, and the node that has just let go of it, if any. */
-    private record Unassigned(Extent extent, int avoid) {}
-
     private final Cluster cluster;
     private final MetaLeader leader;
     private final long job;
@@ -71,9 +65,7 @@ public final class Dispatcher {
     private final Bench bench;
     private final Loop.Timer ticking;
     private final List<Unassigned> unassigned = new ArrayList<>();
-
-    /** What the present pass of handing out has yet to look at. */
-    private final Deque<Unassigned> handingOut = new ArrayDeque<>();
+    private final Round round;
 
     private int busyCrews;
     private long ticks;
@@ -96,6 +88,7 @@ public final class Dispatcher {
         this.work = work;
         this.serials = serials;
         this.listener = listener;
+        this.round = new Round(job, leader::route, this::handOutInRange);
         this.bench = new Bench(cluster.loop());
         extents.forEach(unfinished::add);
         release(extents, RangeDescriptor.NO_NODE);
@@ -135,13 +128,13 @@ public final class Dispatcher {
             }
         }
         ticks++;
-        if (handingOut.isEmpty() && (blockedBy == null || ticks % TICKS_PER_RETRY == 0)) {
-            handingOut.addAll(unassigned);
+        if (round.isOver() && (blockedBy == null || ticks % TICKS_PER_RETRY == 0)) {
+            round.begin(unassigned);
             unassigned.clear();
             blockedBy = null;
             handOutSlice();
         }
-        if (handingOut.isEmpty()) {
+        if (round.isOver()) {
             relieveSome();
         }
         busyCrews = (int) crews.values().stream().filter(crew -> !crew.isIdle()).count();
@@ -168,27 +161,17 @@ public final class Dispatcher {
     }
 
     private void handOutSlice() {
-        for (int i = 0; i < RANGES_PER_SLICE && !handingOut.isEmpty() && !stopped; i++) {
-            handOutFirstRange(handingOut.removeFirst());
+        for (int i = 0; i < RANGES_PER_SLICE && !round.isOver() && !stopped; i++) {
+            round.step();
         }
-        if (!handingOut.isEmpty() && !stopped) {
+        if (!round.isOver() && !stopped) {
             cluster.loop().schedule(SLICE_PAUSE, this::handOutSlice);
         }
     }
 
-    private void handOutFirstRange(Unassigned next) {
+    private void handOutInRange(Unassigned next, Route route) {
         Extent extent = next.extent();
-        Route route = leader.route(extent.start().key());
-        Key rangeEnd = route.range().span().end();
-        if (extent.straddles(rangeEnd)) {
-            handingOut.addFirst(new Unassigned(extent.withStart(Cursor.at(rangeEnd)), next.avoid()));
-            extent = extent.withEnd(Cursor.at(rangeEnd));
-        }
-        handOutInRange(extent, route, next.avoid());
-    }
-
-    private void handOutInRange(Extent extent, Route route, int avoid) {
-        int node = cheapestReplica(route, avoid);
+        int node = cheapestReplica(route, next.avoid());
         if (node == RangeDescriptor.NO_NODE) {
             unassigned.add(new Unassigned(extent, RangeDescriptor.NO_NODE));
             if (blockedBy == null) {
