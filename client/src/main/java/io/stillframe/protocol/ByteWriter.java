@@ -52,9 +52,14 @@ public final class ByteWriter {
     }
 
     public ByteWriter writeBytes(byte[] bytes) {
-        writeVarint(bytes.length).reserve(bytes.length);
-        System.arraycopy(bytes, 0, buffer, size, bytes.length);
-        size += bytes.length;
+        return writeVarint(bytes.length).writeRaw(bytes, 0, bytes.length);
+    }
+
+    /** Part of an array as it is, with no length before it. */
+    public ByteWriter writeRaw(byte[] bytes, int start, int length) {
+        reserve(length);
+        System.arraycopy(bytes, start, buffer, size, length);
+        size += length;
         return this;
     }
 
@@ -89,6 +94,11 @@ public final class ByteWriter {
 
     public int size() {
         return size;
+    }
+
+    /** Starts with what was written, until the next write. */
+    public byte[] array() {
+        return buffer;
     }
 
     public byte[] toBytes() {

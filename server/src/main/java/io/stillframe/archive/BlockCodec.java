@@ -23,7 +23,12 @@ final class BlockCodec {
     }
 
     byte[] pack(byte[] raw, long fileOffset) {
-        byte[] compressed = compressor.compress(raw);
+        return pack(raw, raw.length, fileOffset);
+    }
+
+    /** Packs the start of the array. */
+    byte[] pack(byte[] raw, int length, long fileOffset) {
+        byte[] compressed = compressor.compress(raw, length);
         return cipher == null ? compressed : cipher.encrypt(compressed, fileOffset);
     }
 

@@ -1,6 +1,8 @@
 package io.stillframe.archive;
 
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -20,27 +22,43 @@ final class Compressor {
     private static final double QUICK_GROWTH_MAX = 1.03;
 
     /** Setting one up is a quarter of the work for a block. There are as many as threads ever compressed at once. */
-    private static final Deque<ZstdCompressCtx> IDLE_CONTEXTS = new ConcurrentLinkedDeque<>();
+    private static final Deque<Workspace> IDLE = new ConcurrentLinkedDeque<>();
 
     private int level = THOROUGH_LEVEL;
     private long blocks;
 
-    byte[] compress(byte[] raw) {
-        if (blocks++ % BLOCKS_PER_TRIAL != FIRST_TRIAL_BLOCK) {
-            return compress(raw, level);
+    /** A context, and room for what it makes of an ordinary block. */
+    private static final class Workspace {
+        private final ZstdCompressCtx context = new ZstdCompressCtx();
+        private final byte[] room = new byte[boundOf(Block.SHARED_BYTES_MAX)];
+
+        byte[] compress(byte[] raw, int length, int level) {
+            byte[] into = length <= Block.SHARED_BYTES_MAX ? room : new byte[boundOf(length)];
+            return Arrays.copyOf(into, context.setLevel(level).compressByteArray(into, 0, into.length, raw, 0, length));
         }
-        byte[] thorough = compress(raw, THOROUGH_LEVEL);
-        boolean quickIsEnough = compress(raw, QUICK_LEVEL).length <= QUICK_GROWTH_MAX * thorough.length;
+    }
+
+    /** Compresses the start of the array. */
+    byte[] compress(byte[] raw, int length) {
+        if (blocks++ % BLOCKS_PER_TRIAL != FIRST_TRIAL_BLOCK) {
+            return compress(raw, length, level);
+        }
+        byte[] thorough = compress(raw, length, THOROUGH_LEVEL);
+        boolean quickIsEnough = compress(raw, length, QUICK_LEVEL).length <= QUICK_GROWTH_MAX * thorough.length;
         level = quickIsEnough ? QUICK_LEVEL : THOROUGH_LEVEL;
         return thorough;
     }
 
-    private static byte[] compress(byte[] raw, int level) {
-        ZstdCompressCtx context = Objects.requireNonNullElseGet(IDLE_CONTEXTS.poll(), ZstdCompressCtx::new);
+    private static byte[] compress(byte[] raw, int length, int level) {
+        Workspace workspace = Objects.requireNonNullElseGet(IDLE.poll(), Workspace::new);
         try {
-            return context.setLevel(level).compress(raw);
+            return workspace.compress(raw, length, level);
         } finally {
-            IDLE_CONTEXTS.push(context);
+            IDLE.push(workspace);
         }
+    }
+
+    private static int boundOf(int length) {
+        return (int) Zstd.compressBound(length);
     }
 }

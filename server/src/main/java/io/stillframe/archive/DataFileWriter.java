@@ -4,6 +4,7 @@ import static io.stillframe.runtime.Invariants.check;
 
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.Cursor;
+import io.stillframe.storage.Pack;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +35,17 @@ public final class DataFileWriter {
 
     /** Within a piece, versions must come by key and then by rising timestamp. */
     public void add(Version version) {
-        lastAdded = Positions.justAfter(version);
+        add(Pack.of(version));
+    }
+
+    public void add(Pack pack) {
+        lastAdded = pack.last();
         if (section == null) {
             check(!uploading, "nothing is added to a file after its upload began");
             section = new SectionWriter(name, storedBytes, key, this::append);
-            firstAdded = lastAdded;
+            firstAdded = pack.first();
         }
-        section.add(version);
+        section.add(pack);
     }
 
     /** Says that the versions added since the last piece are all that lie between the cursors. */

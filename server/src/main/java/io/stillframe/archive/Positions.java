@@ -15,10 +15,6 @@ final class Positions {
         return new Cursor(version.key(), version.timestamp());
     }
 
-    static boolean isAfter(Version version, Cursor cursor) {
-        return compare(justAfter(version), cursor) > 0;
-    }
-
     static int compare(Cursor a, Cursor b) {
         int byKey = a.key().compareTo(b.key());
         return byKey != 0 ? byKey : Long.compare(a.afterTimestamp(), b.afterTimestamp());

@@ -4,8 +4,8 @@ import static io.stillframe.runtime.Invariants.check;
 
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Version;
 import io.stillframe.storage.Cursor;
+import io.stillframe.storage.Pack;
 import java.security.SecureRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class SectionWriter {
     private static final int LOGICAL_BYTES_FULL = 128 << 20;
     private static final int INDEX_BYTES_FULL = 128 << 10;
-    private static final int VERSION_OVERHEAD_BYTES_MAX = 16;
 
     private final String file;
     private final long offset;
@@ -43,18 +42,19 @@ final class SectionWriter {
         codec = new BlockCodec(file, key, salt);
     }
 
-    void add(Version version) {
-        check(Positions.isAfter(version, position), "a section's versions are in order");
-        if (block.size() + version.logicalBytes() + VERSION_OVERHEAD_BYTES_MAX > Block.SHARED_BYTES_MAX) {
+    void add(Pack pack) {
+        check(Positions.compare(pack.first(), position) > 0, "a section's versions are in order");
+        ByteWriter encoded = pack.encoded();
+        if (block.size() + encoded.size() > Block.SHARED_BYTES_MAX) {
             endBlock();
         }
         if (block.size() == 0) {
-            blockFirstKey = version.key();
+            blockFirstKey = pack.first().key();
         }
-        block.writeVersion(version);
-        position = Positions.justAfter(version);
-        logicalBytes += version.logicalBytes();
-        versions++;
+        block.writeRaw(encoded.array(), 0, encoded.size());
+        position = pack.last();
+        logicalBytes += pack.logicalBytes();
+        versions += pack.versions();
         if (block.size() > Block.SHARED_BYTES_MAX) {
             endBlock();
             block = new ByteWriter(Block.SHARED_BYTES_MAX);
@@ -80,7 +80,7 @@ final class SectionWriter {
         if (block.size() == 0) {
             return;
         }
-        byte[] stored = codec.pack(block.toBytes(), end);
+        byte[] stored = codec.pack(block.array(), block.size(), end);
         check(Math.max(block.size(), stored.length) <= Block.BYTES_MAX, "a block can be read back");
         new Block(end, stored.length, block.size(), Digests.crc32c(stored), blockFirstKey).writeTo(index);
         emit(stored);

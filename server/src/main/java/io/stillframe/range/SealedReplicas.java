@@ -52,7 +52,7 @@ final class SealedReplicas implements SealedData {
             }
             Page page = snapshot.read(cursor, part.end(), selection, limits);
             boolean stoppedAtBoundary = page.resume() == null && part.endsBefore(wanted);
-            return stoppedAtBoundary ? new Page(page.versions(), Cursor.at(part.end()), page.scannedBytes()) : page;
+            return stoppedAtBoundary ? new Page(page.packs(), Cursor.at(part.end()), page.scannedBytes()) : page;
         }
     }
 

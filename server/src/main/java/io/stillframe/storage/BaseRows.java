@@ -2,7 +2,6 @@ package io.stillframe.storage;
 
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
-import io.stillframe.protocol.Version;
 import org.jspecify.annotations.Nullable;
 
 /** The base's versions as a source. */
@@ -47,10 +46,7 @@ final class BaseRows extends RowSource {
             exhaust();
             return;
         }
-        Version version = Rows.fromBase(Rows.key(found), scanner.value());
-        row.truncate(0);
-        row.extend(Row.bytesOf(version));
-        Row.write(row.array(), 0, version);
+        Rows.copyFromBase(found, scanner.value(), row);
         land(row.array(), 0);
     }
 }

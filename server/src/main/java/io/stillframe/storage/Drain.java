@@ -54,7 +54,7 @@ final class Drain {
         int at = rows.at();
         writer.add(rows);
         rows.next();
-        if (!rows.hasRow() || Row.compareKeys(data, at, rows.data(), rows.at()) != 0) {
+        if (!rows.hasRow() || !Row.haveSameKey(data, at, rows.data(), rows.at())) {
             cache.update(data, at);
         }
     }

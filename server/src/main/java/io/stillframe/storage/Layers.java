@@ -40,7 +40,7 @@ record Layers(Recent open, List<Recent> frozen, Stored stored) implements AutoCl
     }
 
     /** Every row that the selection needs, and perhaps others, from the cursor to {@code end}, which may be empty. */
-    RowSource rows(Cursor start, Key end, Selection selection, Engine.Caching caching) {
+    MergedRows rows(Cursor start, Key end, Selection selection, Engine.Caching caching) {
         Stretch stretch = Stretch.of(new Span(start.key(), end)).after(start);
         List<RowSource> sources = new ArrayList<>();
         List<Span> cleared = new ArrayList<>();

@@ -1,20 +1,33 @@
 package io.stillframe.storage;
 
+import java.util.Arrays;
 import java.util.List;
 
-/** Several sources as one. Closing it closes them. */
+/**
+ * Several sources as one. Closing it closes them.
+ *
+ * <p>The sources play a tournament, and each match remembers its loser with a {@link KeyCode} against its winner. When
+ * the leader moves on, it plays only those that it beat, and nearly every match is decided by the codes alone.
+ */
 final class MergedRows extends RowSource {
-    private final List<RowSource> sources;
+    private final RowSource[] sources;
+    private final long[] codes;
 
-    /** A binary heap. A priority queue cannot replace its top in one step, which is all that a merge does. */
-    private final RowSource[] heap;
+    /** Match m is between the winners of 2m and 2m + 1, and source s stands at {@code sources.length + s}. */
+    private final int[] losers;
 
-    private int size;
+    private int leader;
+
+    /** A copy of the present row as far as its key, since the leader's own is gone once it moves. */
+    private final Bytes head = new Bytes();
+
+    private long keyNumber;
 
     MergedRows(List<RowSource> sources) {
-        this.sources = sources;
-        this.heap = new RowSource[sources.size()];
-        rebuild();
+        this.sources = sources.toArray(RowSource[]::new);
+        this.codes = new long[sources.size()];
+        this.losers = new int[sources.size()];
+        playAll();
     }
 
     static MergedRows of(List<Run> runs) {
@@ -25,98 +38,150 @@ final class MergedRows extends RowSource {
 
     @Override
     void next() {
-        heap[0].next();
-        if (!heap[0].hasRow()) {
-            heap[0] = heap[--size];
-        }
-        sink(0);
-        landOnTop();
+        RowSource source = leader();
+        source.next();
+        codes[leader] = source.hasRow() ? codeAgainstHead(source) : KeyCode.EXHAUSTED;
+        replay();
+        landOnLeader();
     }
 
     @Override
     void skipTo(Cursor position) {
-        sources.forEach(source -> source.skipTo(position));
-        rebuild();
+        for (RowSource source : sources) {
+            source.skipTo(position);
+        }
+        playAll();
     }
 
-    /** Each source passes its own versions of the key, so the heap is used once for each source and not for each row. */
+    /** Each source passes its own versions of the key, so matches are played for each source and not for each row. */
     @Override
-    long skipOverwritten(Cursor position) {
-        long passedBytes = heap[0].skipOverwritten(position);
-        while (size > 1 && runnerUp().isBehind(position)) {
-            if (runnerUp().precedes(heap[0])) {
-                sink(0);
-            } else {
-                passedBytes += heap[0].scannedBytes();
-                next();
+    long skipOverwritten(long bound) {
+        long passedBytes = 0;
+        while (true) {
+            RowSource source = leader();
+            long before = source.timestamp();
+            passedBytes += source.skipOverwritten(bound);
+            if (!hasRivalUpTo(bound)) {
+                landOn(source);
+                return passedBytes;
             }
-            passedBytes += heap[0].skipOverwritten(position);
+            if (source.timestamp() == before) {
+                passedBytes += source.scannedBytes();
+                next();
+            } else {
+                codes[leader] = KeyCode.SAME;
+                replay();
+            }
         }
-        landOnTop();
-        return passedBytes;
     }
 
     @Override
     RowSource whole() {
-        return heap[0].whole();
+        return leader().whole();
+    }
+
+    /** Changes whenever the key does, which saves comparing keys. */
+    long keyNumber() {
+        return keyNumber;
     }
 
     /** The source of the present row. */
     RowSource leader() {
-        return heap[0];
+        return sources[leader];
     }
 
     /** The position before the first row that any source but the leader has. */
     Cursor endOfLead() {
-        if (size < 2) {
-            return Stretch.END;
+        Cursor end = Stretch.END;
+        for (int match = firstMatchOfLeader(); match > 0; match /= 2) {
+            Cursor position = sources[losers[match]].position();
+            end = Stretch.isBefore(position, end) ? position : end;
         }
-        return runnerUp().position();
+        return end;
     }
 
     @Override
     public void close() {
-        sources.forEach(RowSource::close);
+        Arrays.stream(sources).forEach(RowSource::close);
     }
 
-    private RowSource runnerUp() {
-        return size > 2 && heap[2].precedes(heap[1]) ? heap[2] : heap[1];
-    }
-
-    private void rebuild() {
-        size = 0;
-        for (RowSource source : sources) {
-            if (source.hasRow()) {
-                heap[size++] = source;
+    /** Whether another source has the present key at or before the bound. The runner-up has lost to the leader. */
+    private boolean hasRivalUpTo(long bound) {
+        for (int match = firstMatchOfLeader(); match > 0; match /= 2) {
+            int rival = losers[match];
+            if (codes[rival] == KeyCode.SAME && sources[rival].timestamp() <= bound) {
+                return true;
             }
         }
-        for (int parent = size / 2 - 1; parent >= 0; parent--) {
-            sink(parent);
-        }
-        landOnTop();
+        return false;
     }
 
-    private void sink(int from) {
-        int parent = from;
-        for (int child = 2 * parent + 1; child < size; child = 2 * parent + 1) {
-            if (child + 1 < size && heap[child + 1].precedes(heap[child])) {
-                child++;
-            }
-            if (!heap[child].precedes(heap[parent])) {
-                return;
-            }
-            RowSource risen = heap[child];
-            heap[child] = heap[parent];
-            heap[parent] = risen;
-            parent = child;
-        }
+    private int firstMatchOfLeader() {
+        return (sources.length + leader) / 2;
     }
 
-    private void landOnTop() {
-        if (size == 0) {
-            exhaust();
-        } else {
-            landOn(heap[0]);
+    private void replay() {
+        int winner = leader;
+        for (int match = firstMatchOfLeader(); match > 0; match /= 2) {
+            int rival = losers[match];
+            if (beats(rival, winner)) {
+                losers[match] = winner;
+                winner = rival;
+            }
+        }
+        leader = winner;
+    }
+
+    private void playAll() {
+        if (sources.length == 0) {
+            return;
+        }
+        Arrays.setAll(codes, source -> sources[source].hasRow() ? KeyCode.UNKNOWN : KeyCode.EXHAUSTED);
+        leader = play(1);
+        if (leader().hasRow() && head.size() > 0) {
+            codes[leader] = codeAgainstHead(leader());
+        }
+        landOnLeader();
+    }
+
+    private int play(int match) {
+        if (match >= sources.length) {
+            return match - sources.length;
+        }
+        int left = play(2 * match);
+        int right = play(2 * match + 1);
+        boolean rightWins = beats(right, left);
+        losers[match] = rightWins ? left : right;
+        return rightWins ? right : left;
+    }
+
+    /** Both must be coded against one key. Afterwards the loser's code holds against the winner. */
+    private boolean beats(int one, int other) {
+        long code = codes[one];
+        if (code != codes[other] || code == KeyCode.EXHAUSTED) {
+            return code < codes[other];
+        }
+        RowSource a = sources[one];
+        RowSource b = sources[other];
+        int mismatch = code == KeyCode.SAME ? -1 : KeyCode.mismatch(a.data(), a.at(), b.data(), b.at());
+        long codeOfOne = KeyCode.of(a.data(), a.at(), mismatch);
+        long codeOfOther = KeyCode.of(b.data(), b.at(), mismatch);
+        boolean wins = mismatch < 0 ? a.timestamp() < b.timestamp() : codeOfOne < codeOfOther;
+        codes[wins ? other : one] = wins ? codeOfOther : codeOfOne;
+        return wins;
+    }
+
+    private long codeAgainstHead(RowSource source) {
+        return KeyCode.of(source.data(), source.at(), KeyCode.mismatch(source.data(), source.at(), head.array(), 0));
+    }
+
+    private void landOnLeader() {
+        RowSource source = leader();
+        landOn(source);
+        if (hasRow() && codes[leader] != KeyCode.SAME) {
+            keyNumber++;
+            head.truncate(0);
+            head.append(data(), at(), Row.HEADER_BYTES + Row.keyLength(data(), at()));
         }
     }
 }

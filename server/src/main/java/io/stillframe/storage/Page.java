@@ -1,6 +1,7 @@
 package io.stillframe.storage;
 
 import io.stillframe.protocol.Version;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,4 +9,11 @@ import org.jspecify.annotations.Nullable;
  * Versions by key and then by rising timestamp. Only a null {@code resume} ends the span: a page may be empty and
  * still have one.
  */
-public record Page(List<Version> versions, @Nullable Cursor resume, long scannedBytes) {}
+public record Page(List<Pack> packs, @Nullable Cursor resume, long scannedBytes) {
+    /** Decodes them, at every call. */
+    public List<Version> versions() {
+        List<Version> versions = new ArrayList<>();
+        packs.forEach(pack -> pack.forEach(versions::add));
+        return versions;
+    }
+}

@@ -1,9 +1,6 @@
 package io.stillframe.storage;
 
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Version;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +14,20 @@ final class PageScan {
     /** A page that may hold more versions than this is bulk work, and must not evict what the foreground uses. */
     private static final int FOREGROUND_VERSIONS_MAX = 1024;
 
-    private final RowSource rows;
+    private final MergedRows rows;
     private final Selection selection;
     private final PageLimits limits;
-    private final List<Version> versions = new ArrayList<>();
+    private final Packer packer = new Packer();
+
+    /** A copy of a key's newest row so far. */
+    private final Bytes candidate = new Bytes();
+
+    /** The number of the key being read. */
+    private long key;
+
     private long scannedBytes;
 
-    private PageScan(RowSource rows, Selection selection, PageLimits limits) {
+    private PageScan(MergedRows rows, Selection selection, PageLimits limits) {
         this.rows = rows;
         this.selection = selection;
         this.limits = limits;
@@ -35,21 +39,20 @@ final class PageScan {
 
     static Page read(Layers layers, Cursor cursor, Key end, Selection selection, PageLimits limits) {
         Engine.Caching caching = isForeground(selection, limits) ? Engine.Caching.FILL : Engine.Caching.BYPASS;
-        try (RowSource rows = layers.rows(cursor, end, selection, caching)) {
+        try (MergedRows rows = layers.rows(cursor, end, selection, caching)) {
             PageScan scan = new PageScan(rows, selection, limits);
             Cursor resume = scan.readKeys();
-            return new Page(scan.versions, resume, scan.scannedBytes);
+            return new Page(scan.packer.finish(), resume, scan.scannedBytes);
         }
     }
 
     /** Returns where the next page starts. */
     private @Nullable Cursor readKeys() {
         while (rows.hasRow()) {
-            Key key = rows.key();
             if (isFull()) {
-                return Cursor.at(key);
+                return Cursor.at(rows.key());
             }
-            Cursor resume = readKey(key);
+            Cursor resume = readKey();
             if (resume != null) {
                 return resume;
             }
@@ -58,50 +61,54 @@ final class PageScan {
     }
 
     /** Returns a cursor if the page fills before the key's end. */
-    private @Nullable Cursor readKey(Key key) {
-        int countBefore = versions.size();
+    private @Nullable Cursor readKey() {
+        key = rows.keyNumber();
+        int countBefore = packer.versions();
         if (selection.withBase()) {
-            addNewest(key, selection.from());
+            addNewest(selection.from());
         } else {
-            passThrough(key, selection.from());
+            passThrough(selection.from());
         }
-        while (isAt(key, selection.to())) {
-            if (versions.size() > countBefore && isFull()) {
-                return new Cursor(key, versions.getLast().timestamp());
+        while (isAt(selection.to())) {
+            if (packer.versions() > countBefore && isFull()) {
+                return packer.last();
             }
-            versions.add(rows.version(key));
+            RowSource row = rows.whole();
+            packer.add(row.data(), row.at());
             step();
         }
-        passThrough(key, Long.MAX_VALUE);
+        passThrough(Long.MAX_VALUE);
         return null;
     }
 
     /** Moves past the key's versions at or before the bound, and adds the newest of them unless it is a delete. */
-    private void addNewest(Key key, long bound) {
-        Version newest = null;
-        while (isAt(key, bound)) {
-            scannedBytes += rows.skipOverwritten(new Cursor(key, bound));
-            newest = rows.version(key);
+    private void addNewest(long bound) {
+        candidate.truncate(0);
+        while (isAt(bound)) {
+            scannedBytes += rows.skipOverwritten(bound);
+            RowSource row = rows.whole();
+            candidate.truncate(0);
+            candidate.append(row.data(), row.at(), row.rowBytes());
             step();
         }
-        if (newest != null && newest.isLive()) {
-            versions.add(newest);
+        if (candidate.size() > 0 && Row.valueLength(candidate.array(), 0) >= 0) {
+            packer.add(candidate.array(), 0);
         }
     }
 
     /** Moves past the key's versions at or before the bound. */
-    private void passThrough(Key key, long bound) {
-        for (int steps = 0; isAt(key, bound); steps++) {
+    private void passThrough(long bound) {
+        for (int steps = 0; isAt(bound); steps++) {
             if (steps == STEPS_BEFORE_JUMP || (steps > 1 && scannedBytes >= limits.scannedBytes())) {
-                rows.skipTo(new Cursor(key, bound));
+                rows.skipTo(new Cursor(rows.key(), bound));
                 return;
             }
             step();
         }
     }
 
-    private boolean isAt(Key key, long bound) {
-        return rows.hasRow() && rows.timestamp() <= bound && Row.hasKey(rows.data(), rows.at(), key);
+    private boolean isAt(long bound) {
+        return rows.hasRow() && rows.keyNumber() == key && rows.timestamp() <= bound;
     }
 
     /** A row is charged for whether or not it is returned. */
@@ -112,6 +119,6 @@ final class PageScan {
 
     /** Never true before something was read, so that every page advances. */
     private boolean isFull() {
-        return scannedBytes > 0 && (scannedBytes >= limits.scannedBytes() || versions.size() >= limits.versions());
+        return scannedBytes > 0 && (scannedBytes >= limits.scannedBytes() || packer.versions() >= limits.versions());
     }
 }

@@ -29,9 +29,7 @@ final class Row {
     static void write(byte[] data, int at, Version version) {
         byte[] key = version.key().bytes();
         byte[] value = version.value();
-        Fields.putChar(data, at, (char) key.length);
-        Fields.putInt(data, at + VALUE_LENGTH_OFFSET, value == null ? -1 : value.length);
-        Fields.putLong(data, at + TIMESTAMP_OFFSET, version.timestamp());
+        writeHeader(data, at, key.length, value == null ? -1 : value.length, version.timestamp());
         System.arraycopy(key, 0, data, at + HEADER_BYTES, key.length);
         if (value != null) {
             System.arraycopy(value, 0, data, at + HEADER_BYTES + key.length, value.length);
@@ -40,12 +38,16 @@ final class Row {
 
     /** Writes the version at timestamp 0. */
     static void writeUnstamped(byte[] data, int at, VersionView version) {
-        Fields.putChar(data, at, (char) version.keyLength);
-        Fields.putInt(data, at + VALUE_LENGTH_OFFSET, version.valueLength);
-        stamp(data, at, 0);
+        writeHeader(data, at, version.keyLength, version.valueLength, 0);
         int valueAt = at + HEADER_BYTES + version.keyLength;
         System.arraycopy(version.data, version.keyAt, data, at + HEADER_BYTES, version.keyLength);
         System.arraycopy(version.data, version.valueAt, data, valueAt, Math.max(0, version.valueLength));
+    }
+
+    static void writeHeader(byte[] data, int at, int keyLength, int valueLength, long timestamp) {
+        Fields.putChar(data, at, (char) keyLength);
+        Fields.putInt(data, at + VALUE_LENGTH_OFFSET, valueLength);
+        stamp(data, at, timestamp);
     }
 
     static void stamp(byte[] data, int at, long timestamp) {
@@ -56,12 +58,17 @@ final class Row {
         return Fields.getChar(data, at);
     }
 
+    /** Negative for a delete. */
+    static int valueLength(byte[] data, int at) {
+        return Fields.getInt(data, at + VALUE_LENGTH_OFFSET);
+    }
+
     static long timestamp(byte[] data, int at) {
         return Fields.getLong(data, at + TIMESTAMP_OFFSET);
     }
 
     static int bytes(byte[] data, int at) {
-        return HEADER_BYTES + keyLength(data, at) + Math.max(0, Fields.getInt(data, at + VALUE_LENGTH_OFFSET));
+        return HEADER_BYTES + keyLength(data, at) + Math.max(0, valueLength(data, at));
     }
 
     static Key key(byte[] data, int at) {
@@ -70,7 +77,7 @@ final class Row {
 
     /** The row as a version, given its key. */
     static Version version(byte[] data, int at, Key key) {
-        int length = Fields.getInt(data, at + VALUE_LENGTH_OFFSET);
+        int length = valueLength(data, at);
         int start = keyEnd(data, at);
         return new Version(
                 key, timestamp(data, at), length < 0 ? null : Arrays.copyOfRange(data, start, start + length));
@@ -84,8 +91,8 @@ final class Row {
         return Arrays.compareUnsigned(data, at + HEADER_BYTES, keyEnd(data, at), key.bytes(), 0, key.length());
     }
 
-    static int compareKeys(byte[] data, int at, byte[] other, int otherAt) {
-        return Arrays.compareUnsigned(
+    static boolean haveSameKey(byte[] data, int at, byte[] other, int otherAt) {
+        return Arrays.equals(
                 data, at + HEADER_BYTES, keyEnd(data, at), other, otherAt + HEADER_BYTES, keyEnd(other, otherAt));
     }
 

@@ -16,10 +16,10 @@ abstract class RowSource implements AutoCloseable {
     abstract void skipTo(Cursor position);
 
     /**
-     * Moves on to a later row of the present key, if that is cheap, but not past the position, which must lie in this
-     * key and after the present row. Gives the bytes of the rows that it had to read on the way.
+     * Moves on to a later row of the present key, if that is cheap, but not past the bound, which the present row must
+     * be at or before. Gives the bytes of the rows that it had to read on the way.
      */
-    long skipOverwritten(Cursor position) {
+    long skipOverwritten(long bound) {
         return 0;
     }
 
@@ -77,9 +77,9 @@ abstract class RowSource implements AutoCloseable {
         return hasRow() && !Row.isAfter(data, at, position);
     }
 
-    final boolean precedes(RowSource other) {
-        int byKey = Row.compareKeys(data, at, other.data, other.at);
-        return byKey != 0 ? byKey < 0 : timestamp() < other.timestamp();
+    /** Whether another row has the present key, at or before the bound. */
+    final boolean isRepeatedIn(byte[] rows, int rowAt, long bound) {
+        return Row.haveSameKey(data, at, rows, rowAt) && Row.timestamp(rows, rowAt) <= bound;
     }
 
     final void land(byte[] rowData, int rowAt) {

@@ -64,6 +64,18 @@ final class Rows {
         return new Version(key, stored.getLong(), rest(stored));
     }
 
+    /** Replaces what is in the buffer with the version as a {@link Row}. */
+    static void copyFromBase(byte[] name, ByteBuffer stored, Bytes into) {
+        long timestamp = stored.getLong();
+        int keyLength = name.length - 1;
+        int valueLength = stored.remaining();
+        into.truncate(0);
+        into.extend(Row.HEADER_BYTES + keyLength + valueLength);
+        Row.writeHeader(into.array(), 0, keyLength, valueLength, timestamp);
+        System.arraycopy(name, 1, into.array(), Row.HEADER_BYTES, keyLength);
+        stored.get(into.array(), Row.HEADER_BYTES + keyLength, valueLength);
+    }
+
     static byte[] rest(ByteBuffer buffer) {
         byte[] bytes = new byte[buffer.remaining()];
         buffer.get(bytes);

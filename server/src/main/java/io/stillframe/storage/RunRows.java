@@ -49,8 +49,8 @@ final class RunRows extends RowSource {
     }
 
     @Override
-    long skipOverwritten(Cursor position) {
-        long passedBytes = Objects.requireNonNull(rows).skipOverwritten(position);
+    long skipOverwritten(long bound) {
+        long passedBytes = Objects.requireNonNull(rows).skipOverwritten(bound);
         landOn(rows);
         return passedBytes;
     }

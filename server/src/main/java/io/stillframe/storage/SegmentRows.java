@@ -14,6 +14,7 @@ final class SegmentRows extends RowSource {
     private final Cursor end;
     private final int lastBlock;
     private int block;
+    private int blockBytes;
     private int offsetInBlock;
     private boolean expanded;
     private int bytesRead;
@@ -32,7 +33,7 @@ final class SegmentRows extends RowSource {
     @Override
     void next() {
         int following = offsetInBlock + rowBytes();
-        if (following < index.rowBytes(block)) {
+        if (following < blockBytes) {
             offsetInBlock = following;
             landWithinStretch(whole().data(), following);
         } else {
@@ -52,12 +53,15 @@ final class SegmentRows extends RowSource {
     }
 
     @Override
-    long skipOverwritten(Cursor position) {
-        if (block < lastBlock && !Row.isAfter(index.bytes(), index.firstRowAt(block + 1), position)) {
-            load(Math.min(lastBlock, index.blockOf(position, block)));
+    long skipOverwritten(long bound) {
+        if (expanded && !isLastInBlock() && !isFollowedInBlockUpTo(bound)) {
+            return 0;
+        }
+        if (block < lastBlock && isRepeatedIn(index.bytes(), index.firstRowAt(block + 1), bound)) {
+            load(Math.min(lastBlock, index.blockOf(new Cursor(key(), bound), block)));
         }
         long passedBytes = 0;
-        while (isFollowedInBlockUpTo(position)) {
+        while (isFollowedInBlockUpTo(bound)) {
             passedBytes += scannedBytes();
             next();
         }
@@ -76,10 +80,14 @@ final class SegmentRows extends RowSource {
         return this;
     }
 
-    private boolean isFollowedInBlockUpTo(Cursor position) {
+    private boolean isLastInBlock() {
+        return offsetInBlock + rowBytes() >= blockBytes;
+    }
+
+    private boolean isFollowedInBlockUpTo(long bound) {
         int following = offsetInBlock + rowBytes();
-        return following < index.rowBytes(block)
-                && !Row.isAfter(whole().data(), following, position)
+        return following < blockBytes
+                && isRepeatedIn(whole().data(), following, bound)
                 && (block < lastBlock || !Row.isAfter(data(), following, end));
     }
 
@@ -98,6 +106,7 @@ final class SegmentRows extends RowSource {
             exhaust();
             return;
         }
+        blockBytes = index.rowBytes(block);
         offsetInBlock = 0;
         expanded = false;
         landWithinStretch(index.bytes(), index.firstRowAt(block));

@@ -32,9 +32,11 @@ final class TableRows extends RowSource {
     }
 
     @Override
-    long skipOverwritten(Cursor position) {
-        if (index + 1 < addresses.length && !isAfter(addresses[index + 1], position)) {
-            moveBeyond(position);
+    long skipOverwritten(long bound) {
+        int next = index + 1;
+        if (next < addresses.length
+                && isRepeatedIn(arena.data(addresses[next]), Arena.offset(addresses[next]), bound)) {
+            moveBeyond(new Cursor(key(), bound));
             index--;
             settle();
         }

@@ -32,8 +32,8 @@ final class UnclearedRows extends RowSource {
     }
 
     @Override
-    long skipOverwritten(Cursor position) {
-        long passedBytes = source.skipOverwritten(position);
+    long skipOverwritten(long bound) {
+        long passedBytes = source.skipOverwritten(bound);
         landOn(source);
         return passedBytes;
     }

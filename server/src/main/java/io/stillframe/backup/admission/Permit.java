@@ -1,10 +1,10 @@
 package io.stillframe.backup.admission;
 
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Version;
 import io.stillframe.range.SealedData;
 import io.stillframe.runtime.Invariants;
 import io.stillframe.storage.Cursor;
+import io.stillframe.storage.Pack;
 import io.stillframe.storage.Page;
 import io.stillframe.storage.PageLimits;
 import io.stillframe.storage.Selection;
@@ -34,7 +34,7 @@ public final class Permit {
         spent = true;
         Page page = data.read(cursor, end, selection, new PageLimits(budgetBytes, PAGE_VERSIONS_MAX));
         scannedBytes = page.scannedBytes();
-        savedBytes = page.versions().stream().mapToLong(Version::logicalBytes).sum();
+        savedBytes = page.packs().stream().mapToLong(Pack::logicalBytes).sum();
         return page;
     }
 

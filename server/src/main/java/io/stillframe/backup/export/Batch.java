@@ -3,7 +3,7 @@ package io.stillframe.backup.export;
 import io.stillframe.backup.work.Extent;
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Totals;
-import io.stillframe.protocol.Version;
+import io.stillframe.storage.Pack;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,7 @@ final class Batch {
     }
 
     /** Adds a page, which holds every selected version of the extent. */
-    void add(Extent extent, List<Version> versions, long scannedBytes) {
+    void add(Extent extent, List<Pack> packs, long scannedBytes) {
         if (open != null && open.isFollowedBy(extent)) {
             open = open.withEnd(extent.end());
         } else {
@@ -38,8 +38,11 @@ final class Batch {
             open = extent;
             extents++;
         }
-        versions.forEach(sink::add);
-        totals = totals.plus(Totals.of(versions, scannedBytes));
+        for (Pack pack : packs) {
+            sink.add(pack);
+            totals = totals.plus(new Totals(pack.versions(), pack.logicalBytes(), 0, 0));
+        }
+        totals = totals.plus(new Totals(0, 0, scannedBytes, 0));
     }
 
     boolean isEmpty() {

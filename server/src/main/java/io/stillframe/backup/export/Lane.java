@@ -7,9 +7,9 @@ import io.stillframe.backup.work.Trouble;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
-import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Futures;
 import io.stillframe.storage.Cursor;
+import io.stillframe.storage.Pack;
 import io.stillframe.storage.Page;
 import java.time.Duration;
 import java.util.List;
@@ -149,14 +149,14 @@ final class Lane {
     /** Runs on a worker. */
     private Rest readPage(Permit permit, Extent from, Batch into, boolean halve) {
         Page read = permit.read(from.start(), from.span().end(), worker.selection());
-        List<Version> versions = from.end().afterTimestamp() == 0
-                ? read.versions()
-                : read.versions().stream().filter(from::endsAfter).toList();
+        List<Pack> packs = from.end().afterTimestamp() == 0
+                ? read.packs()
+                : read.versions().stream().filter(from::endsAfter).map(Pack::of).toList();
         Cursor resume = read.resume();
         // Only the end marker finishes an extent: an empty page may well have more behind it.
         Extent rest = resume != null && from.endsAfter(resume) ? from.withStart(resume) : null;
         Key middle = halve && rest != null ? node.data().middleKey(rest.span()) : null;
-        into.add(rest == null ? from : from.withEnd(rest.start()), versions, read.scannedBytes());
+        into.add(rest == null ? from : from.withEnd(rest.start()), packs, read.scannedBytes());
         return new Rest(rest, middle);
     }
 

@@ -6,13 +6,13 @@ import io.stillframe.archive.Piece;
 import io.stillframe.backup.work.Extent;
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Totals;
-import io.stillframe.protocol.Version;
+import io.stillframe.storage.Pack;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Where exported versions go. One worker at a time uses it, and an abandoned one leaves nothing behind. */
 interface Sink {
-    void add(Version version);
+    void add(Pack pack);
 
     /** The versions added since the last call are all of this extent's. */
     void endExtent(Extent extent);
@@ -25,8 +25,8 @@ interface Sink {
 
     record ToFile(DataFileWriter writer) implements Sink {
         @Override
-        public void add(Version version) {
-            writer.add(version);
+        public void add(Pack pack) {
+            writer.add(pack);
         }
 
         @Override
@@ -55,8 +55,8 @@ interface Sink {
         private final List<Extent> extents = new ArrayList<>();
 
         @Override
-        public void add(Version version) {
-            hash.add(version);
+        public void add(Pack pack) {
+            pack.forEach(hash::add);
         }
 
         @Override

@@ -13,6 +13,7 @@ import io.stillframe.runtime.Loop;
 import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
 import io.stillframe.storage.Cursor;
+import io.stillframe.storage.Pack;
 import io.stillframe.storage.Page;
 import io.stillframe.storage.PageLimits;
 import io.stillframe.storage.Selection;
@@ -52,7 +53,8 @@ class AdmissionTest {
             lastLimit = limits.scannedBytes();
             scannedBytes += lastLimit + 100;
             int versions = (lastLimit + 100) / 100 * savedPercent / VALUE.length;
-            return new Page(Collections.nCopies(versions, new Version(Key.EMPTY, 1, VALUE)), cursor, lastLimit + 100);
+            return new Page(
+                    Collections.nCopies(versions, Pack.of(new Version(Key.EMPTY, 1, VALUE))), cursor, lastLimit + 100);
         }
 
         @Override
@@ -180,6 +182,17 @@ class AdmissionTest {
         }
         assertThat((data.scannedBytes - before) / 20).isBetween(35_000_000L, 36_500_000L);
         assertThat(scannedInASecond()).isLessThan(38_000_000L);
+    }
+
+    @Test
+    void besideSlowWritesOnePageRunsAtATimeUntilTheNodeFallsBehind() {
+        startAdaptiveExport(_ -> 20 * MILLISECOND);
+        node.machine().stallDisk(ofSeconds(10).toNanos());
+
+        simulator.runFor(ofMillis(150));
+        assertThat(admission.running()).isEqualTo(1);
+        simulator.runFor(ofSeconds(2));
+        assertThat(admission.running()).isEqualTo(4);
     }
 
     @Test
