@@ -12,21 +12,20 @@ import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Takes each operation to its range's leader, or to whatever it must wait for, until it ends or its time is up. */
 final class Dispatcher {
     static final String CLOSED = "the client is closed";
 
     private static final Duration SWEEP_PERIOD = Duration.ofMillis(100);
-
-    /** An answer this late may mean that the range has a new leader, even if the old one still answers pings. */
-    private static final long OVERDUE_NANOS = Duration.ofMillis(400).toNanos();
 
     final Loop loop;
     final Nodes nodes;
@@ -40,10 +39,15 @@ final class Dispatcher {
     private final ByteBudget budget;
     private final Map<Long, Operation<?>> oldestFirst = new LinkedHashMap<>();
     private final Queue<Operation<?>> woken = new ArrayDeque<>();
+    private final Map<Integer, Windows> windowsByNode = new HashMap<>();
+    private final Queue<NodeWindow> toRefill = new ArrayDeque<>();
     private long lastSerial;
     private boolean dispatching;
     private boolean sweeping;
     private volatile boolean closed;
+
+    /** Reads have a window of their own, so that they never wait behind writes, which wait for disks. */
+    private record Windows(NodeWindow reads, NodeWindow writes) {}
 
     Dispatcher(Loop loop, RpcCaller caller, long sessionId, ClientOptions options, AtomicLong highestSeen) {
         this.highestSeen = highestSeen;
@@ -118,6 +122,16 @@ final class Dispatcher {
         }
     }
 
+    /** Sends as much of the window's queue as there is room for. */
+    void refill(NodeWindow window) {
+        if (!closed && window.next() != null) {
+            toRefill.add(window);
+            if (!dispatching) {
+                dispatchWoken();
+            }
+        }
+    }
+
     void remove(Operation<?> operation) {
         oldestFirst.remove(operation.serial);
         budget.release(operation.bytes);
@@ -146,7 +160,7 @@ final class Dispatcher {
     private void dispatchWoken() {
         dispatching = true;
         try {
-            for (Operation<?> next = woken.poll(); next != null; next = woken.poll()) {
+            for (Operation<?> next = nextAwake(); next != null; next = nextAwake()) {
                 dispatch(next);
             }
         } finally {
@@ -154,7 +168,19 @@ final class Dispatcher {
         }
     }
 
+    private @Nullable Operation<?> nextAwake() {
+        Operation<?> next = woken.poll();
+        while (next == null && !toRefill.isEmpty()) {
+            next = toRefill.element().next();
+            if (next == null) {
+                toRefill.remove();
+            }
+        }
+        return next;
+    }
+
     private void dispatch(Operation<?> operation) {
+        operation.leaveQueue();
         if (closed || operation.isFinished()) {
             return;
         }
@@ -185,13 +211,29 @@ final class Dispatcher {
             return;
         }
         switch (connection.state()) {
-            case READY -> operation.send(range.leader, connection);
+            case READY -> sendOrQueue(operation, range.leader, connection);
             case CONNECTING -> connection.onNextChange(operation::wake);
             case SILENT, CLOSED -> {
                 operation.problem = connection.problem();
                 LeaderSearch.join(this, range, operation);
             }
         }
+    }
+
+    private void sendOrQueue(Operation<?> operation, int node, RpcConnection connection) {
+        Windows windows = windowsByNode.computeIfAbsent(node, this::openWindows);
+        NodeWindow window = operation.mayWrite() ? windows.writes() : windows.reads();
+        if (window.admits(operation)) {
+            operation.send(window, connection);
+        } else {
+            operation.problem = "its node had not answered earlier requests";
+            window.enqueue(operation);
+        }
+    }
+
+    private Windows openWindows(int node) {
+        Patience patience = new Patience(loop, timeout);
+        return new Windows(new NodeWindow(this, node, patience), new NodeWindow(this, node, patience));
     }
 
     private void scheduleSweep() {
@@ -204,7 +246,7 @@ final class Dispatcher {
     /** One timer stands in for every deadline. All timeouts are equal, so it looks only at the oldest operations. */
     private void sweep() {
         long nowNanos = loop.nanoTime();
-        long oldNanos = Math.min(OVERDUE_NANOS, timeout.toNanos());
+        long oldNanos = Math.min(Operation.OVERDUE_NANOS, timeout.toNanos());
         List<Operation<?>> old = oldestFirst.values().stream()
                 .takeWhile(operation -> nowNanos - operation.startNanos >= oldNanos)
                 .toList();
@@ -214,7 +256,8 @@ final class Dispatcher {
         for (Operation<?> operation : old) {
             if (nowNanos - operation.startNanos >= timeout.toNanos()) {
                 giveUp(operation, why);
-            } else if (operation.isInFlight() && nowNanos - operation.trustedNanos >= OVERDUE_NANOS) {
+            } else if (operation.isOverdue(nowNanos)) {
+                operation.trustedNanos = nowNanos;
                 checkLeader(operation);
             }
         }

@@ -17,15 +17,10 @@ import java.util.Set;
  * never sent anything twice.
  */
 final class LeaderSearch {
-    private static final long PAUSE_MILLIS_MAX = 50;
+    /** The members or their addresses may have changed, so a search that lasts asks the directory too. */
+    private static final long FIRST_REFRESH_NANOS = Duration.ofMillis(100).toNanos();
 
-    /** After about three seconds this is an outage, not a failover, and is polled less often. */
-    private static final int FAILOVER_ROUNDS = 60;
-
-    private static final Duration OUTAGE_PAUSE = Duration.ofMillis(200);
-
-    /** The members or their addresses may have changed, so the directory is asked too, once in this many rounds. */
-    private static final int ROUNDS_PER_REFRESH = 6;
+    private static final long REFRESH_NANOS = Duration.ofMillis(300).toNanos();
 
     private final Dispatcher dispatcher;
     private final CachedRange range;
@@ -37,8 +32,11 @@ final class LeaderSearch {
     private final Set<Integer> strangers = new HashSet<>();
 
     private final int firstLeader;
-    private int rounds;
+    private final SearchPace.Line line;
+    private boolean asked;
     private long askedNanos;
+    private long refreshDueNanos;
+    private boolean blocking;
     private boolean lookingUp;
 
     private LeaderSearch(Dispatcher dispatcher, CachedRange range, Key key) {
@@ -46,6 +44,7 @@ final class LeaderSearch {
         this.range = range;
         this.key = key;
         firstLeader = range.leader;
+        line = dispatcher.searchPace.lineOf(firstLeader);
     }
 
     /** Wakes the operation once the range's leader is known, or the range has a newer route. */
@@ -54,30 +53,43 @@ final class LeaderSearch {
         if (search == null) {
             search = new LeaderSearch(dispatcher, range, operation.key);
             range.search = search;
-            dispatcher.searchPace.onStarted();
-            dispatcher.loop.execute(search::round);
+            search.line.join(search);
         }
+        search.blocking |= !operation.isInFlight() && operation.queuedIn == null;
         if (operation.search != search) {
             operation.search = search;
             search.waiting.add(operation);
         }
     }
 
-    private void round() {
+    /** Whether some operation can do nothing until this ends. Otherwise it only checks on a leader that is late. */
+    boolean isBlocking() {
+        return blocking;
+    }
+
+    boolean hasAskedWithin(long nanos) {
+        return asked && dispatcher.loop.nanoTime() - askedNanos < nanos;
+    }
+
+    /** Returns whether the search is over. */
+    boolean endIfNeedless() {
         waiting.removeIf(Operation::isFinished);
         if (waiting.isEmpty() || isObsolete()) {
             end();
-            return;
         }
-        if (rounds++ == 0 || dispatcher.searchPace.allows(askedNanos)) {
-            askedNanos = dispatcher.loop.nanoTime();
-            range.descriptor.members().forEach(this::probe);
-        }
-        if (rounds % ROUNDS_PER_REFRESH == 0) {
+        return range.search != this;
+    }
+
+    void ask() {
+        askedNanos = dispatcher.loop.nanoTime();
+        range.descriptor.members().forEach(this::probe);
+        if (!asked) {
+            asked = true;
+            refreshDueNanos = askedNanos + FIRST_REFRESH_NANOS;
+        } else if (askedNanos - refreshDueNanos >= 0) {
+            refreshDueNanos = askedNanos + REFRESH_NANOS;
             askDirectory();
         }
-        Duration pause = rounds < FAILOVER_ROUNDS ? Operation.backoff(rounds, PAUSE_MILLIS_MAX) : OUTAGE_PAUSE;
-        dispatcher.loop.schedule(pause, this::round);
     }
 
     private void askDirectory() {
@@ -124,9 +136,6 @@ final class LeaderSearch {
             end();
         } else if (provesLease(response)) {
             range.leader = node;
-            if (node != firstLeader) {
-                dispatcher.searchPace.onNews();
-            }
             end();
         }
     }
@@ -147,7 +156,10 @@ final class LeaderSearch {
     private void end() {
         if (range.search == this) {
             range.search = null;
-            dispatcher.searchPace.onEnded();
+            line.leave(this);
+            if (!waiting.isEmpty() && (blocking || range.leader != firstLeader || isObsolete())) {
+                line.onProgress();
+            }
         }
         List<Operation<?>> woken = List.copyOf(waiting);
         waiting.clear();

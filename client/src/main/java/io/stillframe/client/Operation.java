@@ -1,5 +1,7 @@
 package io.stillframe.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -16,10 +18,13 @@ import org.jspecify.annotations.Nullable;
  * always harmless: it looks at what is known now, and either goes ahead or waits again.
  */
 abstract class Operation<T> implements RpcConnection.Listener {
-    private static final long PAUSE_MILLIS_MAX = 100;
+    /** An answer this late may mean that the range has a new leader, even if the old one still answers pings. */
+    static final long OVERDUE_NANOS = Duration.ofMillis(400).toNanos();
 
-    /** A burst is ridden out, but lasting overload is reported long before the timeout. */
-    private static final long OVERLOAD_NANOS_MAX = Duration.ofSeconds(2).toNanos();
+    /** A node that answers other requests is more likely to be merely slow. */
+    private static final long OVERDUE_ON_BUSY_NODE_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private static final long PAUSE_MILLIS_MAX = 100;
 
     /** Roughly what an operation costs in memory beyond its keys and values. */
     private static final int OVERHEAD_BYTES = 512;
@@ -40,8 +45,12 @@ abstract class Operation<T> implements RpcConnection.Listener {
     @Nullable
     LeaderSearch search;
 
+    @Nullable
+    NodeWindow queuedIn;
+
     private final Function<Response, T> toResult;
     private @Nullable RpcConnection sentOn;
+    private @Nullable NodeWindow sentThrough;
     private int sentTo;
     private long attemptId;
     private int retries;
@@ -105,14 +114,35 @@ abstract class Operation<T> implements RpcConnection.Listener {
         return unsettled;
     }
 
-    final void send(int node, RpcConnection connection) {
+    /** Whether it has waited so long for its node that the range may have a new leader. */
+    final boolean isOverdue(long nowNanos) {
+        long waitedNanos = nowNanos - trustedNanos;
+        if (waitedNanos < OVERDUE_NANOS) {
+            return false;
+        }
+        if (queuedIn != null) {
+            // A queue that moves needs no checks: its operations look at their routes again as they leave it.
+            return !queuedIn.hasMovedWithin(OVERDUE_NANOS);
+        }
+        return isInFlight() && (waitedNanos >= OVERDUE_ON_BUSY_NODE_NANOS || !window().hasMovedWithin(OVERDUE_NANOS));
+    }
+
+    final void leaveQueue() {
+        if (queuedIn != null) {
+            queuedIn.dequeue(this);
+        }
+    }
+
+    final void send(NodeWindow window, RpcConnection connection) {
+        sentThrough = window;
         attemptId = connection.send(nextAttempt(connection), this);
         if (attemptId == RpcConnection.NOT_SENT) {
             onOverloaded("requests are being made faster than the network carries them");
             return;
         }
         sentOn = connection;
-        sentTo = node;
+        sentTo = window.node;
+        window.onSent();
         onSent();
     }
 
@@ -120,16 +150,18 @@ abstract class Operation<T> implements RpcConnection.Listener {
     final void abandonAttempt() {
         if (sentOn != null) {
             sentOn.forget(attemptId);
-            sentOn = null;
+            endAttempt();
             unsettled |= mayWrite();
             problem = "node " + sentTo + " did not answer";
             onRetry();
+            dispatcher.refill(window());
         }
     }
 
     @Override
     public final void onResponse(Response response) {
-        sentOn = null;
+        NodeWindow window = window();
+        endAttempt();
         switch (response) {
             case Response.Redirect(var route) -> {
                 if (route != null) {
@@ -141,8 +173,12 @@ abstract class Operation<T> implements RpcConnection.Listener {
                 retry();
             }
             case Response.Failure failure -> onFailure(failure);
-            default -> succeed(response);
+            default -> {
+                window.onServed();
+                succeed(response);
+            }
         }
+        dispatcher.refill(window);
     }
 
     /** The first retry is immediate, since it usually follows a redirect. */
@@ -195,12 +231,21 @@ abstract class Operation<T> implements RpcConnection.Listener {
 
     private void onOverloaded(String reason) {
         problem = reason;
-        if (unsettled || dispatcher.loop.nanoTime() - startNanos < OVERLOAD_NANOS_MAX) {
+        if (window().onOverloaded(this) || unsettled) {
             retries = Math.max(retries, 1);
             retry();
         } else {
             fail(ErrorCode.OVERLOADED, reason);
         }
+    }
+
+    private NodeWindow window() {
+        return requireNonNull(sentThrough);
+    }
+
+    private void endAttempt() {
+        sentOn = null;
+        window().onAttemptEnded();
     }
 
     private void doubtLeader() {
@@ -212,6 +257,7 @@ abstract class Operation<T> implements RpcConnection.Listener {
 
     private void finish() {
         finished = true;
+        leaveQueue();
         dispatcher.remove(this);
         onFinished();
     }

@@ -2,43 +2,132 @@ package io.stillframe.client;
 
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
 
 /**
  * Keeps a client's leader searches from swamping the cluster. A dead or slow node starts one for each of its ranges, in
- * every client at once. Those ranges get new leaders together or not at all, so the searches take turns until one of
- * them has news.
+ * every client at once. Those ranges get new leaders together or not at all, so their searches stand in one line and
+ * take turns. Time gives a line a few turns a second however long it is, and only progress earns it more.
  */
 final class SearchPace {
-    private static final int UNPACED_SEARCHES_MAX = 4;
-    private static final long TURN_NANOS = Duration.ofMillis(25).toNanos();
-    private static final long WAIT_NANOS_MAX = Duration.ofSeconds(1).toNanos();
+    private static final int TURNS_PER_PROGRESS = 4;
+    private static final int SAVED_TURNS_MAX = 256;
+    private static final long PAUSE_MILLIS_MAX = 50;
+
+    /** When many nodes are slow, their lines share the turns that time gives. */
+    private static final long PAUSE_MILLIS_PER_OTHER_LINE = 25;
+
+    /** After about three seconds without progress this is an outage, not a failover, and is polled less often. */
+    private static final int FAILOVER_TICKS = 60;
+
+    private static final long OUTAGE_PAUSE_MILLIS = 200;
+
+    /** An earned turn is saved rather than spent on a search that has only just asked. */
+    private static final long ASK_GAP_NANOS = Duration.ofMillis(20).toNanos();
+
+    /** So that ranges which have lost their majority cannot keep a range behind them from being found. */
+    private static final long BLOCKED_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
 
     private final Loop loop;
-    private int searches;
-    private long newsNanos;
+    private final Map<Integer, Line> linesByLeader = new HashMap<>();
 
     SearchPace(Loop loop) {
         this.loop = loop;
-        newsNanos = loop.nanoTime();
     }
 
-    void onStarted() {
-        searches++;
+    /** The line of the searches that began with this leader. */
+    Line lineOf(int leader) {
+        return linesByLeader.computeIfAbsent(leader, Line::new);
     }
 
-    void onEnded() {
-        searches--;
-    }
+    final class Line {
+        private final int leader;
+        private final SequencedSet<LeaderSearch> searches = new LinkedHashSet<>();
+        private int turns = 1;
+        private int ticks;
+        private long reviewedNanos = loop.nanoTime();
 
-    /** A search has found another leader than the one that it began with. */
-    void onNews() {
-        newsNanos = loop.nanoTime();
-    }
+        private Line(int leader) {
+            this.leader = leader;
+            scheduleTick();
+        }
 
-    /** Whether a search that last asked at this time may ask again. */
-    boolean allows(long askedNanos) {
-        return searches <= UNPACED_SEARCHES_MAX
-                || newsNanos - askedNanos > 0
-                || loop.nanoTime() - askedNanos >= Math.min(WAIT_NANOS_MAX, searches * TURN_NANOS);
+        void join(LeaderSearch search) {
+            searches.addFirst(search);
+            spendTurnsSoon();
+        }
+
+        void leave(LeaderSearch search) {
+            searches.remove(search);
+        }
+
+        /** A search has let its operations go on, so the others probably can too. */
+        void onProgress() {
+            turns = Math.min(turns + TURNS_PER_PROGRESS, SAVED_TURNS_MAX);
+            ticks = 0;
+            spendTurnsSoon();
+        }
+
+        private void spendTurnsSoon() {
+            if (turns > 0) {
+                loop.execute(this::spendTurns);
+            }
+        }
+
+        private void spendTurns() {
+            while (turns > 0 && !searches.isEmpty() && !searches.getFirst().hasAskedWithin(ASK_GAP_NANOS)) {
+                if (giveTurn(searches.getFirst())) {
+                    turns--;
+                }
+            }
+        }
+
+        private void tick() {
+            boolean asked = false;
+            while (!asked && !searches.isEmpty()) {
+                asked = giveTurn(searches.getFirst());
+            }
+            spendTurns();
+            if (loop.nanoTime() - reviewedNanos >= BLOCKED_WAIT_NANOS) {
+                review();
+            }
+            if (searches.isEmpty()) {
+                linesByLeader.remove(leader);
+            } else {
+                scheduleTick();
+            }
+        }
+
+        /** Drops the searches that are over, and lets those that block operations ask. */
+        private void review() {
+            reviewedNanos = loop.nanoTime();
+            for (LeaderSearch search : List.copyOf(searches)) {
+                if (!search.endIfNeedless() && search.isBlocking() && !search.hasAskedWithin(BLOCKED_WAIT_NANOS / 2)) {
+                    giveTurn(search);
+                }
+            }
+        }
+
+        /** Returns false if the search had no more use for it. */
+        private boolean giveTurn(LeaderSearch search) {
+            if (search.endIfNeedless()) {
+                return false;
+            }
+            searches.addLast(search);
+            search.ask();
+            return true;
+        }
+
+        private void scheduleTick() {
+            long ownMillis = ++ticks < FAILOVER_TICKS
+                    ? Operation.backoff(ticks, PAUSE_MILLIS_MAX).toMillis()
+                    : OUTAGE_PAUSE_MILLIS;
+            long sharedMillis = (linesByLeader.size() - 1) * PAUSE_MILLIS_PER_OTHER_LINE;
+            loop.schedule(Duration.ofMillis(Math.clamp(sharedMillis, ownMillis, OUTAGE_PAUSE_MILLIS)), this::tick);
+        }
     }
 }

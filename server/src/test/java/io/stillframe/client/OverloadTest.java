@@ -1,0 +1,161 @@
+package io.stillframe.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Open-loop traffic against nodes that take one request at a time. Every request costs the same, even a useless one. */
+class OverloadTest extends ModelTestBase {
+    private static final int RANGES = 900;
+    private static final int CLIENTS = 4;
+    private static final int NODE_CAPACITY_PER_SECOND = 1_000;
+    private static final int CAPACITY_PER_SECOND = 3 * NODE_CAPACITY_PER_SECOND;
+    private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final List<AsyncClient> clients = new ArrayList<>();
+    private final long[] busyUntilNanos = new long[4];
+    private final int[] admitted = new int[4];
+    private int admittedMax = Integer.MAX_VALUE;
+    private int started;
+    private int served;
+    private int refused;
+    private int writesServed;
+
+    @BeforeEach
+    void spreadRanges() {
+        IntStream.range(0, RANGES).forEach(range -> cluster.split(startOf(range), 1 + range % 3));
+        for (int i = 0; i < CLIENTS; i++) {
+            clients.add(new AsyncClient(process, process.newLoop("client" + i), OPTIONS));
+            await(clients.getLast().fetchAllRoutes());
+        }
+        cluster.interceptor = this::serveInTurn;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Integer.MAX_VALUE, 200})
+    void threeTimesTheCapacityWastesLittleAndLeavesLittleBehind(int nodeQueueMax) {
+        admittedMax = nodeQueueMax;
+
+        offer(3 * CAPACITY_PER_SECOND, 20);
+        assertThat(served).isGreaterThan(20 * CAPACITY_PER_SECOND * 9 / 10);
+        assertThat(cluster.received).hasSizeLessThan(served * 3 / 2);
+
+        offer(CAPACITY_PER_SECOND / 2, 4);
+        assertThat(unfinished()).isLessThan(50);
+
+        int refusedBefore = refused;
+        offer(CAPACITY_PER_SECOND * 3 / 4, 3);
+        simulator.runFor(Duration.ofSeconds(1));
+        assertThat(refused).isEqualTo(refusedBefore);
+        assertThat(unfinished()).isZero();
+        assertThat(cluster.history).as("a refused write wrote nothing").hasSize(writesServed);
+    }
+
+    @Test
+    void losingAThirdOfTheNodesAtHalfOfCapacityFailsNothing() {
+        offer(CAPACITY_PER_SECOND / 2, 2);
+        cluster.node(3).pause(20 * SECOND_NANOS);
+        simulator.after(1_200_000_000, () -> {
+            for (int range = 2; range < RANGES; range += 3) {
+                cluster.lead(startOf(range), 1 + range % 2);
+            }
+        });
+        offer(CAPACITY_PER_SECOND / 2, 15);
+
+        assertThat(refused).isZero();
+        assertThat(unfinished()).isLessThan(50);
+        assertThat(cluster.count(Request.Time.class)).as("probes").isLessThan(started / 5);
+    }
+
+    @Test
+    void aBatchThatTakesLongIsNotRefused() {
+        IntStream.range(0, 10 * CAPACITY_PER_SECOND).forEach(_ -> startOperation());
+        simulator.runFor(Duration.ofSeconds(15));
+
+        assertThat(served).isEqualTo(started);
+    }
+
+    @Test
+    void aHotKeyKeepsItsOrderAndItsPaceInAQueue() {
+        List<CompletableFuture<Long>> sums = new ArrayList<>();
+        for (int second = 0; second < 3; second++) {
+            IntStream.range(0, 200).forEach(_ -> sums.add(clients.getFirst().increment(KEY, 1)));
+            offer(2 * CAPACITY_PER_SECOND, 1);
+        }
+
+        assertThat(await(Futures.all(sums))).isSorted().doesNotHaveDuplicates().endsWith(600L);
+    }
+
+    @Test
+    void rangesWithoutALeaderDoNotHideOneThatHasFoundIt() {
+        cluster.node(3).kill();
+        CompletableFuture<Long> lucky = clients.getFirst().put(Key.of(startOf(2)), bytes("v"));
+        for (int range = 5; range < RANGES; range += 3) {
+            clients.getFirst().put(Key.of(startOf(range)), bytes("v"));
+        }
+        simulator.runFor(Duration.ofSeconds(4));
+        cluster.lead(startOf(2), 1);
+        simulator.runFor(Duration.ofSeconds(3));
+
+        assertThat(lucky).isCompleted();
+    }
+
+    private void serveInTurn(int node, Request request, Consumer<Response> reply) {
+        if (admitted[node] >= admittedMax) {
+            reply.accept(new Response.Failure(ErrorCode.OVERLOADED, "the node is full"));
+            return;
+        }
+        admitted[node]++;
+        long nowNanos = simulator.nowNanos();
+        busyUntilNanos[node] = Math.max(busyUntilNanos[node], nowNanos) + SECOND_NANOS / NODE_CAPACITY_PER_SECOND;
+        simulator.after(busyUntilNanos[node] - nowNanos, () -> {
+            admitted[node]--;
+            reply.accept(cluster.answer(node, request));
+        });
+    }
+
+    private void offer(int perSecond, int seconds) {
+        for (int i = 0; i < perSecond * seconds; i++) {
+            startOperation();
+            simulator.runFor(Duration.ofNanos(SECOND_NANOS / perSecond));
+        }
+    }
+
+    private void startOperation() {
+        AsyncClient caller = clients.get(started++ % CLIENTS);
+        Key key = Key.of(startOf(started * 7 / CLIENTS % RANGES) + "/" + started);
+        boolean writes = simulator.chance(0.25);
+        CompletableFuture<?> result = writes ? caller.put(key, bytes("v")) : caller.get(key);
+        result.whenComplete((_, failure) -> {
+            if (failure == null) {
+                served++;
+                writesServed += writes ? 1 : 0;
+            } else if (Futures.codeOf(failure) == ErrorCode.OVERLOADED) {
+                refused++;
+            }
+        });
+    }
+
+    /** An operation that fails for any reason but overload stays among these. */
+    private int unfinished() {
+        return started - served - refused;
+    }
+
+    private static String startOf(int range) {
+        return "r%04d".formatted(range);
+    }
+}
