@@ -71,6 +71,11 @@ final class LeaderSearch {
         return asked && dispatcher.loop.nanoTime() - askedNanos < nanos;
     }
 
+    /** Whether a member that might be the new leader has yet to answer. */
+    boolean awaitsAnswer() {
+        return unanswered.size() > (unanswered.contains(firstLeader) ? 1 : 0);
+    }
+
     /** Returns whether the search is over. */
     boolean endIfNeedless() {
         waiting.removeIf(Operation::isFinished);

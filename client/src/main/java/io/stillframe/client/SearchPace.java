@@ -26,8 +26,10 @@ final class SearchPace {
 
     private static final long OUTAGE_PAUSE_MILLIS = 200;
 
-    /** An earned turn is saved rather than spent on a search that has only just asked. */
+    /** An earned turn is saved rather than spent on a search that has only just asked, or awaits an answer. */
     private static final long ASK_GAP_NANOS = Duration.ofMillis(20).toNanos();
+
+    private static final long ANSWER_WAIT_NANOS = Duration.ofMillis(500).toNanos();
 
     /** So that ranges which have lost their majority cannot keep a range behind them from being found. */
     private static final long BLOCKED_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
@@ -79,11 +81,15 @@ final class SearchPace {
         }
 
         private void spendTurns() {
-            while (turns > 0 && !searches.isEmpty() && !searches.getFirst().hasAskedWithin(ASK_GAP_NANOS)) {
+            while (turns > 0 && !searches.isEmpty() && isWorthATurn(searches.getFirst())) {
                 if (giveTurn(searches.getFirst())) {
                     turns--;
                 }
             }
+        }
+
+        private static boolean isWorthATurn(LeaderSearch search) {
+            return !search.hasAskedWithin(search.awaitsAnswer() ? ANSWER_WAIT_NANOS : ASK_GAP_NANOS);
         }
 
         private void tick() {

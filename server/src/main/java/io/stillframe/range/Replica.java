@@ -57,6 +57,9 @@ final class Replica {
     /** The log may drop entries up to here, so the state may never again be older. */
     long releasedIndex;
 
+    /** When a misdirected request last made it check on its leader. Any thread may use this. */
+    volatile long doubtedNanos;
+
     long writtenBytes;
     boolean vouchedFor;
 

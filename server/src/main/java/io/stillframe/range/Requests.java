@@ -20,10 +20,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Requests {
     private static final Duration PATIENCE = Duration.ofMillis(400);
+    private static final long DOUBT_GAP_NANOS = Duration.ofMillis(500).toNanos();
     private static final byte[] NO_COMMAND = new byte[0];
 
     private final NodeContext node;
     final Reads reads;
+    private final Intake intake;
     private final Budget writes;
     private final Budget loads;
     private final Budget waitingReads;
@@ -31,6 +33,7 @@ final class Requests {
     Requests(NodeContext node) {
         this.node = node;
         this.reads = new Reads(node);
+        this.intake = new Intake(node.loop);
         RequestLimits limits = node.config.limits();
         this.writes = new Budget(limits.writeBytes(), "too many writes are waiting on this node");
         this.loads = new Budget(limits.loadBytes(), "too many restored rows are waiting on this node");
@@ -97,10 +100,46 @@ final class Requests {
         Key key = pending.request.routingKey();
         if (isInFuture(pending.notBefore)) {
             pending.reply.accept(inFuture(pending.notBefore));
-        } else if (!pending.budget.tryTake(pending.bytes)) {
-            pending.reply.accept(pending.budget.refusal);
+        } else if (!tryRedirect(key, pending.reply)) {
+            admit(pending, key);
+        }
+    }
+
+    /** After a failover every client asks the wrong node about every range, which must not keep the range loop busy. */
+    private boolean tryRedirect(Key key, Consumer<Response> reply) {
+        Replica replica = node.replicas.floor(key);
+        if (replica == null) {
+            return false;
+        }
+        Route route = replica.view().route();
+        if (route.leader() == RangeDescriptor.NO_NODE
+                || route.leader() == node.self
+                || !route.range().span().contains(key)) {
+            return false;
+        }
+        doubtLeader(replica);
+        reply.accept(new Response.Redirect(route));
+        return true;
+    }
+
+    /** Any thread. Someone expected this node to lead, so the leader that it knows of may be gone. */
+    private void doubtLeader(Replica replica) {
+        long nowNanos = node.loop.nanoTime();
+        if (Math.abs(nowNanos - replica.doubtedNanos) >= DOUBT_GAP_NANOS) {
+            replica.doubtedNanos = nowNanos;
+            node.loop.execute(() -> {
+                if (!replica.isGone() && !node.scheduler.isStopped()) {
+                    replica.raft.doubtLeader();
+                }
+            });
+        }
+    }
+
+    private void admit(Pending pending, Key key) {
+        if (pending.budget.tryTake(pending.bytes)) {
+            intake.add(() -> place(pending, key));
         } else {
-            node.loop.execute(() -> place(pending, key));
+            pending.reply.accept(pending.budget.refusal);
         }
     }
 
@@ -155,8 +194,7 @@ final class Requests {
                 return true;
             }
             if (replica.raft.leadership() == null && replica.raft.leader() != RangeDescriptor.NO_NODE) {
-                // Someone expected this node to lead, so the leader that it knows of may be gone.
-                replica.raft.doubtLeader();
+                doubtLeader(replica);
                 abandon();
                 return true;
             }
