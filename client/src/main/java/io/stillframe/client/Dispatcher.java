@@ -233,7 +233,8 @@ final class Dispatcher {
 
     private Windows openWindows(int node) {
         Patience patience = new Patience(loop, timeout);
-        return new Windows(new NodeWindow(this, node, patience), new NodeWindow(this, node, patience));
+        return new Windows(
+                new NodeWindow(this, node, false, patience), new NodeWindow(this, node, true, patience));
     }
 
     private void scheduleSweep() {

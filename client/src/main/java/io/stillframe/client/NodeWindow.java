@@ -8,12 +8,15 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the reads, or the writes, that a client has in flight to one node: to about what the node answers in half a
- * second, and after a refusal to what it has accepted. The rest wait here, oldest first, where they cost the node
+ * Limits the reads, or the writes, that a client has in flight to one node: to about what the node answers in one
+ * period, and after a refusal to what it has accepted. The rest wait here, oldest first, where they cost the node
  * nothing and can still be refused for certain.
  */
 final class NodeWindow {
     private static final long PERIOD_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** A node with more writes waiting makes larger batches of them, which may be enough to catch up. */
+    private static final long BATCHING_PERIOD_NANOS = Duration.ofSeconds(2).toNanos();
 
     /** Room beyond what the node has lately answered. Being equal for all clients, it evens out their shares. */
     private static final int SPARE = 256;
@@ -35,6 +38,7 @@ final class NodeWindow {
 
     private final Dispatcher dispatcher;
     private final Loop loop;
+    private final boolean forWrites;
     private final Patience patience;
     private final NavigableMap<Long, Operation<?>> queuedBySerial = new TreeMap<>();
     private int inFlight;
@@ -48,7 +52,8 @@ final class NodeWindow {
     private long refusedNanos;
     private long standingSinceNanos;
 
-    NodeWindow(Dispatcher dispatcher, int node, Patience patience) {
+    NodeWindow(Dispatcher dispatcher, int node, boolean forWrites, Patience patience) {
+        this.forWrites = forWrites;
         this.patience = patience;
         this.dispatcher = dispatcher;
         this.node = node;
@@ -103,7 +108,8 @@ final class NodeWindow {
             standingSinceNanos = nowNanos;
         }
         answeredNanos = nowNanos;
-        if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
+        long periodNanos = forWrites && !patience.isShort() ? BATCHING_PERIOD_NANOS : PERIOD_NANOS;
+        if (nowNanos - periodStartNanos >= periodNanos) {
             periodStartNanos = nowNanos;
             periodsBehind = inFlight > answersInPeriod ? periodsBehind + 1 : 0;
             answersInLastPeriod = answersInPeriod;

@@ -25,7 +25,11 @@ final class Patience {
     }
 
     long nanos() {
-        return loop.nanoTime() - ranOutNanos < STAYS_SHORT_NANOS ? Math.min(fullNanos, SHORT_NANOS) : fullNanos;
+        return isShort() ? Math.min(fullNanos, SHORT_NANOS) : fullNanos;
+    }
+
+    boolean isShort() {
+        return loop.nanoTime() - ranOutNanos < STAYS_SHORT_NANOS;
     }
 
     void onRanOut() {

@@ -10,7 +10,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * and votes would wait behind all of them, and a node that is only busy would lose its leases. Callers bound the queue.
  */
 final class Intake {
-    private static final int SLICE_REQUESTS = 1024;
+    /** Large, since a slice is also the batch that is replicated, and a busy node needs large batches. */
+    private static final int SLICE_REQUESTS = 8192;
 
     private final Loop loop;
     private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
