@@ -18,6 +18,9 @@ final class NodeWindow {
     /** A node with more writes waiting makes larger batches of them, which may be enough to catch up. */
     private static final long BATCHING_PERIOD_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** A large request counts as one more for each this many bytes. */
+    private static final int BYTES_PER_REQUEST = 16 << 10;
+
     /** Room beyond what the node has lately answered. Being equal for all clients, it evens out their shares. */
     private static final int SPARE = 256;
 
@@ -31,7 +34,10 @@ final class NodeWindow {
 
     private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofMillis(20);
 
-    /** A node that serves nothing for this long is not slow but stalled, unless it says that it is overloaded. */
+    /** A node that refuses is full already, so it gets less patience than one that is slow. */
+    private static final long REFUSED_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** A node that serves nothing for this long is not slow but stalled, and its backlog may only await a failover. */
     private static final long STALL_NANOS = Duration.ofSeconds(2).toNanos();
 
     final int node;
@@ -94,15 +100,15 @@ final class NodeWindow {
         return queuedBySerial.isEmpty() || !hasRoom() ? null : oldest();
     }
 
-    void onSent() {
-        inFlight++;
+    void onSent(Operation<?> operation) {
+        inFlight += weightOf(operation);
     }
 
-    void onAttemptEnded() {
-        inFlight--;
+    void onAttemptEnded(Operation<?> operation) {
+        inFlight -= weightOf(operation);
     }
 
-    void onServed() {
+    void onServed(Operation<?> operation) {
         long nowNanos = loop.nanoTime();
         if (nowNanos - answeredNanos >= STALL_NANOS) {
             standingSinceNanos = nowNanos;
@@ -115,8 +121,8 @@ final class NodeWindow {
             answersInLastPeriod = answersInPeriod;
             answersInPeriod = 0;
         }
-        answersInPeriod++;
-        acceptedMax += GROWTH_PER_ANSWER;
+        answersInPeriod += weightOf(operation);
+        acceptedMax += GROWTH_PER_ANSWER * weightOf(operation);
     }
 
     /** Slows down after a refusal for overload. Returns whether the refused operation should be tried again. */
@@ -127,7 +133,7 @@ final class NodeWindow {
             paused = true;
             loop.schedule(PAUSE_AFTER_REFUSAL, this::resume);
         }
-        long patienceNanos = hasAnsweredWithin(STALL_NANOS) ? patience.nanos() : Math.min(patience.nanos(), STALL_NANOS);
+        long patienceNanos = Math.min(patience.nanos(), REFUSED_PATIENCE_NANOS);
         if (loop.nanoTime() - refused.startNanos < patienceNanos) {
             return true;
         }
@@ -160,6 +166,10 @@ final class NodeWindow {
             patience.onRanOut();
             oldest().fail(ErrorCode.OVERLOADED, "node " + node + " cannot keep up; retry after a pause");
         }
+    }
+
+    private static int weightOf(Operation<?> operation) {
+        return 1 + operation.bytes / BYTES_PER_REQUEST;
     }
 
     private Operation<?> oldest() {

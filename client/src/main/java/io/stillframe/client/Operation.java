@@ -142,7 +142,7 @@ abstract class Operation<T> implements RpcConnection.Listener {
         }
         sentOn = connection;
         sentTo = window.node;
-        window.onSent();
+        window.onSent(this);
         onSent();
     }
 
@@ -174,7 +174,7 @@ abstract class Operation<T> implements RpcConnection.Listener {
             }
             case Response.Failure failure -> onFailure(failure);
             default -> {
-                window.onServed();
+                window.onServed(this);
                 succeed(response);
             }
         }
@@ -245,7 +245,7 @@ abstract class Operation<T> implements RpcConnection.Listener {
 
     private void endAttempt() {
         sentOn = null;
-        window().onAttemptEnded();
+        window().onAttemptEnded(this);
     }
 
     private void doubtLeader() {
