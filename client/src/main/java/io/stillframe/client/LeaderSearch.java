@@ -2,6 +2,7 @@ package io.stillframe.client;
 
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.rpc.RpcConnection;
@@ -79,7 +80,7 @@ final class LeaderSearch {
     /** Returns whether the search is over. */
     boolean endIfNeedless() {
         waiting.removeIf(Operation::isFinished);
-        if (waiting.isEmpty() || isObsolete()) {
+        if (waiting.isEmpty() || isObsolete() || isLeaderBack()) {
             end();
         }
         return range.search != this;
@@ -154,6 +155,15 @@ final class LeaderSearch {
         };
     }
 
+    /** A node that was only silent for a moment need not be asked about each of its ranges. */
+    private boolean isLeaderBack() {
+        if (!blocking || firstLeader == RangeDescriptor.NO_NODE || range.leader != firstLeader) {
+            return false;
+        }
+        RpcConnection connection = dispatcher.nodes.connection(firstLeader);
+        return connection != null && connection.state() == RpcConnection.State.READY;
+    }
+
     private boolean isObsolete() {
         return dispatcher.routes.find(key) != range;
     }
@@ -162,7 +172,7 @@ final class LeaderSearch {
         if (range.search == this) {
             range.search = null;
             line.leave(this);
-            if (!waiting.isEmpty() && (blocking || range.leader != firstLeader || isObsolete())) {
+            if (!waiting.isEmpty() && ((blocking && asked) || range.leader != firstLeader || isObsolete())) {
                 line.onProgress();
             }
         }

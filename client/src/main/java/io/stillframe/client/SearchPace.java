@@ -14,9 +14,12 @@ import java.util.SequencedSet;
  * take turns. Time gives a line a few turns a second however long it is, and only progress earns it more.
  */
 final class SearchPace {
-    private static final int TURNS_PER_PROGRESS = 4;
+    private static final int TURNS_PER_PROGRESS = 3;
     private static final int SAVED_TURNS_MAX = 256;
     private static final long PAUSE_MILLIS_MAX = 50;
+
+    /** For a search that only checks on a leader that is late. */
+    private static final long CHECK_PAUSE_MILLIS = 100;
 
     /** When many nodes are slow, their lines share the turns that time gives. */
     private static final long PAUSE_MILLIS_PER_OTHER_LINE = 25;
@@ -31,8 +34,10 @@ final class SearchPace {
 
     private static final long ANSWER_WAIT_NANOS = Duration.ofMillis(500).toNanos();
 
-    /** So that ranges which have lost their majority cannot keep a range behind them from being found. */
-    private static final long BLOCKED_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long REVIEW_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** So that ranges which have lost their majority do not long keep a range behind them from being found. */
+    private static final int TURNS_PER_REVIEW = 32;
 
     private final Loop loop;
     private final Map<Integer, Line> linesByLeader = new HashMap<>();
@@ -98,7 +103,7 @@ final class SearchPace {
                 asked = giveTurn(searches.getFirst());
             }
             spendTurns();
-            if (loop.nanoTime() - reviewedNanos >= BLOCKED_WAIT_NANOS) {
+            if (loop.nanoTime() - reviewedNanos >= REVIEW_NANOS) {
                 review();
             }
             if (searches.isEmpty()) {
@@ -108,11 +113,13 @@ final class SearchPace {
             }
         }
 
-        /** Drops the searches that are over, and lets those that block operations ask. */
+        /** Drops the searches that are over, and lets some that block operations ask. */
         private void review() {
             reviewedNanos = loop.nanoTime();
+            int left = TURNS_PER_REVIEW;
             for (LeaderSearch search : List.copyOf(searches)) {
-                if (!search.endIfNeedless() && search.isBlocking() && !search.hasAskedWithin(BLOCKED_WAIT_NANOS / 2)) {
+                if (!search.endIfNeedless() && search.isBlocking() && left > 0) {
+                    left--;
                     giveTurn(search);
                 }
             }
@@ -129,11 +136,17 @@ final class SearchPace {
         }
 
         private void scheduleTick() {
-            long ownMillis = ++ticks < FAILOVER_TICKS
-                    ? Operation.backoff(ticks, PAUSE_MILLIS_MAX).toMillis()
-                    : OUTAGE_PAUSE_MILLIS;
+            ticks++;
             long sharedMillis = (linesByLeader.size() - 1) * PAUSE_MILLIS_PER_OTHER_LINE;
-            loop.schedule(Duration.ofMillis(Math.clamp(sharedMillis, ownMillis, OUTAGE_PAUSE_MILLIS)), this::tick);
+            loop.schedule(Duration.ofMillis(Math.clamp(sharedMillis, ownPauseMillis(), OUTAGE_PAUSE_MILLIS)), this::tick);
+        }
+
+        private long ownPauseMillis() {
+            if (ticks >= FAILOVER_TICKS) {
+                return OUTAGE_PAUSE_MILLIS;
+            }
+            boolean checks = !searches.isEmpty() && !searches.getFirst().isBlocking();
+            return checks ? CHECK_PAUSE_MILLIS : Operation.backoff(ticks, PAUSE_MILLIS_MAX).toMillis();
         }
     }
 }

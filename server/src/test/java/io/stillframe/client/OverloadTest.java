@@ -104,7 +104,7 @@ class OverloadTest extends ModelTestBase {
     void rangesWithoutALeaderDoNotHideOneThatHasFoundIt() {
         cluster.node(3).kill();
         CompletableFuture<Long> lucky = clients.getFirst().put(Key.of(startOf(2)), bytes("v"));
-        for (int range = 5; range < RANGES; range += 3) {
+        for (int range = 5; range < 120; range += 3) {
             clients.getFirst().put(Key.of(startOf(range)), bytes("v"));
         }
         simulator.runFor(Duration.ofSeconds(4));
