@@ -14,7 +14,8 @@ import java.util.TreeMap;
 
 /** The leader's record of which nodes belong to the cluster, and which of them it hears from. */
 final class Members {
-    private static final long LIVE_NANOS = Duration.ofSeconds(4).toNanos();
+    /** How late a report may be before its node counts as down. */
+    private static final long GRACE_NANOS = Duration.ofSeconds(3).toNanos();
 
     /** A node that has just come back is still catching up, and may be about to go again. */
     private static final long SETTLE_NANOS = Duration.ofSeconds(2).toNanos();
@@ -101,7 +102,9 @@ final class Members {
 
     boolean isLive(int id) {
         Member member = byId.get(id);
-        return member != null && member.state().mayReturn() && silentNanos(id) < LIVE_NANOS;
+        return member != null
+                && member.state().mayReturn()
+                && silentNanos(id) < Reporter.periodNanos(byId.size()) + GRACE_NANOS;
     }
 
     /** The ids of the live nodes, for a caller that asks about every range. */

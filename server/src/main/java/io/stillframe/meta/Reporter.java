@@ -11,11 +11,15 @@ import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells the metadata leader once a second that this node is alive, and sooner when one of its ranges changes. */
+/** Tells the metadata leader every second or two that this node is alive, and sooner when one of its ranges changes. */
 final class Reporter {
     private static final Logger LOG = LoggerFactory.getLogger(Reporter.class);
 
     private static final long PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** Each report wakes several of the leader's threads, so the largest clusters report half as often. */
+    private static final long PERIOD_NANOS_PER_NODE = 2_000_000;
+
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     /** Keeps a report, and the commit that it causes, small even if every bound is a key of the largest size. */
@@ -63,6 +67,10 @@ final class Reporter {
         retirer = new Retirer(cluster, config.ranges());
     }
 
+    static long periodNanos(int nodes) {
+        return Math.clamp(nodes * PERIOD_NANOS_PER_NODE, PERIOD_NANOS, 2 * PERIOD_NANOS);
+    }
+
     /** Asks for a report at the next tick. Any thread may call this. */
     void hurry() {
         urgent = true;
@@ -83,7 +91,9 @@ final class Reporter {
         if (reporting || !link.hasLeader() || sinceNanos < restNanos) {
             return;
         }
-        if (!urgent && sinceNanos < PERIOD_NANOS && !config.roster().takeMissedAddress()) {
+        if (!urgent
+                && sinceNanos < periodNanos(config.roster().size())
+                && !config.roster().takeMissedAddress()) {
             return;
         }
         long requests = config.ranges().requestCount();

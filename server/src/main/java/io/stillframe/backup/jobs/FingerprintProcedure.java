@@ -4,7 +4,6 @@ import io.stillframe.archive.Fingerprint;
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Work;
 import io.stillframe.storage.Selection;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** A fingerprint: an export that hashes its pages and stores nothing. */
@@ -26,6 +25,6 @@ record FingerprintProcedure(Term term, JobStore store, ReadTimes times) implemen
     }
 
     private Fingerprint sum(Job job) {
-        return Objects.requireNonNull(Output.sum(store.checkpoints(job.id())).fingerprint());
+        return Output.fingerprintOf(store.checkpoints(job.id())).orElseThrow();
     }
 }

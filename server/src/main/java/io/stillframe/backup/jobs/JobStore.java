@@ -79,12 +79,14 @@ final class JobStore {
     }
 
     /** Records work whose results are already durable. */
-    void checkpoint(long job, Output output) {
-        totalsByJob.put(job, totals(job).plus(output.totals()));
-        term.leader()
-                .changes()
-                .put(checkpoints, nextKey(checkpoints, job), output)
-                .commit();
+    void checkpoint(long job, List<Output> outputs) {
+        Changes changes = term.leader().changes();
+        long serial = nextSerial(checkpoints, job);
+        for (Output output : outputs) {
+            totalsByJob.put(job, totals(job).plus(output.totals()));
+            changes.put(checkpoints, keyOf(job, serial++), output);
+        }
+        changes.commit();
     }
 
     /** All of the job's finished work. The part that has been summarised does not say where it is stored. */
@@ -103,7 +105,7 @@ final class JobStore {
     }
 
     void replaceCheckpoints(long job, Collection<String> keys, Summary summary) {
-        Changes changes = term.leader().changes().put(summaries, nextKey(summaries, job), summary);
+        Changes changes = term.leader().changes().put(summaries, keyOf(job, nextSerial(summaries, job)), summary);
         keys.forEach(key -> changes.delete(checkpoints, key));
         changes.commit();
     }
@@ -145,11 +147,14 @@ final class JobStore {
         return !keys.isEmpty();
     }
 
-    private static String nextKey(Table<?> table, long job) {
+    private static long nextSerial(Table<?> table, long job) {
         NavigableMap<String, ?> rows = table.rows(prefix(job));
-        long serial = rows.isEmpty()
+        return rows.isEmpty()
                 ? 0
                 : Long.parseLong(rows.lastKey().substring(prefix(job).length())) + 1;
+    }
+
+    private static String keyOf(long job, long serial) {
         return prefix(job) + Term.rowKey(serial);
     }
 

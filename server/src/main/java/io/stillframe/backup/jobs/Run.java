@@ -28,6 +28,7 @@ final class Run {
     private final Job job;
     private final LongSupplier serials;
     private final Progress progress;
+    private final Checkpoints checkpoints;
     private @Nullable Dispatcher dispatcher;
     private @Nullable String activity;
     private @Nullable String setback;
@@ -39,11 +40,12 @@ final class Run {
         this.job = job;
         this.serials = serials;
         this.progress = new Progress(term, store, job);
+        this.checkpoints = new Checkpoints(term.cluster().loop(), this::checkpoint);
     }
 
     /** Has the nodes do what is not yet checkpointed of the job's span, and checkpoints what they finish. */
     CompletableFuture<Outcome> work(Work work) {
-        return dispatch(work, remainingIn(List.of(job.order().span())), this::checkpoint)
+        return dispatch(work, remainingIn(List.of(job.order().span())), checkpoints::add)
                 .thenApply(_ -> success());
     }
 
@@ -61,7 +63,7 @@ final class Run {
         CompletableFuture<Boolean> done = CompletableFuture.completedFuture(true);
         for (Map.Entry<Selection, List<Span>> pass : passes.entrySet()) {
             done = done.thenCompose(
-                    _ -> dispatch(work.apply(pass.getKey()), remainingIn(pass.getValue()), this::checkpoint));
+                    _ -> dispatch(work.apply(pass.getKey()), remainingIn(pass.getValue()), checkpoints::add));
         }
         return done.thenApply(_ -> success());
     }
@@ -81,11 +83,13 @@ final class Run {
 
                     @Override
                     public void onFinished() {
+                        checkpoints.save();
                         finished.complete(true);
                     }
 
                     @Override
                     public void onFailed(String reason) {
+                        checkpoints.save();
                         finished.completeExceptionally(new StillframeException(ErrorCode.ERR, reason));
                     }
                 });
@@ -122,6 +126,7 @@ final class Run {
 
     void stop() {
         stopped = true;
+        checkpoints.discard();
         if (dispatcher != null) {
             dispatcher.stop();
         }
@@ -140,12 +145,13 @@ final class Run {
     }
 
     private void skip(Span span) {
-        remainingIn(List.of(span)).forEach(extent -> checkpoint(Output.of(List.of(extent), Totals.NONE, null)));
+        remainingIn(List.of(span))
+                .forEach(extent -> checkpoint(List.of(Output.of(List.of(extent), Totals.NONE, null))));
     }
 
-    private void checkpoint(Output output) {
-        store.checkpoint(job.id(), output);
-        progress.add(output);
+    private void checkpoint(List<Output> outputs) {
+        store.checkpoint(job.id(), outputs);
+        outputs.forEach(progress::add);
     }
 
     private Outcome success() {

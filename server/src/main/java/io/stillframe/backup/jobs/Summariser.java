@@ -22,7 +22,6 @@ import org.slf4j.LoggerFactory;
 final class Summariser {
     private static final Logger LOG = LoggerFactory.getLogger(Summariser.class);
     private static final long CHECKPOINT_BYTES_PER_SUMMARY = 2 << 20;
-    private static final long PIECE_BYTES_WITHOUT_KEYS = 256;
 
     private final Term term;
     private final JobStore store;
@@ -63,9 +62,7 @@ final class Summariser {
         long bytes = 0;
         for (Map.Entry<String, Output> row : store.checkpointRows(job.id()).entrySet()) {
             rows.put(row.getKey(), row.getValue());
-            bytes += row.getValue().pieces().stream()
-                    .mapToLong(Summariser::bytesOf)
-                    .sum();
+            bytes += row.getValue().rowBytes();
             if (bytes >= CHECKPOINT_BYTES_PER_SUMMARY) {
                 return rows;
             }
@@ -84,11 +81,5 @@ final class Summariser {
             DestinationCheck.requireMark(archive, job.name());
             return new Summary(sum, archive.storeList(job.name(), pieces, random));
         });
-    }
-
-    private static long bytesOf(Piece piece) {
-        return PIECE_BYTES_WITHOUT_KEYS
-                + piece.start().key().length()
-                + piece.end().key().length();
     }
 }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Output(
         List<Piece> pieces, Totals totals, @Nullable Fingerprint fingerprint) {
+    private static final long PIECE_BYTES_WITHOUT_KEYS = 256;
+
     /** For work that stores nothing. */
     public static Output of(List<Extent> extents, Totals totals, @Nullable Fingerprint fingerprint) {
         List<Piece> pieces = extents.stream()
@@ -29,11 +31,14 @@ public record Output(
         ExtentSet extents = new ExtentSet();
         outputs.forEach(output -> output.extents().forEach(extents::add));
         Totals totals = outputs.stream().map(Output::totals).reduce(Totals.NONE, Totals::plus);
-        Optional<Fingerprint> fingerprint = outputs.stream()
+        return of(extents.toList(), totals, fingerprintOf(outputs).orElse(null));
+    }
+
+    public static Optional<Fingerprint> fingerprintOf(Collection<Output> outputs) {
+        return outputs.stream()
                 .map(Output::fingerprint)
                 .filter(Objects::nonNull)
                 .reduce(Fingerprint::plus);
-        return of(extents.toList(), totals, fingerprint.orElse(null));
     }
 
     public static List<Piece> piecesOf(Collection<Output> outputs) {
@@ -42,5 +47,14 @@ public record Output(
 
     public List<Extent> extents() {
         return pieces.stream().map(Extent::of).toList();
+    }
+
+    /** About how large it is as a checkpoint. */
+    public long rowBytes() {
+        return pieces.stream()
+                .mapToLong(piece -> PIECE_BYTES_WITHOUT_KEYS
+                        + piece.start().key().length()
+                        + piece.end().key().length())
+                .sum();
     }
 }
