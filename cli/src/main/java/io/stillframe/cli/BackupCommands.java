@@ -20,7 +20,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -120,9 +119,8 @@ final class BackupCommands extends Helpful {
 
         @Override
         void run(Archive archive) {
-            List<Backup> backups = archive.list(ForkJoinPool.commonPool()).stream()
-                    .map(Backup::new)
-                    .toList();
+            List<Backup> backups =
+                    archive.list(ReadThreads.POOL).stream().map(Backup::new).toList();
             Table table = new Table("BACKUP", "KIND", "FROM", "AS OF", "VERSIONS", "SIZE");
             for (Backup backup : backups) {
                 table.row(
@@ -147,7 +145,7 @@ final class BackupCommands extends Helpful {
 
         @Override
         void run(Archive archive) {
-            Verification result = archive.verify(id, ForkJoinPool.commonPool());
+            Verification result = archive.verify(id, ReadThreads.POOL);
             answer(
                     result,
                     () -> new Table()
@@ -173,7 +171,7 @@ final class BackupCommands extends Helpful {
 
         @Override
         void run(Archive archive) throws IOException {
-            Iterator<Version> versions = archive.dump(id);
+            Iterator<Version> versions = archive.dump(id, ReadThreads.POOL);
             try (JsonGenerator out = Json.MAPPER.createGenerator(streamAnswer())) {
                 out.setRootValueSeparator(null);
                 while (versions.hasNext()) {

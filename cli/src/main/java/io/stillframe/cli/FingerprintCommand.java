@@ -11,7 +11,6 @@ import io.stillframe.protocol.Timestamps;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.Objects;
-import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,7 +53,7 @@ final class FingerprintCommand extends ClusterAction {
     private Result ofCollection(String collection) {
         try (Archive archive = key.open(collection)) {
             Chain chain = archive.chain(asOf == null ? null : asOf.timestamp(() -> Moment.nanosOf(Instant.now())));
-            Fingerprint fingerprint = archive.fingerprint(chain, Span.ALL, ForkJoinPool.commonPool());
+            Fingerprint fingerprint = archive.fingerprint(chain, Span.ALL, ReadThreads.POOL);
             return new Result(fingerprint.hex(), fingerprint.keys(), chain.asOf());
         }
     }

@@ -8,7 +8,6 @@ import io.stillframe.net.Tls;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
-import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.workload.Driver;
 import io.stillframe.workload.NativeDriver;
@@ -266,7 +265,7 @@ final class WorkloadCommands extends Helpful {
             try (Archive archive = key.open(collection)) {
                 Chain chain = archive.chain(asOf == null ? null : asOf.timestamp(() -> Moment.nanosOf(Instant.now())));
                 RecordCheck check = new RecordCheck(records, chain.asOf());
-                archive.liveKeys(chain, Span.ALL).forEachRemaining(check::accept);
+                archive.forEachLiveKey(chain, ReadThreads.POOL, check::accept);
                 return check;
             }
         }

@@ -6,11 +6,11 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * each recorded key.
  */
 public final class RecordCheck {
-    private final Map<Key, Expected> unchecked = new HashMap<>();
+    private final Map<Key, Expected> unchecked = new ConcurrentHashMap<>();
     private final Set<Long> outcomeUnknown = new HashSet<>();
     private final Set<Long> recordedRuns = new HashSet<>();
     private final Problems problems = new Problems();
@@ -58,17 +58,21 @@ public final class RecordCheck {
         return keyCount;
     }
 
-    synchronized List<Key> keys() {
+    List<Key> keys() {
         return unchecked.keySet().stream().sorted().toList();
     }
 
-    /** Takes what a key holds. Keys that are not in the records are passed over. */
-    public synchronized void accept(Version found) {
+    /** Takes what a key holds. Keys that are not in the records are passed over. Any thread may call. */
+    public void accept(Version found) {
         Expected expected = unchecked.remove(found.key());
         String problem = expected == null ? null : problemWith(expected, found.value());
         if (problem != null) {
-            problems.add(new WrongAnswer(found.key(), problem));
+            note(new WrongAnswer(found.key(), problem));
         }
+    }
+
+    private synchronized void note(WrongAnswer wrong) {
+        problems.add(wrong);
     }
 
     /** Takes every key that has not been given as absent. */

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * it fails, open another.
  */
 public final class Archive implements AutoCloseable {
-    private static final long FINGERPRINT_SLICE_BYTES = 64 << 20;
-
     private final Destination destination;
     private final Manifests manifests;
     private final DataFiles files;
@@ -128,9 +128,13 @@ public final class Archive implements AutoCloseable {
 
     /** Every version in one backup, by key and then by rising timestamp. */
     public Iterator<Version> dump(String id) {
+        return dump(id, Runnable::run);
+    }
+
+    public Iterator<Version> dump(String id, Executor executor) {
         Manifest backup = manifests.get(id);
         manifests.requireKey(backup);
-        return new BackupReader(files, backup, Span.ALL, DataFiles.READ_AHEAD_BYTES_MAX);
+        return new BackupReader(new SectionsAhead(files, new Catalog(files, backup, Span.ALL), executor));
     }
 
     /** Reads all of one backup and those it builds on or, given no id, all of every backup. */
@@ -167,17 +171,20 @@ public final class Archive implements AutoCloseable {
     }
 
     public Fingerprint fingerprint(Chain chain, Span span, Executor executor) {
-        List<Fingerprint> parts = new ArrayList<>();
-        Parallel<Fingerprint> hashes = new Parallel<>(executor, parts::add);
-        for (Slice slice : slices(chain, span, FINGERPRINT_SLICE_BYTES)) {
-            hashes.submit(() -> {
-                Fingerprint.Builder part = new Fingerprint.Builder();
-                liveKeys(chain, slice.span()).forEachRemaining(part::add);
-                return part.build();
-            });
-        }
-        hashes.awaitAll();
+        List<Fingerprint> parts = readSlices(chain, span, executor, keys -> {
+            Fingerprint.Builder part = new Fingerprint.Builder();
+            keys.forEachRemaining(part::add);
+            return part.build();
+        });
         return parts.stream().reduce(Fingerprint.EMPTY, Fingerprint::plus);
+    }
+
+    /** Gives the action every live key at the chain's time, in no order and from many threads at once. */
+    public void forEachLiveKey(Chain chain, Executor executor, Consumer<Version> action) {
+        readSlices(chain, Span.ALL, executor, keys -> {
+            keys.forEachRemaining(action);
+            return true;
+        });
     }
 
     /**
@@ -204,6 +211,16 @@ public final class Archive implements AutoCloseable {
     @Override
     public void close() {
         destination.close();
+    }
+
+    private <T> List<T> readSlices(Chain chain, Span span, Executor executor, Function<VersionSource, T> reader) {
+        List<T> results = new ArrayList<>();
+        Parallel<T> reads = new Parallel<>(executor, results::add);
+        for (Slice slice : Slicer.forReading(files, chain, span)) {
+            reads.submit(() -> reader.apply(liveKeys(chain, slice.span())));
+        }
+        reads.awaitAll();
+        return results;
     }
 
     private Pruner pruner() {

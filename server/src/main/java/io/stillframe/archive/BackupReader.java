@@ -7,17 +7,27 @@ import org.jspecify.annotations.Nullable;
 
 /** One backup's versions within a span, with one section open at a time. */
 final class BackupReader implements VersionSource {
-    private final DataFiles files;
-    private final Catalog catalog;
-    private final Span span;
-    private final int readAheadBytes;
+    /** Opens a backup's sections in order. */
+    interface Sections {
+        /** Null after the last. */
+        @Nullable
+        VersionSource next();
+    }
+
+    private final Sections sections;
     private @Nullable VersionSource section;
 
+    BackupReader(Sections sections) {
+        this.sections = sections;
+    }
+
+    /** Fetches each section only when its turn has come. */
     BackupReader(DataFiles files, Manifest backup, Span span, int readAheadBytes) {
-        this.files = files;
-        this.span = span;
-        this.readAheadBytes = readAheadBytes;
-        catalog = new Catalog(files, backup, span);
+        Catalog catalog = new Catalog(files, backup, span);
+        sections = () -> {
+            Section next = catalog.nextSection();
+            return next == null ? null : files.read(next, span, readAheadBytes);
+        };
     }
 
     @Override
@@ -36,14 +46,11 @@ final class BackupReader implements VersionSource {
         VersionView next = null;
         while (next == null) {
             section = null;
-            Piece piece = catalog.next();
-            if (piece == null) {
+            section = sections.next();
+            if (section == null) {
                 return null;
             }
-            if (piece.section() != null && piece.reaches(span.start())) {
-                section = files.read(piece.section(), span, readAheadBytes);
-                next = section.peek();
-            }
+            next = section.peek();
         }
         return next;
     }

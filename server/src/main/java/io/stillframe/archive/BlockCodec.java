@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Compresses and, given a key, encrypts the blocks and the index of one section. */
 final class BlockCodec {
     /** Making one asks the processor for its features, which is slow in a virtual machine. */
-    private static final Queue<ZstdDecompressCtx> IDLE_CONTEXTS = new ArrayBlockingQueue<>(16);
+    private static final Queue<ZstdDecompressCtx> IDLE_CONTEXTS = new ArrayBlockingQueue<>(Parallel.UNFINISHED_MAX);
 
     private final Compressor compressor = new Compressor();
     private final String name;

@@ -55,6 +55,23 @@ final class Catalog {
         return piece;
     }
 
+    /** The next section that may hold some of the span's versions, or null after the last. */
+    @Nullable
+    Section nextSection() {
+        Piece piece = nextStored();
+        return piece == null ? null : piece.section();
+    }
+
+    /** The piece of the next such section. */
+    @Nullable
+    Piece nextStored() {
+        Piece piece = next();
+        while (piece != null && (piece.section() == null || !piece.reaches(span.start()))) {
+            piece = next();
+        }
+        return piece;
+    }
+
     static Piece pieceOf(Version entry, String backupId, String file) {
         try {
             ByteReader in = new ByteReader(entry.value() == null ? new byte[0] : entry.value());

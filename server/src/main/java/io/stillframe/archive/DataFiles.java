@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** Opens a collection's data files. It remembers recent indexes, since neighbouring slices use the same files. */
 final class DataFiles {
     static final int READ_AHEAD_BYTES_MAX = 2 << 20;
+    private static final int SMALL_SECTION_BYTES_MAX = 256 << 10;
+    private static final int FETCHED_BYTES_MAX = 16 << 20;
     private static final int CACHE_BYTES_MAX = 8 << 20;
 
     private final Destination destination;
@@ -35,15 +37,34 @@ final class DataFiles {
         SectionIndex index = indexes.getIfPresent(section);
         if (index == null) {
             // Not through the cache's loader, where a read that hangs would hold a lock.
-            index = SectionIndex.read(destination, section, key);
+            index = SectionIndex.read(stored(section), section, key);
             indexes.put(section, index);
         }
         return index;
     }
 
+    /** A small section takes one request, and any other one for its index and more for the blocks that the span needs. */
     VersionSource read(Section section, Span span, int readAheadBytes) {
-        SectionIndex index = index(section);
+        int wholeBytesMax = Math.clamp(readAheadBytes, Block.SHARED_BYTES_MAX, SMALL_SECTION_BYTES_MAX);
+        return open(section, span, readAheadBytes, wholeBytesMax);
+    }
+
+    /** Fetches the whole section now, unless it is larger than any that is written as a rule. */
+    VersionSource fetch(Section section) {
+        return open(section, Span.ALL, READ_AHEAD_BYTES_MAX, FETCHED_BYTES_MAX);
+    }
+
+    private VersionSource open(Section section, Span span, int readAheadBytes, int wholeBytesMax) {
+        boolean whole = section.offset() >= 0 && section.storedBytes() > 0 && section.storedBytes() <= wholeBytesMax;
+        FileBytes file = whole
+                ? stored(section).holding(section.offset(), (int) section.storedBytes() + section.bytesBeyond())
+                : stored(section);
+        SectionIndex index = whole ? SectionIndex.read(file, section, key) : index(section);
         BlockCodec codec = new BlockCodec(section.file(), key, index.footer().salt());
-        return new SectionReader(destination, section.file(), codec, index, span, readAheadBytes);
+        return new SectionReader(file, section.file(), codec, index, span, whole ? 0 : readAheadBytes);
+    }
+
+    private FileBytes stored(Section section) {
+        return (offset, length) -> destination.read(section.file(), offset, length);
     }
 }

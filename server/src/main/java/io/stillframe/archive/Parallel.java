@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 
 /** Runs a bounded number of tasks at once, and hands their results over in order, on the submitting thread. */
 final class Parallel<T> {
-    private static final int UNFINISHED_MAX = 64;
+    static final int UNFINISHED_MAX = 64;
 
     private final ArrayDeque<CompletableFuture<T>> unfinished = new ArrayDeque<>();
     private final Executor executor;
@@ -35,8 +35,13 @@ final class Parallel<T> {
     }
 
     private void awaitOldest() {
+        onResult.accept(await(unfinished.remove()));
+    }
+
+    /** Throws the task's own failure. */
+    static <T> T await(CompletableFuture<T> task) {
         try {
-            onResult.accept(unfinished.remove().join());
+            return task.join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }

@@ -37,6 +37,11 @@ public record Section(
         return offset + storedBytes;
     }
 
+    /** At the end of the file a reader asks for one byte more than there should be, to notice that it has grown. */
+    int bytesBeyond() {
+        return end() == fileBytes ? 1 : 0;
+    }
+
     Section inFileOf(long bytes) {
         return new Section(file, bytes, offset, storedBytes, tailBytes, tailSha256, versions, logicalBytes);
     }

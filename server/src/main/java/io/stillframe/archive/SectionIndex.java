@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A section's tail, checked and decoded. */
 record SectionIndex(Footer footer, List<Block> blocks) {
-    static SectionIndex read(Destination destination, Section section, @Nullable EncryptionKey key) {
+    static SectionIndex read(FileBytes file, Section section, @Nullable EncryptionKey key) {
         String name = section.file();
         long offset = section.end() - section.tailBytes();
         if (section.offset() < 0
@@ -20,9 +20,7 @@ record SectionIndex(Footer footer, List<Block> blocks) {
                 || section.tailBytes() > Footer.INDEX_BYTES_MAX) {
             throw ArchiveException.damaged(name, "its recorded size is impossible");
         }
-        // At the end of the file, one byte more than there should be, to notice that it has grown.
-        int extraBytes = section.end() == section.fileBytes() ? 1 : 0;
-        byte[] tail = destination.read(name, offset, section.tailBytes() + extraBytes);
+        byte[] tail = file.read(offset, section.tailBytes() + section.bytesBeyond());
         if (tail == null) {
             throw ArchiveException.missing(name);
         }

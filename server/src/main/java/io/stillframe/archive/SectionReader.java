@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class SectionReader implements VersionSource {
     private static final byte[] NOTHING = {};
 
-    private final Destination destination;
+    private final FileBytes file;
     private final String name;
     private final BlockCodec codec;
     private final List<Block> blocks;
@@ -33,9 +33,8 @@ final class SectionReader implements VersionSource {
     private byte[] raw = NOTHING;
     private ByteReader unread = new ByteReader(NOTHING);
 
-    SectionReader(
-            Destination destination, String name, BlockCodec codec, SectionIndex index, Span span, int readAheadBytes) {
-        this.destination = destination;
+    SectionReader(FileBytes file, String name, BlockCodec codec, SectionIndex index, Span span, int readAheadBytes) {
+        this.file = file;
         this.name = name;
         this.codec = codec;
         this.span = span;
@@ -125,7 +124,7 @@ final class SectionReader implements VersionSource {
             end++;
         }
         int length = (int) (blocks.get(end - 1).end() - offset);
-        byte[] bytes = destination.read(name, offset, length);
+        byte[] bytes = file.read(offset, length);
         if (bytes == null) {
             throw ArchiveException.missing(name);
         }

@@ -6,12 +6,18 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 
 /** Cuts a span into slices of about equal size, from catalogs and indexes alone. No cut falls inside a group. */
 final class Slicer {
     /** In a chain with more files than this, the pieces' own bounds are fine enough, and indexes take too long. */
     private static final int FILES_TO_OPEN_MAX = 5_000;
+
+    private static final long READ_SLICE_BYTES = 8 << 20;
+
+    /** About as much as could be read in the time that an object store takes to begin its answer. */
+    private static final long REQUEST_BYTES = 128 << 10;
 
     /** About this many bytes start at this key. */
     private record Weight(Key key, long bytes) {}
@@ -21,6 +27,19 @@ final class Slicer {
     static List<Slice> cut(DataFiles files, Chain chain, Span span, long sliceBytes) {
         boolean mayOpenFiles =
                 chain.backups().stream().mapToLong(Manifest::files).sum() <= FILES_TO_OPEN_MAX;
+        return cut(files, chain, span, sliceBytes, mayOpenFiles, 0);
+    }
+
+    /**
+     * Slices for one machine to read side by side, cut only where sections start. A small section counts for what its
+     * request costs, and each slice of a longer chain has more to open, so it is larger.
+     */
+    static List<Slice> forReading(DataFiles files, Chain chain, Span span) {
+        return cut(files, chain, span, READ_SLICE_BYTES * chain.backups().size(), false, REQUEST_BYTES);
+    }
+
+    private static List<Slice> cut(
+            DataFiles files, Chain chain, Span span, long sliceBytes, boolean mayOpenFiles, long weightBytesMin) {
         PriorityQueue<Weights> backups = new PriorityQueue<>(
                 Comparator.comparing(weights -> weights.pending.element().key()));
         for (Manifest backup : chain.backups()) {
@@ -40,7 +59,7 @@ final class Slicer {
                 start = cut;
                 bytes = 0;
             }
-            bytes += weight.bytes();
+            bytes += Math.max(weightBytesMin, weight.bytes());
         }
         slices.add(new Slice(span.withStart(start), bytes));
         return slices;
@@ -63,13 +82,11 @@ final class Slicer {
 
         void enqueueIn(PriorityQueue<Weights> queue) {
             while (pending.isEmpty()) {
-                Piece piece = catalog.next();
+                Piece piece = catalog.nextStored();
                 if (piece == null) {
                     return;
                 }
-                if (piece.section() != null && piece.reaches(span.start())) {
-                    weigh(piece.start().key(), piece.section());
-                }
+                weigh(piece.start().key(), Objects.requireNonNull(piece.section()));
             }
             queue.add(this);
         }

@@ -45,7 +45,8 @@ class LargeCollectionTest {
 
         assertThat(archive.list()).singleElement().extracting(Manifest::files).isEqualTo((long) count);
         Chain chain = archive.chain(null);
-        assertThatThrownBy(() -> archive.liveKeys(chain, Span.ofPrefix(key(321_000))))
+        assertThatThrownBy(() ->
+                        archive.liveKeys(chain, Span.ofPrefix(key(321_000))).hasNext())
                 .hasMessageContaining("/321000.data is missing");
 
         assertThat(calls).hasValueLessThan(10);
