@@ -23,3 +23,31 @@ All figures are from a 32-core machine that other work kept at a load average of
 `-Xint` also cut CPU (0.79 s against 1.10 s in an earlier round), but was rejected because `scan` and `range list` can be long. That is reasoned, not measured. A resident daemon was not tried.
 
 **Wrong guesses.** We expected the cache alone to be enough, and its method profiles to help; they cost CPU, presumably by making the JIT compile early what a short command never repeats. The first rehearsal sent calls that its stand-in node did not serve, and their retries made the first command take over three minutes. It now has a deadline of 10 s.
+
+## With TLS
+
+The figures above are without TLS, and nobody timed it with until a fault run did: 1.5 s. Each row is the median of 7
+runs of `job list` with one address, on 12 cores of a crowded machine, and includes the rows above it.
+
+| | Wall, s |
+|---|---|
+| Before | 1.63 |
+| A handshake in the rehearsal | 1.57 |
+| Keys read by the JDK, into a JKS store in memory | 1.02 |
+| No server context, and the P-256 tables and default trust store loaded on threads of their own | 0.55 |
+
+We guessed that the cache only lacked the TLS classes, and that was worth almost nothing. The profile showed Netty
+starting Bouncy Castle, whose jars are signed and so cannot be cached, in two places: to read the key, and in the static
+initialiser of its server context, which parses a built-in key.
+
+On a quiet 32-core machine, with three addresses, medians of three runs of three (`d73768f` against `1f1238b`):
+
+| | Before, s | After, s |
+|---|---|---|
+| `status`, and `put`, without TLS | 0.29, 0.33 | 0.32, 0.35 |
+| `status`, and `job list`, with TLS | 1.48, 1.51 | 0.49, 0.52 |
+| `put`, and `get`, with TLS | 1.48, 1.49 | 0.55, 0.55 |
+
+Three compiler threads, thresholds times 4 and no replay of profiles then took `put` from 0.66 to 0.59 s on the crowded
+machine (15 interleaved runs), for the same CPU. Transparent huge pages, and compiling only the curve arithmetic early,
+gave nothing.

@@ -198,13 +198,22 @@ final class WorkloadCommands extends Helpful {
         void run() throws IOException {
             List<Report> reports = new ArrayList<>();
             for (Path file : files) {
-                Report report = Json.fromBytes(Files.readAllBytes(file), Report.class);
-                if (report.format() != Report.FORMAT) {
-                    throw new Failure(file + " is not a report that this version's 'workload run --json' printed.");
-                }
-                reports.add(report);
+                reports.add(read(file));
             }
             conclude(this, Report.merge(reports));
+        }
+
+        private static Report read(Path file) throws IOException {
+            String refusal = file + " is not a report that this version's 'workload run --json' printed";
+            try {
+                Report report = Json.fromBytes(Files.readAllBytes(file), Report.class);
+                if (report.format() != Report.FORMAT) {
+                    throw new Failure(refusal + ".");
+                }
+                return report;
+            } catch (StillframeException e) {
+                throw new Failure(refusal + ": " + e.getMessage());
+            }
         }
     }
 

@@ -233,8 +233,7 @@ final class Dispatcher {
 
     private Windows openWindows(int node) {
         Patience patience = new Patience(loop, timeout);
-        return new Windows(
-                new NodeWindow(this, node, false, patience), new NodeWindow(this, node, true, patience));
+        return new Windows(new NodeWindow(this, node, false, patience), new NodeWindow(this, node, true, patience));
     }
 
     private void scheduleSweep() {

@@ -138,7 +138,8 @@ final class SearchPace {
         private void scheduleTick() {
             ticks++;
             long sharedMillis = (linesByLeader.size() - 1) * PAUSE_MILLIS_PER_OTHER_LINE;
-            loop.schedule(Duration.ofMillis(Math.clamp(sharedMillis, ownPauseMillis(), OUTAGE_PAUSE_MILLIS)), this::tick);
+            loop.schedule(
+                    Duration.ofMillis(Math.clamp(sharedMillis, ownPauseMillis(), OUTAGE_PAUSE_MILLIS)), this::tick);
         }
 
         private long ownPauseMillis() {
@@ -146,7 +147,9 @@ final class SearchPace {
                 return OUTAGE_PAUSE_MILLIS;
             }
             boolean checks = !searches.isEmpty() && !searches.getFirst().isBlocking();
-            return checks ? CHECK_PAUSE_MILLIS : Operation.backoff(ticks, PAUSE_MILLIS_MAX).toMillis();
+            return checks
+                    ? CHECK_PAUSE_MILLIS
+                    : Operation.backoff(ticks, PAUSE_MILLIS_MAX).toMillis();
         }
     }
 }

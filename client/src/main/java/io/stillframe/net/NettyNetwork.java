@@ -13,7 +13,6 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.util.concurrent.ImmediateEventExecutor;
-import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.ByteBudget;
@@ -63,24 +62,17 @@ final class NettyNetwork implements Network {
     @Override
     public AutoCloseable listen(String address, Function<Connection, Receiver> acceptor) {
         ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
-        ChannelFuture bound = serverBootstrap()
-                .childHandler(initializer(channel -> {
-                    channels.add(channel);
-                    if (tls != null) {
-                        channel.pipeline().addLast(tls.newServerHandler(channel.alloc(), ClientAuth.REQUIRE));
-                    }
-                    NettyLoop loop = new NettyLoop(channel.eventLoop(), onFailure);
-                    addFraming(channel, NettyConnection.accepted(loop, unsent, acceptor));
-                }))
-                .bind(Addresses.resolve(address))
-                .awaitUninterruptibly();
-        if (!bound.isSuccess()) {
-            throw new StillframeException(
-                    ErrorCode.ERR,
-                    "cannot listen on " + address + ": " + bound.cause().getMessage());
-        }
+        ServerBootstrap bootstrap = serverBootstrap().childHandler(initializer(channel -> {
+            channels.add(channel);
+            if (tls != null) {
+                channel.pipeline().addLast(tls.newServerHandler(channel.alloc(), ClientAuth.REQUIRE));
+            }
+            NettyLoop loop = new NettyLoop(channel.eventLoop(), onFailure);
+            addFraming(channel, NettyConnection.accepted(loop, unsent, acceptor));
+        }));
+        Channel listener = Ports.listen(bootstrap, address, "the native protocol");
         return () -> {
-            ChannelFuture closed = bound.channel().close();
+            ChannelFuture closed = listener.close();
             channels.close();
             if (!LoopThread.isCurrent()) {
                 closed.awaitUninterruptibly(STALL_MAX.toMillis());

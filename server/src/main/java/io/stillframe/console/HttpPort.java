@@ -1,15 +1,12 @@
 package io.stillframe.console;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.ClientAuth;
-import io.stillframe.net.Addresses;
 import io.stillframe.net.NettyEnvironment;
+import io.stillframe.net.Ports;
 import io.stillframe.net.Tls;
-import io.stillframe.protocol.ErrorCode;
-import io.stillframe.protocol.StillframeException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -30,18 +27,8 @@ final class HttpPort extends ChannelInitializer<Channel> {
     }
 
     static Channel open(NettyEnvironment environment, String address, Site site) {
-        ChannelFuture bound = environment
-                .serverBootstrap()
-                .childHandler(new HttpPort(environment.tls(), site))
-                .bind(Addresses.resolve(address))
-                .awaitUninterruptibly();
-        if (!bound.isSuccess()) {
-            throw new StillframeException(
-                    ErrorCode.ERR,
-                    "cannot listen for HTTP on " + address + ": "
-                            + bound.cause().getMessage() + ". Free that port, or choose another with --listen.");
-        }
-        return bound.channel();
+        return Ports.listen(
+                environment.serverBootstrap().childHandler(new HttpPort(environment.tls(), site)), address, "HTTP");
     }
 
     @Override

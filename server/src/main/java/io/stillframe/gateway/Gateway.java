@@ -1,7 +1,7 @@
 package io.stillframe.gateway;
 
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.group.ChannelGroup;
@@ -9,12 +9,10 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.stillframe.client.ClientOptions;
-import io.stillframe.net.Addresses;
 import io.stillframe.net.NettyEnvironment;
+import io.stillframe.net.Ports;
 import io.stillframe.net.ServerLoops;
 import io.stillframe.net.Tls;
-import io.stillframe.protocol.ErrorCode;
-import io.stillframe.protocol.StillframeException;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Loop;
 import java.net.InetSocketAddress;
@@ -42,7 +40,7 @@ public final class Gateway implements AutoCloseable {
             Function<Loop, Backend> newBackend) {
         state = new GatewayState(limits);
         loops.all().forEach(loop -> backends.put(loop, newBackend.apply(loop)));
-        ChannelFuture bound = loops.bootstrap()
+        ServerBootstrap bootstrap = loops.bootstrap()
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ChannelInitializer<>() {
@@ -50,14 +48,8 @@ public final class Gateway implements AutoCloseable {
                     protected void initChannel(Channel channel) {
                         accept(channel, tls, Objects.requireNonNull(backends.get(loops.of(channel))));
                     }
-                })
-                .bind(Addresses.resolve(address))
-                .awaitUninterruptibly();
-        if (!bound.isSuccess()) {
-            throw new StillframeException(
-                    ErrorCode.ERR, "cannot listen for the Redis protocol on " + address + ": " + bound.cause());
-        }
-        listener = bound.channel();
+                });
+        listener = Ports.listen(bootstrap, address, "the Redis protocol");
         channels.add(listener);
     }
 

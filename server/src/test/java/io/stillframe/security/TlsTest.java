@@ -123,6 +123,25 @@ class TlsTest {
     }
 
     @Test
+    void filesSavedOnWindowsWork() throws IOException {
+        for (String name : List.of("ca.crt", "admin.crt", "admin.key")) {
+            Files.writeString(
+                    otherCerts.resolve(name),
+                    "\uFEFF" + Files.readString(certs.resolve(name)).replace("\n", "\r\n"));
+        }
+
+        assertThat(echo(serve(Tls.load(certs, Role.NODE)), Tls.load(otherCerts)))
+                .isNotEmpty();
+    }
+
+    @Test
+    void aFileThatHoldsNoKeyIsNamed() throws IOException {
+        Files.copy(certs.resolve("admin.crt"), certs.resolve("admin.key"), StandardCopyOption.REPLACE_EXISTING);
+
+        assertThatThrownBy(() -> Tls.load(certs)).hasMessageContaining("admin.key has no block");
+    }
+
+    @Test
     void onlyTheOwnerCanReadPrivateKeys() throws IOException {
         for (String name : List.of("ca", "node", "admin", "write", "read")) {
             assertThat(Files.getPosixFilePermissions(Tls.keyFile(certs, name)))
