@@ -1,5 +1,6 @@
 package io.stillframe.storage;
 
+import com.github.luben.zstd.Zstd;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.JarURLConnection;
@@ -29,12 +30,22 @@ final class RocksLibrary {
         if (loaded) {
             return;
         }
+        bindZstd();
         try {
             RocksDB.loadLibrary(List.of(extract().toString()));
             loaded = true;
         } catch (IOException e) {
             throw new DiskFailureException("RocksDB's library could not be unpacked in java.io.tmpdir: " + e, e);
         }
+    }
+
+    /**
+     * RocksDB's library exports a build of zstd of its own, with other structures. zstd-jni looks all its functions up
+     * at its first call, by name, in any library that is loaded by then. Had it some from each, they would corrupt the
+     * C heap. So it must have finished before RocksDB's is loaded.
+     */
+    private static void bindZstd() {
+        Zstd.compressBound(0);
     }
 
     /** Returns the directory that holds the library. */
