@@ -1,27 +1,33 @@
 package io.stillframe.wal;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stillframe.raft.Entry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Queue;
 import java.util.Set;
 
 /**
- * Loads entries that have left memory, one run at a time, and keeps the latest runs. Ranges take turns, so a follower
+ * Loads entries that have left memory, a few runs at a time, and keeps the latest runs. Ranges take turns, so a follower
  * that is far behind does not hold up another range.
  */
 final class OldEntries {
     private static final int RUNS_MAX = 256;
 
+    /** A load ends in a turn of the loop, and a busy loop has too few turns to catch up thousands of ranges one by one. */
+    private static final int LOADS_MAX = 8;
+
     private final EntryReader reader;
     private final GroupCommit commits;
     private final long bytesMax;
-    private final SequencedMap<Wanted, Set<Runnable>> wanted = new LinkedHashMap<>();
+    private final Map<Wanted, Set<Runnable>> wanted = new HashMap<>();
+    private final Queue<Wanted> notStarted = new ArrayDeque<>();
     private final Deque<Run> runs = new ArrayDeque<>();
     private long bytes;
 
@@ -37,6 +43,13 @@ final class OldEntries {
     }
 
     List<Entry> select(RangeLog log, long from, long to, int selectedBytesMax, Runnable whenLoaded) {
+        // Every range that is behind asks again at each tick, so that must not cost a search of the runs.
+        Wanted asked = new Wanted(log, from);
+        Set<Runnable> waiting = wanted.get(asked);
+        if (waiting != null) {
+            waiting.add(whenLoaded);
+            return List.of();
+        }
         for (Run run : runs) {
             if (run.log() == log && run.rewrites() == log.rewrites()) {
                 List<Entry> entries = RecentEntries.select(run.entries(), from, to, selectedBytesMax);
@@ -45,22 +58,21 @@ final class OldEntries {
                 }
             }
         }
-        boolean idle = wanted.isEmpty();
-        wanted.computeIfAbsent(new Wanted(log, from), _ -> new LinkedHashSet<>())
-                .add(whenLoaded);
-        if (idle) {
-            loadFirstWanted();
+        wanted.put(asked, new LinkedHashSet<>(List.of(whenLoaded)));
+        if (wanted.size() <= LOADS_MAX) {
+            load(asked);
+        } else {
+            notStarted.add(asked);
         }
         return List.of();
     }
 
-    private void loadFirstWanted() {
-        Wanted first = wanted.firstEntry().getKey();
-        RangeLog log = first.log();
-        List<EntryReader.Address> addresses = durableAddresses(log, first.from());
+    private void load(Wanted asked) {
+        RangeLog log = asked.log();
+        List<EntryReader.Address> addresses = durableAddresses(log, asked.from());
         if (addresses.isEmpty()) {
             // The entry has gone since it was asked for, or is not written yet.
-            commits.sync(this::finishFirstWanted);
+            commits.sync(() -> finish(asked));
             return;
         }
         long rewrites = log.rewrites();
@@ -68,7 +80,7 @@ final class OldEntries {
             long runBytes =
                     entries.stream().mapToLong(RecentEntries::memoryBytes).sum();
             keep(new Run(log, rewrites, entries, runBytes));
-            finishFirstWanted();
+            finish(asked);
         });
     }
 
@@ -87,16 +99,16 @@ final class OldEntries {
     private void keep(Run run) {
         runs.addFirst(run);
         bytes += run.bytes();
-        while (runs.size() > RUNS_MAX || (bytes > bytesMax && runs.size() > 1)) {
+        while (runs.size() > RUNS_MAX || (bytes > bytesMax && runs.size() > LOADS_MAX)) {
             bytes -= runs.removeLast().bytes();
         }
     }
 
-    private void finishFirstWanted() {
-        Map.Entry<Wanted, Set<Runnable>> done = wanted.pollFirstEntry();
-        if (!wanted.isEmpty()) {
-            loadFirstWanted();
+    private void finish(Wanted done) {
+        Set<Runnable> waiting = requireNonNull(wanted.remove(done));
+        if (!notStarted.isEmpty()) {
+            load(notStarted.remove());
         }
-        done.getValue().forEach(Runnable::run);
+        waiting.forEach(Runnable::run);
     }
 }
