@@ -1,0 +1,57 @@
+# Overload that outlasted its cause
+
+**Problem.** Cutting a zone off for 20 s in the Larkspur run gave 375,121 errors over 45 s. We had blamed retries of
+refused requests. That guess was mostly wrong.
+
+**How we knew.** `bench/overload zone --rate 100000 --ranges 4000 --clients 96` runs six nodes on one core each, and
+freezes two for 20 s. A temporary patch counted what the nodes answered. In 0.2.0 they answered 105,000 to 240,000 leader
+probes a second in the collapse, beside 13,000 to 70,000 operations and at most 47,000 refusals. That is up to eight
+probes for an operation.
+
+## Causes
+
+| Cause | Change |
+|---|---|
+| Every answer that was 400 ms late started a search for its range's leader, of three probes or more. With thousands of ranges each late operation had its own, so the extra load grew with the backlog | Searches stand in one line for each leader. Time gives a line 5 to 20 turns a second. A search that gets somewhere earns it three more, so a failover still spreads in a few round trips |
+| A follower answered each probe on its range loop, and then asked the leader whether it still led | Network loops redirect. A replica checks on its leader at most twice a second. This helps old clients too |
+| The backlog sat in sockets and nodes, where nobody could refuse it, and a refused request came back every 100 ms | A window for each node in the client, for reads and for writes. The rest wait there, oldest first, and are refused once that has lasted 5 s |
+| Heartbeats and votes queued behind every admitted request. Reasoned only | The range loop takes requests in slices |
+| Catching up read one run of the log for each turn of a busy loop, and each range that waited searched 256 cached runs at every tick. Found by reading, since writes stayed behind after the zone's return | Eight loads at once, and no search while a load is awaited |
+
+## The zone, before and after
+
+One run each, with the nodes' data in memory, on a machine that was busy with other work. Two zones of these nodes can
+barely carry the writes. The 0.2.0 run was already collapsing before the freeze. Another 0.2.0 run,
+with a heap that was not touched in advance, fell to 14,000 to 35,000 answers a second and stayed there.
+
+| Build | Answers a second while frozen | Errors | Errors after the zone's return | Write p99 20 s after |
+|---|---|---|---|---|
+| 0.2.0 | 12,000 to 44,000 | 208,746 | 52,294 | 24 s |
+| All but the last change (`afa8695`) | 66,000 to 125,000 | 124,128 | 124,128 | 15 s |
+| All changes | 90,000 to 107,000 | 6,173 | 0 | 0.7 s |
+
+`OverloadTest` keeps the client's part, in simulated time: at three times the capacity, over 90% of it goes to useful
+answers, and the backlog is gone 4 s after the load drops to half.
+
+## Choices, and what failed
+
+- **A turn for every blocked search every 2 s** kept ranges without a majority from hiding the others. With many ranges
+  leaderless it was the same storm again, at 100,000 probes a second. Now 32 of a line get that turn.
+- **A write window of half a second, and slices of 1,024,** seemed to cost writes: 17,000 to 20,000 a second while
+  frozen, against 19,000 to 27,000 without the slices. A node that is behind catches up by making larger batches. Now
+  the window is 2 s until the client begins to refuse, and a slice is 8,192. The runs were too noisy to be sure.
+- **Refusing after 2 s of waiting** would recover sooner, but turn a failover's backlog into errors. Reasoned only.
+- **Newest first** would give new requests normal latency at once, but a key's writes must keep their order. Reasoned only.
+- **Deadlines in requests,** for nodes to drop expired work, need a new protocol version. With the backlog in the client
+  little should expire in a node. Reasoned only.
+
+## Still missed
+
+**Writes do not recover within two seconds on saturated nodes.** After the zone's return, write p99 stayed at 4 to 8 s
+for 15 s. In `bench/overload burst` with the same options, the nodes served 205,000 to 230,000 operations a second, but
+the steady traffic had 61,607 errors, most of them in the 15 s after the burst, while writes drained at 31,000 a second
+against 22,000 offered. (0.2.0, in a burst that reached only 180,000, had no errors and recovered in about 5 s.)
+
+A node admits 24 MiB of writes, which was about 7 s of work here, and 192 clients' spare room fills that. The design that
+should end it is to admit writes by their delay in the node, and to let reads give way to the range loop, which got 19%
+of its core. A node that returns from a cut should also get its leases back gradually, as a restarted one does.
