@@ -13,8 +13,8 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  */
 final class Compressor {
     private static final int THOROUGH_LEVEL = 1;
-    private static final int QUICK_LEVEL = -1;
-    private static final int BLOCKS_PER_TRIAL = 32;
+    private static final int QUICK_LEVEL = -3;
+    private static final int BLOCKS_PER_TRIAL = 64;
 
     /** Not the very first, so that a small section is compressed only once. */
     private static final int FIRST_TRIAL_BLOCK = 3;

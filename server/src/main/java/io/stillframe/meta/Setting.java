@@ -22,7 +22,7 @@ public final class Setting<T> {
     public static final Setting<Long> EXPORT_RATE =
             define("export.rate", "200MiB", rate("1KiB"), "Most bytes a second that a node reads for exports");
     public static final Setting<Long> EXPORT_PAGE_SIZE =
-            define("export.page-size", "1MiB", size("1KiB", "16MiB"), "Bytes in a page");
+            define("export.page-size", "4MiB", size("1KiB", "16MiB"), "Bytes in a page");
     public static final Setting<Boolean> EXPORT_ADAPTIVE = define(
             "export.throttle",
             "adaptive",

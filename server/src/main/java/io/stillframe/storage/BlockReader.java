@@ -51,6 +51,6 @@ final class BlockReader {
     }
 
     private static byte[] withRoom(byte[] array, int length) {
-        return array.length >= length ? array : new byte[length + array.length / 4];
+        return array.length >= length ? array : new byte[length + length / 8];
     }
 }

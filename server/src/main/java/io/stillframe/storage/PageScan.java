@@ -1,6 +1,7 @@
 package io.stillframe.storage;
 
 import io.stillframe.protocol.Key;
+import io.stillframe.runtime.Courtesy;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,8 @@ final class PageScan {
 
     /** A page that may hold more versions than this is bulk work, and must not evict what the foreground uses. */
     private static final int FOREGROUND_VERSIONS_MAX = 1024;
+
+    private static final int KEYS_PER_COURTESY = 16;
 
     private final MergedRows rows;
     private final Selection selection;
@@ -49,6 +52,9 @@ final class PageScan {
     /** Returns where the next page starts. */
     private @Nullable Cursor readKeys() {
         while (rows.hasRow()) {
+            if (rows.keyNumber() % KEYS_PER_COURTESY == 0) {
+                Courtesy.giveWay();
+            }
             if (isFull()) {
                 return Cursor.at(rows.key());
             }

@@ -5,8 +5,9 @@ package io.stillframe.storage;
  * needed, since the index has each block's first key: so passing a large value, which is alone in its block, is free.
  */
 final class SegmentRows extends RowSource {
-    /** Reads start with one block, for the sake of short scans, and double up to this many bytes. */
-    private static final int READ_BYTES_MAX = 128 << 10;
+    /** Reads start with one block, for the sake of short scans, and grow fourfold. They stay small,
+     * because a page reads from every run at once, and their buffers should fit in the processor's cache together. */
+    private static final int READ_BYTES_MAX = 24 << 10;
 
     private final SegmentIndex index;
     private final BlockReader reader;
@@ -113,7 +114,7 @@ final class SegmentRows extends RowSource {
     }
 
     private void fetchAhead() {
-        int limit = index.fileOffset(block) + Math.min(bytesRead, READ_BYTES_MAX);
+        int limit = index.fileOffset(block) + Math.min(4 * bytesRead, READ_BYTES_MAX);
         int endBlock = block + 1;
         while (endBlock <= lastBlock && index.fileOffset(endBlock + 1) <= limit && isUseful(endBlock)) {
             endBlock++;

@@ -3,6 +3,7 @@ package io.stillframe.backup.export;
 import io.stillframe.backup.work.Extent;
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Totals;
+import io.stillframe.runtime.Courtesy;
 import io.stillframe.storage.Pack;
 import java.time.Duration;
 import java.util.List;
@@ -39,6 +40,7 @@ final class Batch {
             extents++;
         }
         for (Pack pack : packs) {
+            Courtesy.giveWay();
             sink.add(pack);
             totals = totals.plus(new Totals(pack.versions(), pack.logicalBytes(), 0, 0));
         }
