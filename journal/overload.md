@@ -55,3 +55,11 @@ against 22,000 offered. (0.2.0, in a burst that reached only 180,000, had no err
 A node admits 24 MiB of writes, which was about 7 s of work here, and 192 clients' spare room fills that. The design that
 should end it is to admit writes by their delay in the node, and to let reads give way to the range loop, which got 19%
 of its core. A node that returns from a cut should also get its leases back gradually, as a restarted one does.
+
+**Through the Redis protocol** (`burst --redis --rate 50000 --burst-rate 300000 --clients 96`) there were under 120 probes
+a second, and goodput reached 149,000. But the slowest answers took 15 s, the steady traffic had 43,981 refusals, and
+latency was normal only some 10 to 15 s after the burst. Not traced, and 0.2.0 was not run. A request that waits in a
+socket has no age that the gateway can see.
+
+**Refusals are not quick under a flood of large writes.** The fault test saw them after up to 9.4 s, against 12.3 s
+before. A request that is already in a socket cannot be refused by its client.
