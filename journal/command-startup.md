@@ -51,3 +51,10 @@ On a quiet 32-core machine, with three addresses, medians of three runs of three
 Three compiler threads, thresholds times 4 and no replay of profiles then took `put` from 0.66 to 0.59 s on the crowded
 machine (15 interleaved runs), for the same CPU. Transparent huge pages, and compiling only the curve arithmetic early,
 gave nothing.
+
+On the quiet machine that gain was within the noise (`1f1238b` against `43b9887`): with TLS, `status` went from 0.52 to
+0.49 s, `get` from 0.58 to 0.55, and `put` stayed at 0.55. The slowest single run took 0.65 s.
+
+**Half a second is therefore still missed for `get` and `put` with TLS.** They shake hands with every address to find a
+node that serves, and then again through the client. Letting the client keep the first connection would save those
+handshakes; that is reasoned, not built.
