@@ -61,7 +61,7 @@ def run_local(options):
         cluster.start(options.replicas, options.memory)
         backups = str(options.dir / "backups")
         faults = nemesis.Nemesis(cluster, kinds, events, options.stillframe, Drills(cluster.cli, backups, events))
-        recording = recorder.Recorder(cluster.cli, backups, events, options)
+        recording = recorder.Recorder(cluster.cli, backups, events, options, upgrading=bool(options.upgrade_from))
         recording.run(faults.run, cluster.await_health)
     finally:
         cluster.stop()

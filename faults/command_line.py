@@ -1,6 +1,7 @@
 """Runs the `stillframe` command."""
 
 import json
+import os
 import subprocess
 import tempfile
 import time
@@ -38,8 +39,11 @@ class CommandLine:
     def offline(self, *words, timeout=300):
         """Runs a command that needs no cluster, and returns its answer."""
         command = [self.program, *map(str, words), "--json"]
+        # A caller who is meant to have no certificate must not inherit one.
+        environment = {name: value for name, value in os.environ.items() if name != "STILLFRAME_CERTS"}
         try:
-            done = subprocess.run(command, capture_output=True, text=True, timeout=timeout, stdin=subprocess.DEVNULL)
+            done = subprocess.run(command, capture_output=True, text=True, timeout=timeout, stdin=subprocess.DEVNULL,
+                                  env=environment)
         except subprocess.TimeoutExpired:
             raise Failed(f"{' '.join(command[1:])}: no answer in {timeout} s") from None
         if done.returncode != 0:

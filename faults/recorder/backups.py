@@ -1,14 +1,13 @@
 """Takes backups, and records what they hold."""
 
 import base64
-import contextlib
 import json
 import random
 import time
 
 from faults.command_line import Failed, persist
 from faults.record import CLIENT_PREFIXES, RESTORED_PREFIX
-from faults.recorder.jobs import PATIENCE_SECONDS, await_job
+from faults.recorder.jobs import PATIENCE_SECONDS, await_job, paused
 
 OPTIONS = {"full": [], "history": ["--with-history"], "incremental": ["--incremental"]}
 # Each prefix has three bytes, so all its keys start alike in base64. Other lines need not be parsed.
@@ -33,7 +32,8 @@ class Backups:
     def take(self, kind, pause=False):
         start, job = persist(lambda: self._start(kind), PATIENCE_SECONDS)
         if pause:
-            self._pause_and_resume(job)
+            with paused(self._cli, job, self._record):
+                time.sleep(2)
         done = await_job(self._cli, job)
         versions = list(self._dump(done["id"]))
         self._record.add("backup", start=start, id=done["id"], kind=kind, after=int(done["from"]),
@@ -55,18 +55,6 @@ class Backups:
 
     def _start(self, kind):
         return time.monotonic(), self._cli("backup", "create", self.uri, "--detach", *OPTIONS[kind])["job"]
-
-    def _pause_and_resume(self, job):
-        with contextlib.suppress(Failed):  # It may have finished.
-            self._cli("job", "pause", job)
-        time.sleep(2)
-
-        def resume():
-            if self._cli("job", "show", job)["state"] == "paused":
-                self._cli("job", "resume", job)
-                self._record.add("note", what="backup paused and resumed")
-
-        persist(resume, PATIENCE_SECONDS)
 
     def _dump(self, backup_id):
         for line in self._cli.lines("backup", "dump", self.uri, "--id", backup_id):

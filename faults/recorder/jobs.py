@@ -1,5 +1,6 @@
 """Follows jobs to their end."""
 
+import contextlib
 import time
 
 from faults.command_line import Failed, persist
@@ -12,6 +13,22 @@ class JobFailed(Failed):
     def __init__(self, job):
         super().__init__(f"a job did not complete: {job}")
         self.job = job
+
+
+@contextlib.contextmanager
+def paused(cli, job, record):
+    def resume():
+        shown = cli("job", "show", job)
+        if shown["state"] == "paused":
+            cli("job", "resume", job)
+            record.add("note", what=f"{shown['kind']} paused and resumed")
+
+    with contextlib.suppress(Failed):  # It may have finished.
+        cli("job", "pause", job)
+    try:
+        yield
+    finally:
+        persist(resume, PATIENCE_SECONDS)
 
 
 def await_job(cli, job, meanwhile=lambda: None, good_ends=("complete",)):

@@ -39,7 +39,7 @@ def add_options(parser):
 
 
 class Recorder:
-    def __init__(self, cli, backup_uri, record, options):
+    def __init__(self, cli, backup_uri, record, options, upgrading=False):
         self._cli = cli
         self._record = record
         self._options = options
@@ -53,7 +53,8 @@ class Recorder:
         # The chain is one full backup and incrementals, so that it holds every version of the run.
         self._chain = Backups(cli, collection(backup_uri, "chain"), record)
         self._fulls = Backups(cli, collection(backup_uri, "fulls"), record)
-        self._restores = Restores(cli, self._nodes, self._tls, self._chain.uri, record)
+        self._beside = Backups(cli, collection(backup_uri, "beside"), record)
+        self._restores = Restores(cli, self._nodes, self._tls, self._chain.uri, record, upgrading)
 
     def run(self, inject_faults=None, check_cluster=lambda: None):
         """`inject_faults(stop)` runs beside the clients, and leaves the cluster whole. `check_cluster()` runs last."""
@@ -115,7 +116,7 @@ class Recorder:
                 yield self._client(node).run_idle, stop
         yield self._repeat, 2, self._chain.take, "incremental"
         yield self._repeat, 2, self._fulls.take_any_full
-        yield self._repeat, 6, self._restores.restore_or_cancel, RESTORED_PREFIX, first_as_of
+        yield self._repeat, 6, self._restores.restore_or_cancel, RESTORED_PREFIX, first_as_of, self._beside
         yield self._repeat, 0.7, Reshaper(self._cli, self._record).reshape
         yield self._repeat, 1, Probes(self._cli, self._options.dir, self._refused_uri, first_as_of, self._record).probe
         yield java.stream, self._cli, self._record, stop

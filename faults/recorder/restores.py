@@ -2,11 +2,12 @@
 
 import collections
 import contextlib
+import itertools
 import random
 import time
 
 from faults.command_line import Failed, persist
-from faults.recorder.jobs import PATIENCE_SECONDS, await_job
+from faults.recorder.jobs import PATIENCE_SECONDS, await_job, paused
 from faults.recorder.keyspace import prefix_end
 from faults.resp import ask
 
@@ -23,16 +24,18 @@ class _DuringRestore(Exception):
 class Restores:
     """Its own reads and deletes stay out of the record, so clients must be done with the prefix."""
 
-    def __init__(self, cli, nodes, tls, uri, record):
+    def __init__(self, cli, nodes, tls, uri, record, upgrading):
         self._cli = cli
         self._nodes = nodes
         self._tls = tls
         self._uri = uri
         self._record = record
+        self._upgrading = upgrading
+        self._pausing = itertools.cycle([True, False, False, False])
         self._busy_periods = []
 
     def restore_some_moment(self, prefix, earliest, latest):
-        """A moment at which an earlier restore was running is rightly refused, so it tries others."""
+        """Before 0.3.0, a moment at which an earlier restore was running is rightly refused, so it tries others."""
         for _ in range(MOMENTS_TRIED):
             as_of = random.randint(earliest, latest)
             try:
@@ -56,10 +59,12 @@ class Restores:
             except _DuringRestore:
                 self._record.add("note", what="moment refused as being during a restore")
 
-    def restore_or_cancel(self, prefix, as_of):
-        self.restore(prefix, as_of, random.choice([None, None, random.uniform(0, 3)]))
+    def restore_or_cancel(self, prefix, as_of, backups):
+        """Now and then, one of the `backups` must be taken while the restore is paused."""
+        beside = backups if next(self._pausing) and not self._upgrading else None
+        self.restore(prefix, as_of, random.choice([None, None, random.uniform(0, 3)]), beside)
 
-    def restore(self, prefix, as_of, cancel_after_seconds=None):
+    def restore(self, prefix, as_of, cancel_after_seconds=None, backups_beside=None):
         def look(state):
             rows = [(key, value) for key, value, _ in self._scan(prefix)]
             self._record.add("restore", prefix=prefix, as_of=as_of, state=state, start=start, end=end, rows=rows)
@@ -72,6 +77,10 @@ class Restores:
         job = persist(lambda: self._start(prefix, as_of), PATIENCE_SECONDS)["job"]
         start, end = time.monotonic(), None
         begun = self._now()
+        if backups_beside:
+            time.sleep(random.uniform(0, 1.5))
+            with paused(self._cli, job, self._record):
+                backups_beside.take("full")
         good_ends = ["complete"]
         if cancel_after_seconds is not None:
             good_ends.append("cancelled")
@@ -95,7 +104,7 @@ class Restores:
         try:
             return self._cli("restore", self._uri, "--prefix", prefix, "--as-of", as_of, "--detach")
         except Failed as refusal:
-            if "part of a restore" in str(refusal):
+            if self._upgrading and "part of a restore" in str(refusal):
                 raise _DuringRestore(refusal) from None
             raise
 
