@@ -1,11 +1,20 @@
 package io.stillframe.net;
 
 import io.stillframe.runtime.Loop;
+import java.nio.ByteBuffer;
 
 /** An ordered stream of frames. Any thread may use it. */
 public interface Connection {
     /** Queues a frame. Returns false, having sent none of it, if the connection is closed or its buffer is full. */
     boolean send(byte[] frame);
+
+    /** The same for a frame in two parts. The second may be read until it has been sent, and must not change. */
+    default boolean send(byte[] head, ByteBuffer tail) {
+        return send(ByteBuffer.allocate(head.length + tail.remaining())
+                .put(head)
+                .put(tail.duplicate())
+                .array());
+    }
 
     /** What the other end has proved itself to be. Without TLS, everyone is a {@link Role#NODE}. */
     Role peerRole();

@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.stillframe.runtime.ByteBudget;
 import io.stillframe.runtime.Loop;
 import java.net.ConnectException;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -64,7 +65,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     @Override
     public boolean send(byte[] frame) {
-        if (closing || !queue.offer(frame)) {
+        return send(frame, SendQueue.NO_TAIL);
+    }
+
+    @Override
+    public boolean send(byte[] head, ByteBuffer tail) {
+        if (closing || !queue.offer(head, tail)) {
             return false;
         }
         requestFlush();

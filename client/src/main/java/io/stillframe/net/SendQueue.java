@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.stillframe.protocol.Limits;
 import io.stillframe.runtime.ByteBudget;
+import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection's unsent frames. Any thread adds; the connection's loop packs them into few, large writes. */
 final class SendQueue {
+    static final ByteBuffer NO_TAIL = ByteBuffer.allocate(0);
+
     private static final long BYTES_MAX = 48 << 20;
 
     /** Small frames get extra room, so that a refusal can still be sent when a large reply cannot. */
@@ -24,12 +27,26 @@ final class SendQueue {
     private static final int WRITE_BYTES_MAX = 128 << 10;
     private static final int FRAMES_PER_CHUNK = 64;
 
-    private final Queue<byte[]> frames = new MpscUnboundedAtomicArrayQueue<>(FRAMES_PER_CHUNK);
+    private record Frame(byte[] head, ByteBuffer tail) {
+        int length() {
+            return head.length + tail.remaining();
+        }
+
+        void copy(int offset, int bytes, ByteBuf into) {
+            int fromHead = Math.clamp(head.length - offset, 0, bytes);
+            into.writeBytes(head, Math.min(offset, head.length), fromHead);
+            if (fromHead < bytes) {
+                into.writeBytes(tail.slice(tail.position() + offset + fromHead - head.length, bytes - fromHead));
+            }
+        }
+    }
+
+    private final Queue<Frame> frames = new MpscUnboundedAtomicArrayQueue<>(FRAMES_PER_CHUNK);
     private final AtomicLong queuedBytes = new AtomicLong();
     private final ByteBudget shared;
 
     /** A frame whose header is written, and how much of the rest. */
-    private byte @Nullable [] current;
+    private @Nullable Frame current;
 
     private int currentOffset;
 
@@ -37,13 +54,14 @@ final class SendQueue {
         this.shared = shared;
     }
 
-    boolean offer(byte[] frame) {
-        if (frame.length > Limits.FRAME_BYTES_MAX) {
+    boolean offer(byte[] head, ByteBuffer tail) {
+        Frame frame = new Frame(head, tail);
+        if (frame.length() > Limits.FRAME_BYTES_MAX) {
             return false;
         }
-        int bytes = Integer.BYTES + frame.length;
+        int bytes = Integer.BYTES + frame.length();
         long total = queuedBytes.addAndGet(bytes);
-        boolean small = frame.length <= SMALL_FRAME_BYTES;
+        boolean small = frame.length() <= SMALL_FRAME_BYTES;
         boolean fits = total <= (small ? BYTES_MAX_FOR_SMALL_FRAMES : BYTES_MAX);
         if (fits && total <= UNBUDGETED_BYTES) {
             shared.take(bytes);
@@ -68,11 +86,11 @@ final class SendQueue {
 
     void discard() {
         if (current != null) {
-            release(current.length - currentOffset);
+            release(current.length() - currentOffset);
             current = null;
         }
-        for (byte[] frame = frames.poll(); frame != null; frame = frames.poll()) {
-            release(Integer.BYTES + frame.length);
+        for (Frame frame = frames.poll(); frame != null; frame = frames.poll()) {
+            release(Integer.BYTES + frame.length());
         }
     }
 
@@ -87,13 +105,13 @@ final class SendQueue {
                 if (current == null) {
                     return;
                 }
-                buffer.writeInt(current.length);
+                buffer.writeInt(current.length());
                 currentOffset = 0;
             }
-            int bytes = Math.min(current.length - currentOffset, buffer.writableBytes());
-            buffer.writeBytes(current, currentOffset, bytes);
+            int bytes = Math.min(current.length() - currentOffset, buffer.writableBytes());
+            current.copy(currentOffset, bytes, buffer);
             currentOffset += bytes;
-            if (currentOffset < current.length) {
+            if (currentOffset < current.length()) {
                 return;
             }
             current = null;

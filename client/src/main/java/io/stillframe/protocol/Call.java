@@ -11,7 +11,7 @@ public interface Call<R> {
     /** The reply of a call that has nothing to say. */
     record Ok() {}
 
-    /** A call with bytes that travel after its JSON, as they are. Its record must keep them out of the JSON. */
+    /** A call with bytes that travel after its JSON, as they are. Its record must keep them out of the JSON. They are not copied first, so they must not change before the call has succeeded, or ever if it fails. */
     interface WithCargo<R> extends Call<R> {
         ByteBuffer cargo();
 

@@ -9,7 +9,6 @@ import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.StillframeException;
-import java.nio.ByteBuffer;
 
 /** Builds the frames that {@link FrameKind} lists. */
 final class Frames {
@@ -46,20 +45,14 @@ final class Frames {
                 : HEADER_BYTES;
     }
 
+    /** Without its cargo, which follows in the same frame. */
     static byte[] call(long id, Call<?> call) {
-        byte[] head = FrameKind.CALL
+        return FrameKind.CALL
                 .start(HEADER_BYTES)
                 .writeVarint(id)
                 .writeString(call.getClass().getSimpleName())
                 .writeBytes(Json.toBytes(call))
                 .toBytes();
-        if (call instanceof Call.WithCargo<?> laden) {
-            return ByteBuffer.allocate(head.length + laden.cargo().remaining())
-                    .put(head)
-                    .put(laden.cargo().duplicate())
-                    .array();
-        }
-        return head;
     }
 
     static byte[] reply(long id, long clock, Object reply) {

@@ -12,6 +12,7 @@ import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Loop;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -103,11 +104,13 @@ public final class RpcConnection {
     }
 
     long call(Call<?> call, Consumer<byte[]> onReply, Listener onFailure) {
-        byte[] frame = Frames.call(lastId + 1, call);
-        if (frame.length > Limits.FRAME_BYTES_MAX) {
-            throw new StillframeException(ErrorCode.TOOLARGE, "a call of " + frame.length + " bytes is too large");
+        byte[] head = Frames.call(lastId + 1, call);
+        ByteBuffer cargo = call instanceof Call.WithCargo<?> laden ? laden.cargo() : ByteBuffer.allocate(0);
+        int bytes = head.length + cargo.remaining();
+        if (bytes > Limits.FRAME_BYTES_MAX) {
+            throw new StillframeException(ErrorCode.TOOLARGE, "a call of " + bytes + " bytes is too large");
         }
-        return send(frame, new CallListener(onReply, onFailure));
+        return connection.send(head, cargo) ? await(bytes, new CallListener(onReply, onFailure)) : NOT_SENT;
     }
 
     /** A failure to connect is remembered for a tick, so that a dead node is not dialled in a tight loop. */
@@ -130,11 +133,12 @@ public final class RpcConnection {
     }
 
     private long send(byte[] frame, Listener listener) {
-        if (!connection.send(frame)) {
-            return NOT_SENT;
-        }
+        return connection.send(frame) ? await(frame.length, listener) : NOT_SENT;
+    }
+
+    private long await(int sentBytes, Listener listener) {
         outstanding.put(++lastId, listener);
-        silence.onSent(frame.length);
+        silence.onSent(sentBytes);
         startTicking();
         return lastId;
     }

@@ -11,6 +11,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -43,6 +45,19 @@ class NettyEnvironmentTest {
         @Override
         public void onClosed(String reason) {
             closed.complete(reason);
+        }
+    }
+
+    @Test
+    void aFrameInTwoPartsArrivesAsOneWhereverItIsCut() throws Exception {
+        environment.network().listen(address, _ -> server);
+        Connection connection = environment.network().connect(address, loop, client);
+        byte[] frame = new byte[400_000];
+        new Random(1).nextBytes(frame);
+
+        for (int cut : new int[] {0, 1, 131_068, 200_000, frame.length}) {
+            connection.send(Arrays.copyOf(frame, cut), ByteBuffer.wrap(frame, cut, frame.length - cut));
+            assertThat(server.frames.take()).isEqualTo(frame);
         }
     }
 

@@ -3,6 +3,7 @@ package io.stillframe.archive;
 import io.stillframe.protocol.Span;
 import io.stillframe.storage.VersionView;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One backup's versions within a span, with one section open at a time. */
@@ -40,6 +41,16 @@ final class BackupReader implements VersionSource {
     public VersionView take() {
         requireNext();
         return Objects.requireNonNull(section).take();
+    }
+
+    @Override
+    public void offerTo(Predicate<VersionView> taker) {
+        while (hasNext()) {
+            Objects.requireNonNull(section).offerTo(taker);
+            if (section.hasNext()) {
+                return;
+            }
+        }
     }
 
     private @Nullable VersionView openNextSection() {

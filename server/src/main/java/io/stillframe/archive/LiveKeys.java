@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,10 @@ final class LiveKeys implements VersionSource {
     private final long asOf;
     private final VersionView newest = new VersionView();
     private boolean peeked;
-    private @Nullable ArchiveException failure;
+    private @Nullable RuntimeException failure;
+
+    /** The reader of the backup that has one version of each key, if the chain starts with such a one. */
+    private @Nullable VersionSource full;
 
     /** The gaps are left out. They are in order, and do not overlap. */
     LiveKeys(DataFiles files, Chain chain, Span span, List<Span> gaps) {
@@ -61,6 +65,31 @@ final class LiveKeys implements VersionSource {
         return newest;
     }
 
+    @Override
+    public void offerTo(Predicate<VersionView> taker) {
+        while (hasNext() && taker.test(newest)) {
+            peeked = false;
+            if (!heads.isEmpty() && heads.element().backup() == full) {
+                offerUnchanged(heads.remove().backup(), taker);
+            }
+        }
+    }
+
+    /** Up to the next key of another backup, a full one's versions need neither merging nor copying. */
+    private void offerUnchanged(VersionSource backup, Predicate<VersionView> taker) {
+        VersionView changed = heads.isEmpty() ? null : heads.element().key();
+        try {
+            backup.offerTo(version -> (changed == null || version.compareKey(changed) < 0)
+                    && version.isLive()
+                    && version.timestamp() <= asOf
+                    && taker.test(version));
+            enqueue(backup);
+        } catch (RuntimeException e) {
+            failure = e;
+            throw e;
+        }
+    }
+
     private static List<Span> around(Span span, List<Span> gaps) {
         List<Span> parts = new ArrayList<>();
         Span rest = span;
@@ -88,7 +117,9 @@ final class LiveKeys implements VersionSource {
         for (Manifest backup : chain.backups()) {
             int readAheadBytes =
                     (int) Math.min(DataFiles.READ_AHEAD_BYTES_MAX, READ_AHEAD_BYTES * chain.shareOf(backup));
-            enqueue(new BackupReader(files, backup, span, readAheadBytes));
+            VersionSource reader = new BackupReader(files, backup, span, readAheadBytes);
+            full = backup.kind() == Kind.FULL ? reader : full;
+            enqueue(reader);
         }
     }
 

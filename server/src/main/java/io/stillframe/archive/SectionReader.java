@@ -6,6 +6,7 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.storage.VersionView;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A section's versions within a span. It fetches only the blocks that the span needs, and checks each before use. */
@@ -65,6 +66,34 @@ final class SectionReader implements VersionSource {
         load();
         peeked = false;
         return decoded;
+    }
+
+    @Override
+    public void offerTo(Predicate<VersionView> taker) {
+        while (hasNext()) {
+            load();
+            upcoming = decoded;
+            if (!offerRestOfBlock(taker)) {
+                return;
+            }
+            peeked = false;
+        }
+    }
+
+    /** Starts with the version that is decoded. False if it stops before the block's end. */
+    private boolean offerRestOfBlock(Predicate<VersionView> taker) {
+        boolean isLastBlock = nextBlock == blocks.size();
+        while (taker.test(decoded)) {
+            if (!unread.hasMore()) {
+                return true;
+            }
+            decode();
+            if (isLastBlock && !decoded.isBeforeEndOf(span)) {
+                upcoming = null;
+                break;
+            }
+        }
+        return false;
     }
 
     private @Nullable VersionView moveOn() {

@@ -4,6 +4,7 @@ import io.stillframe.protocol.Version;
 import io.stillframe.storage.VersionView;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,12 @@ public interface VersionSource extends Iterator<Version> {
 
     /** The next version, whole. There must be one. */
     VersionView take();
+
+    /**
+     * Offers whole versions until the taker declines one, which stays the next. It may be offered that one again. This
+     * is much cheaper than taking them one by one, above all before the code has been compiled.
+     */
+    void offerTo(Predicate<VersionView> taker);
 
     @Override
     default boolean hasNext() {

@@ -106,12 +106,16 @@ public final class BackupService implements AutoCloseable {
 
     /** Takes the time that a foreground write took, for the adaptive throttle. Any thread may call it; it never waits. */
     public LongConsumer writeLatencyNanos() {
-        return admission::recordWriteLatency;
+        return nanos -> {
+            admission.recordWriteLatency(nanos);
+            loader.recordWriteLatency(nanos);
+        };
     }
 
     @Override
     public void close() {
         work.close();
+        loader.close();
         admission.close();
     }
 
@@ -141,7 +145,7 @@ public final class BackupService implements AutoCloseable {
 
     private void configure(Settings settings) {
         admission.configure(limits(settings));
-        loader.setRate(settings.get(Setting.RESTORE_RATE));
+        loader.configure(settings.get(Setting.RESTORE_RATE), settings.get(Setting.RESTORE_ADAPTIVE));
     }
 
     private static ExportLimits limits(Settings settings) {

@@ -32,6 +32,11 @@ public final class Setting<T> {
             "export.from", "followers", either("followers", "leaders"), "Who is asked to export: followers or leaders");
     public static final Setting<Long> RESTORE_RATE =
             define("restore.rate", "unlimited", rate("1KiB"), "Most bytes a second that a node loads for restores");
+    public static final Setting<Boolean> RESTORE_ADAPTIVE = define(
+            "restore.throttle",
+            "adaptive",
+            either("adaptive", "fixed"),
+            "Whether restores slow down below restore.rate while writes are slow: adaptive or fixed");
     public static final Setting<Duration> HISTORY_RETENTION =
             define("history.retention", "4h", duration("2s"), "How long overwritten versions stay readable");
     public static final Setting<Duration> HISTORY_MAX_HOLD =

@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Segments as the files of one directory. */
 final class DiskFolder implements SegmentFolder {
     private static final String SUFFIX = ".seg";
+    private static final int NAME_DIGITS_MIN = 12;
     private static final int OPEN_FILES_MAX = 2048;
 
     /** A file is synced in slices, so that an fsync of the node's log never queues behind much. */
@@ -89,7 +89,8 @@ final class DiskFolder implements SegmentFolder {
     public Map<Long, Long> list() {
         Map<Long, Long> lengths = new TreeMap<>();
         attempt(() -> {
-            try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[0-9]".repeat(12) + "*" + SUFFIX)) {
+            try (DirectoryStream<Path> files =
+                    Files.newDirectoryStream(directory, "[0-9]".repeat(NAME_DIGITS_MIN) + "*" + SUFFIX)) {
                 for (Path file : files) {
                     lengths.put(Long.parseLong(file.getFileName().toString().replace(SUFFIX, "")), Files.size(file));
                 }
@@ -129,7 +130,8 @@ final class DiskFolder implements SegmentFolder {
     }
 
     private Path pathOf(long id) {
-        return directory.resolve(String.format(Locale.ROOT, "%012d%s", id, SUFFIX));
+        String digits = Long.toString(id);
+        return directory.resolve("0".repeat(Math.max(0, NAME_DIGITS_MIN - digits.length())) + digits + SUFFIX);
     }
 
     private static void closeChannel(@Nullable FileChannel channel) {

@@ -53,6 +53,26 @@ class ArchiveModelTest {
     }
 
     @Property(tries = 200)
+    void offeredKeysAreTheLiveOnesHoweverOftenTheTakerStops(@ForAll long seed) {
+        History history = History.random(seed, WRITES, 8_000);
+        Archive archive = new Archive(new MemoryDestination(), null);
+        history.backUp(archive, History.full(280), History.incremental(280, 300));
+        Random random = new Random(seed);
+        long asOf = random.nextInt(280, 290);
+        Span span = random.nextBoolean() ? Span.ALL : new Span(Key.of("key1"), Key.of("key" + random.nextInt(2, 10)));
+
+        List<Version> taken = new ArrayList<>();
+        for (VersionSource keys = archive.liveKeys(archive.chain(asOf), span); keys.hasNext(); ) {
+            keys.offerTo(version -> random.nextInt(8) > 0 && taken.add(version.toVersion()));
+        }
+
+        assertThat(taken)
+                .isEqualTo(history.stateAt(asOf).stream()
+                        .filter(version -> span.contains(version.key()))
+                        .toList());
+    }
+
+    @Property(tries = 200)
     void slicesTileTheSpanKeepGroupsWholeAndResumeFromAnyKey(@ForAll long seed) {
         History history = History.random(seed, WRITES, 8_000);
         Archive archive = new Archive(new MemoryDestination(), null);

@@ -1,6 +1,5 @@
 package io.stillframe.backup.restore;
 
-import io.stillframe.backup.admission.ByteRate;
 import io.stillframe.backup.work.Assignment;
 import io.stillframe.backup.work.Extent;
 import io.stillframe.backup.work.Output;
@@ -33,16 +32,16 @@ final class LoadWorker implements Worker {
     record Plan(int lanes, CompletableFuture<Function<Span, Feed>> feeds) {}
 
     private final Loop loop;
-    private final ByteRate rate;
+    private final Throttle throttle;
     private final Assignment assignment;
     private final Plan plan;
     private final Runnable onStop;
     private final List<Lane> lanes = new ArrayList<>();
     private @Nullable Function<Span, Feed> feeds;
 
-    LoadWorker(Loop loop, ByteRate rate, Assignment assignment, Plan plan, Runnable onStop) {
+    LoadWorker(Loop loop, Throttle throttle, Assignment assignment, Plan plan, Runnable onStop) {
         this.loop = loop;
-        this.rate = rate;
+        this.throttle = throttle;
         this.assignment = assignment;
         this.plan = plan;
         this.onStop = onStop;
@@ -75,7 +74,7 @@ final class LoadWorker implements Worker {
         if (feeds == null) {
             return "the collection";
         }
-        return lanes.stream().anyMatch(lane -> lane.throttled) ? "the rate limit (restore.rate)" : null;
+        return lanes.stream().anyMatch(lane -> lane.throttled) ? throttle.describe() : null;
     }
 
     @Override
@@ -112,17 +111,16 @@ final class LoadWorker implements Worker {
         }
 
         void step() {
-            Duration delay = rate.delayFor(0);
+            Duration delay = throttle.delay();
             throttled = !delay.isZero();
             if (throttled) {
                 Duration wait = delay.compareTo(RATE_WAIT_MAX) < 0 ? delay : RATE_WAIT_MAX;
                 then(Futures.delay(loop, wait), "the rate", _ -> step());
                 return;
             }
-            int bytes = Math.clamp(rate.burstBytes(), 1, STEP_BYTES_MAX);
-            rate.charge(bytes);
+            int bytes = throttle.beginStep(STEP_BYTES_MAX);
             then(Futures.attempt(() -> feed.next(bytes)), "the collection or a range", step -> {
-                rate.charge(step.movedBytes() - bytes);
+                throttle.endStep(bytes, step.movedBytes());
                 onStep(step);
             });
         }

@@ -3,7 +3,6 @@ package io.stillframe.backup.restore;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.archive.VersionSource;
-import io.stillframe.backup.admission.ByteRate;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.backup.work.Assignment;
 import io.stillframe.backup.work.Blocking;
@@ -21,7 +20,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** The restores on one node. They share one byte rate, and never wait in the export queue. */
-public final class Loader {
+public final class Loader implements AutoCloseable {
     /** A lane mostly waits for its replicas' disks, so it takes this many to keep a few cores busy. */
     private static final int LANES_MAX = 12;
 
@@ -39,7 +38,8 @@ public final class Loader {
     private final RandomGenerator random;
     private final Archives archives;
     private final Function<Request, CompletableFuture<Response>> sender;
-    private final ByteRate rate;
+    private final Throttle throttle;
+    private final Loop.Timer pacing;
 
     public Loader(
             Cluster cluster,
@@ -53,7 +53,8 @@ public final class Loader {
         this.loop = archives.blocking().loop();
         this.archives = archives;
         this.sender = sender;
-        this.rate = new ByteRate(loop);
+        this.throttle = new Throttle(loop);
+        this.pacing = loop.repeat(Pace.PERIOD, throttle::endPeriod);
     }
 
     /** Takes other nodes' parcels, and this one's, from now on. */
@@ -61,8 +62,18 @@ public final class Loader {
         ParcelCalls.serve(cluster, post, diskIsFull);
     }
 
-    public void setRate(long bytesPerSecond) {
-        rate.set(bytesPerSecond);
+    public void configure(long bytesPerSecondMax, boolean adaptive) {
+        throttle.configure(bytesPerSecondMax, adaptive);
+    }
+
+    /** Any thread may call this. */
+    public void recordWriteLatency(long nanos) {
+        throttle.recordWriteLatency(nanos);
+    }
+
+    @Override
+    public void close() {
+        pacing.cancel();
     }
 
     public Worker start(Work.Load load, Assignment assignment) {
@@ -72,7 +83,7 @@ public final class Loader {
                 .thenApply(chain -> feedsOf(archive, chain, load.fence())));
         int lanes = Math.clamp(OPEN_BACKUPS_MAX / load.chain().size(), 1, LANES);
         LoadWorker.Plan plan = new LoadWorker.Plan(lanes, feeds);
-        return new LoadWorker(loop, rate, assignment, plan, () -> archives.close(opened));
+        return new LoadWorker(loop, throttle, assignment, plan, () -> archives.close(opened));
     }
 
     public Worker start(Work.Erase erase, Assignment assignment) {
@@ -80,7 +91,7 @@ public final class Loader {
         LoadWorker.Plan plan = new LoadWorker.Plan(
                 LANES, CompletableFuture.completedFuture(span -> new LogFeed(fence, new DeleteRows(fence, span))));
         // Unthrottled, since the span is of no use to anyone until it is empty.
-        return new LoadWorker(loop, new ByteRate(loop), assignment, plan, () -> {});
+        return new LoadWorker(loop, new Throttle(loop), assignment, plan, () -> {});
     }
 
     private Function<Span, Feed> feedsOf(Archive archive, Chain chain, long job) {

@@ -65,12 +65,19 @@ final class ParcelFeed implements Feed {
             return row != null && row.isBeforeEndOf(range.span()) && !writer.isFull();
         }
 
-        /** Returns its key and value bytes. */
-        int add(VersionView row) {
+        /** Counts for how full a part is. */
+        long weight() {
+            return logicalBytes + versions * ROW_OVERHEAD_BYTES;
+        }
+
+        boolean tryAdd(VersionView row, long weightMax) {
+            if (weight() >= weightMax || !hasRoomFor(row)) {
+                return false;
+            }
             writer.add(row);
             versions++;
             logicalBytes += row.logicalBytes();
-            return row.logicalBytes();
+            return true;
         }
     }
 
@@ -110,9 +117,8 @@ final class ParcelFeed implements Feed {
     private Part pack(Packing open, int bytes, boolean overdue) {
         VersionSource source = requireNonNull(rows);
         long before = open.logicalBytes;
-        for (long packed = 0; packed < bytes && open.hasRoomFor(source.peek()); ) {
-            packed += open.add(source.take()) + ROW_OVERHEAD_BYTES;
-        }
+        long weightMax = open.weight() + bytes;
+        source.offerTo(row -> open.tryAdd(row, weightMax));
         Parcel parcel = overdue || !open.hasRoomFor(source.peek()) ? open.writer.finish() : null;
         lookAhead(source);
         return new Part(open.writer.takePart(), open.logicalBytes - before, parcel);
