@@ -36,6 +36,12 @@ public final class Json {
 
     private Json() {}
 
+    /** Does the slow part of a type's first use: tens of milliseconds, which a loop could not spare. */
+    public static void prepare(Class<?> type) {
+        var _ = MAPPER.readerFor(type);
+        var _ = MAPPER.writerFor(type);
+    }
+
     public static byte[] toBytes(Object value) {
         try {
             return MAPPER.writeValueAsBytes(value);

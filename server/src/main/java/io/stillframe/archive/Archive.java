@@ -41,6 +41,12 @@ public final class Archive implements AutoCloseable {
         return new Archive(Destinations.open(uri), key);
     }
 
+    /** Does the slow parts of a first use. A node calls this as it starts. */
+    public static void rehearse(Path existingFolder) {
+        NativeCalls.rehearse(existingFolder);
+        Manifests.rehearse();
+    }
+
     /** Leaves a mark by which other nodes can prove that they see the same destination and hold the same key. */
     public void mark(String backupId) {
         destination.put(Layout.markOf(backupId), List.of(mark()));

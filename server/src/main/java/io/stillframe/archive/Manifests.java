@@ -38,6 +38,12 @@ final class Manifests {
         this.key = key;
     }
 
+    static void rehearse() {
+        var _ = JSON.readerFor(Manifest.class);
+        var _ = JSON.readerFor(JsonNode.class);
+        var _ = JSON.writerFor(Manifest.class);
+    }
+
     @Nullable
     String keyId() {
         return key == null ? null : key.id();

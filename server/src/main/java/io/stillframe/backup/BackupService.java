@@ -4,10 +4,12 @@ import io.stillframe.archive.Destination;
 import io.stillframe.backup.admission.Admission;
 import io.stillframe.backup.admission.ExportLimits;
 import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.export.Exporter;
 import io.stillframe.backup.jobs.Coordinator;
+import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.jobs.Upgrade;
 import io.stillframe.backup.restore.Loader;
@@ -23,6 +25,7 @@ import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Setting;
 import io.stillframe.meta.Settings;
 import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.range.Ranges;
@@ -33,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /** One node's part in backups: its exports and loads and, while it leads the metadata group, the jobs themselves. */
 public final class BackupService implements AutoCloseable {
@@ -102,6 +106,19 @@ public final class BackupService implements AutoCloseable {
                 service.admission.running(), service.exporter.queued(), service.admission.scannedBytes()));
         acceptCalls(cluster);
         return service;
+    }
+
+    /** Prepares the messages and rows of jobs, so that the first job does not hold up the control loop. It takes a while. */
+    public static void rehearse() {
+        Stream.of(
+                        JobCalls.CreateBackup.class,
+                        JobCalls.StartRestore.class,
+                        JobCalls.ShowJob.class,
+                        JobInfo.class,
+                        Job.class)
+                .forEach(Json::prepare);
+        WorkHost.CALL_TYPES.forEach(Json::prepare);
+        Loader.CALL_TYPES.forEach(Json::prepare);
     }
 
     /** Takes the time that a foreground write took, for the adaptive throttle. Any thread may call it; it never waits. */

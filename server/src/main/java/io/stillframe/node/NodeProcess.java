@@ -1,7 +1,8 @@
 package io.stillframe.node;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.stillframe.archive.NativeCalls;
+import io.stillframe.archive.Archive;
+import io.stillframe.backup.BackupService;
 import io.stillframe.meta.Admin;
 import io.stillframe.net.TimeSlice;
 import io.stillframe.protocol.ErrorCode;
@@ -70,7 +71,10 @@ public final class NodeProcess implements AutoCloseable {
         try {
             NodeProcess process = new NodeProcess(
                     options, endpoints, DataDirectory.open(options.dir(), MEMO_FOLDER, memoryBytes(options)));
-            Thread.ofPlatform().name("rehearsal").daemon().start(() -> NativeCalls.rehearse(options.dir()));
+            Thread.ofPlatform().name("rehearsal").daemon().start(() -> {
+                Archive.rehearse(options.dir());
+                BackupService.rehearse();
+            });
             Thread.ofPlatform().name("supervisor").start(process::supervise);
             return process;
         } catch (IOException failure) {

@@ -14,6 +14,7 @@ import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.range.ParcelPost;
 import io.stillframe.runtime.Loop;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -21,6 +22,9 @@ import java.util.random.RandomGenerator;
 
 /** The restores on one node. They share one byte rate, and never wait in the export queue. */
 public final class Loader implements AutoCloseable {
+    public static final List<Class<?>> CALL_TYPES =
+            List.of(ParcelCalls.StoreParcel.class, ParcelCalls.IngestParcel.class);
+
     /** A lane mostly waits for its replicas' disks, so it takes this many to keep a few cores busy. */
     private static final int LANES_MAX = 12;
 

@@ -19,6 +19,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** The assignments on one node, at most one for each job. They live only as long as a coordinator polls them. */
 public final class WorkHost implements AutoCloseable {
+    public static final List<Class<?>> CALL_TYPES =
+            List.of(Assign.class, Adjust.class, Poll.class, WorkCalls.Report.class, Revoke.class);
+
     static final Duration GATHER = Duration.ofMillis(20);
 
     private static final Duration TICK = Duration.ofMillis(250);
