@@ -38,6 +38,7 @@ final class Scheduler {
     private long flushedNanos;
     private boolean flushQueued;
     private boolean roundQueued;
+    private boolean outboxRetryQueued;
     private boolean tickQueued;
     private int syncsInFlight;
     private boolean stopped;
@@ -138,9 +139,19 @@ final class Scheduler {
             return;
         }
         roundQueued = false;
-        outbox.flush();
+        flushOutbox();
         sync();
         eachRound.run();
+    }
+
+    private void flushOutbox() {
+        if (outbox.flush(loop.nanoTime()) && !outboxRetryQueued) {
+            outboxRetryQueued = true;
+            loop.schedule(RETRY_PAUSE, () -> {
+                outboxRetryQueued = false;
+                requestRound();
+            });
+        }
     }
 
     private void sync() {

@@ -163,6 +163,7 @@ public final class Liveness implements Promises {
         if (diskCheck.isStale() || promise.incarnation() != outbox.incarnation) {
             return;
         }
+        peer.pace.onRoundTrip(loop.nanoTime() - promise.sentNanos());
         diskCheck.onAnswer(peer, promise.witnessed());
         if (!diskCheck.isVouchedBy(from)) {
             return;

@@ -33,7 +33,7 @@ public final class Outbox {
         this.clock = clock;
     }
 
-    /** Queues a message for the next {@link #flush()}. */
+    /** Queues a message for the next {@link #flush(long)}. */
     public void add(int node, PeerMessage message) {
         Peer peer = peers.get(node);
         if (peer.unsent.isEmpty()) {
@@ -46,9 +46,15 @@ public final class Outbox {
         }
     }
 
-    public void flush() {
-        waiting.forEach(this::flush);
-        waiting.clear();
+    /** Sends to each peer whose pace allows it. Returns whether messages are left, for a later flush. */
+    public boolean flush(long nowNanos) {
+        waiting.removeIf(peer -> {
+            if (!peer.unsent.isEmpty() && peer.pace.tryTake(nowNanos)) {
+                flush(peer);
+            }
+            return peer.unsent.isEmpty();
+        });
+        return !waiting.isEmpty();
     }
 
     /** Sends a message at once, apart from the batches. */
@@ -63,12 +69,10 @@ public final class Outbox {
     }
 
     private void flush(Peer peer) {
-        if (!peer.unsent.isEmpty()) {
-            peer.sentBytes += peer.unsentBytes;
-            send(peer, Lane.RAFT, peer.sentBytes, peer.unsent);
-            peer.unsent.clear();
-            peer.unsentBytes = 0;
-        }
+        peer.sentBytes += peer.unsentBytes;
+        send(peer, Lane.RAFT, peer.sentBytes, peer.unsent);
+        peer.unsent.clear();
+        peer.unsentBytes = 0;
     }
 
     private void send(Peer peer, Lane lane, long sentBytes, List<PeerMessage> messages) {

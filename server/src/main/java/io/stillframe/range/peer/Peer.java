@@ -43,6 +43,7 @@ final class Peer {
     /** The peer's wall clock minus this node's monotonic one. Meaningful while a promise to the peer lasts. */
     long wallOffsetNanos;
 
+    final FramePace pace = new FramePace();
     final List<PeerMessage> unsent = new ArrayList<>();
     long unsentBytes;
     long sentBytes;
