@@ -23,11 +23,13 @@ final class FoldPolicy {
     private static final int SAMPLES_PER_RUN = 32;
 
     private final StoreSizes sizes;
+    private final SegmentUse use;
 
     /** By run id: the bytes of older versions that a run replaces, for each byte of its own. */
     private final Map<Long, Double> replacedShares = new HashMap<>();
 
-    FoldPolicy(StoreSizes sizes) {
+    FoldPolicy(StoreSizes sizes, SegmentUse use) {
+        this.use = use;
         this.sizes = sizes;
     }
 
@@ -37,18 +39,13 @@ final class FoldPolicy {
         long bytes = Run.bytesOf(expired);
         return bytes <= (long) CHEAP_SEGMENTS_MAX * sizes.segmentBytes()
                 || threshold - expired.getFirst().newest() >= OVERDUE_NANOS
-                || indexBytes(stored) > sizes.indexBytes()
+                || indexesOverflow()
                 || garbageBytes(expired, stored) >= GARBAGE_SHARE_MIN * bytes;
     }
 
     /** Lookups slow down once the runs' indexes outgrow their memory. The base needs none of it. */
-    private static long indexBytes(Stored stored) {
-        return stored.runs().stream()
-                .flatMap(run -> run.slices().stream())
-                .map(Slice::segment)
-                .distinct()
-                .mapToLong(Segment::indexBytes)
-                .sum();
+    private boolean indexesOverflow() {
+        return use.indexBytes() > sizes.indexBytes();
     }
 
     private double garbageBytes(List<Run> expired, Stored stored) {

@@ -109,7 +109,7 @@ final class Maintenance {
     /** Stops being polite well before the writer would have to wait for the lock. */
     private void giveWay() {
         Layers layers = front.layers();
-        if (layers.frozen().size() < FROZEN_TABLES_MAX && layers.stored().runs().size() < runsMax / 2) {
+        if (layers.frozen().size() < FROZEN_TABLES_MAX && layers.stored().runs().size() < runsMax * 3 / 4) {
             Courtesy.giveWay();
         }
     }

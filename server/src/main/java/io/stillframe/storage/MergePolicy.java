@@ -10,7 +10,7 @@ import java.util.function.Predicate;
  */
 final class MergePolicy {
     private static final int INPUTS_MIN = 3;
-    private static final int INPUTS_MAX = 8;
+    private static final int INPUTS_MAX = 32;
 
     /** The largest input's share of the result, which bounds how often a row is rewritten. */
     private static final double SKEW_MAX = 0.35;

@@ -3,17 +3,19 @@ package io.stillframe.storage;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The versions that arrived in one period, in order, as slices of segments.
  *
  * @param slices in order, and not overlapping
+ * @param startKeys the slices' own, where a lookup reaches each in one miss of the processor's cache instead of five
  * @param newest no row has a higher timestamp
  */
-record Run(long id, Origin origin, List<Slice> slices, long bytes, long newest) {
+record Run(long id, Origin origin, List<Slice> slices, List<byte[]> startKeys, long bytes, long newest) {
     static final Run EMPTY = of(0, new Origin(0, false), List.of());
 
     /** When the period began, and whether a backup's timestamp was chosen about then. */
@@ -22,11 +24,13 @@ record Run(long id, Origin origin, List<Slice> slices, long bytes, long newest) 
     static Run of(long id, Origin origin, List<Slice> slices) {
         long bytes = 0;
         long newest = 0;
+        List<byte[]> startKeys = new ArrayList<>(slices.size());
         for (Slice slice : slices) {
+            startKeys.add(slice.stretch().start().key().bytes());
             bytes += slice.bytes();
             newest = Math.max(newest, slice.segment().newest());
         }
-        return new Run(id, origin, List.copyOf(slices), bytes, newest);
+        return new Run(id, origin, List.copyOf(slices), startKeys, bytes, newest);
     }
 
     static long bytesOf(List<Run> runs) {
@@ -50,17 +54,18 @@ record Run(long id, Origin origin, List<Slice> slices, long bytes, long newest) 
     /** The key's newest version at or before the target, if this run has one. */
     @Nullable
     Version find(Cursor target, long hash) {
-        int index = countWhile(slice -> Stretch.isBefore(slice.stretch().start(), target)) - 1;
+        int index = countStartingBefore(target) - 1;
         return index < 0 ? null : slices.get(index).find(target, hash);
     }
 
     /** The index of the first slice that reaches beyond the position. */
     int firstEndingAfter(Cursor position) {
-        return countWhile(slice -> !Stretch.isBefore(position, slice.stretch().end()));
+        return countWhile(
+                index -> !Stretch.isBefore(position, slices.get(index).stretch().end()));
     }
 
     List<Slice> overlapping(Stretch stretch) {
-        int end = countWhile(slice -> Stretch.isBefore(slice.stretch().start(), stretch.end()));
+        int end = countStartingBefore(stretch.end());
         return slices.subList(Math.min(end, firstEndingAfter(stretch.start())), end);
     }
 
@@ -70,11 +75,21 @@ record Run(long id, Origin origin, List<Slice> slices, long bytes, long newest) 
                 .sum();
     }
 
-    private int countWhile(Predicate<Slice> holds) {
+    private int countStartingBefore(Cursor position) {
+        return countWhile(index -> {
+            int byKey =
+                    Arrays.compareUnsigned(startKeys.get(index), position.key().bytes());
+            return byKey != 0
+                    ? byKey < 0
+                    : Stretch.isBefore(slices.get(index).stretch().start(), position);
+        });
+    }
+
+    private int countWhile(IntPredicate holds) {
         int count = 0;
         for (int limit = slices.size(); count < limit; ) {
             int middle = (count + limit) >>> 1;
-            if (holds.test(slices.get(middle))) {
+            if (holds.test(middle)) {
                 count = middle + 1;
             } else {
                 limit = middle;

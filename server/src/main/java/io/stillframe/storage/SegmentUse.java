@@ -20,12 +20,19 @@ final class SegmentUse {
     /** Past states, oldest first, each with the segments that it was the last to use. */
     private final Deque<Retired> retired = new ArrayDeque<>();
 
+    private long indexBytes;
+
     private record Share(int slices, long bytes) {}
 
     private record Retired(Stored state, List<Segment> unused) {}
 
     Set<Segment> segments() {
         return shares.keySet();
+    }
+
+    /** Of the segments in use. */
+    long indexBytes() {
+        return indexBytes;
     }
 
     boolean hasSparse() {
@@ -70,9 +77,12 @@ final class SegmentUse {
         sparse.remove(segment);
         if (share.slices() == 0) {
             shares.remove(segment);
+            indexBytes -= segment.indexBytes();
             return;
         }
-        shares.put(segment, share);
+        if (shares.put(segment, share) == null) {
+            indexBytes += segment.indexBytes();
+        }
         if (freed > Math.max(share.bytes(), FREED_BYTES_MIN)) {
             sparse.add(segment);
         }

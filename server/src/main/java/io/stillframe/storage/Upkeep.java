@@ -22,6 +22,7 @@ final class Upkeep {
     private static final double MERGE_REST_FACTOR = 1;
 
     private static final double FOLD_REST_FACTOR = 7;
+    private static final int BEHIND_RUNS_FACTOR = 4;
 
     private final Catalog catalog;
     private final StoreSizes sizes;
@@ -51,7 +52,7 @@ final class Upkeep {
         this.catalog = catalog;
         this.sizes = sizes;
         this.policy = policy;
-        this.foldPolicy = new FoldPolicy(sizes);
+        this.foldPolicy = new FoldPolicy(sizes, catalog.use());
         this.scans = scans;
         this.threshold = threshold;
         this.publish = publish;
@@ -72,12 +73,11 @@ final class Upkeep {
 
     /** How many times as long as the last step took to rest after it. It falls to none as work piles up. */
     double restFactor() {
-        int runs = catalog.stored().runs().size();
-        if (fold == null) {
-            return runs > 2 * sizes.runsWanted() ? 0 : MERGE_REST_FACTOR;
-        }
         // Merges get their turns between a fold's steps, so many runs hurry both.
-        return runs > 4 * sizes.runsWanted() ? 0 : FOLD_REST_FACTOR * (1 - backlogShare(fold));
+        if (catalog.stored().runs().size() > BEHIND_RUNS_FACTOR * sizes.runsWanted()) {
+            return 0;
+        }
+        return fold == null ? MERGE_REST_FACTOR : FOLD_REST_FACTOR * (1 - backlogShare(fold));
     }
 
     boolean mergeStep() {
