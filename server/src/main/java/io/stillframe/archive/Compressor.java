@@ -4,16 +4,21 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
  * Compresses a run of blocks. Level 1 entropy-codes what it cannot match, which shrinks text a good deal but
- * only slows binary values down. So now and then a block is compressed both ways, to see which kind these are.
+ * only slows binary values down. So now and then a block is compressed in several ways, to find the
+ * quickest that does about as well.
  */
 final class Compressor {
     private static final int THOROUGH_LEVEL = 1;
-    private static final int QUICK_LEVEL = -3;
+
+    /** The quickest first. */
+    private static final List<Integer> QUICK_LEVELS = List.of(-3, -2, -1);
+
     private static final int BLOCKS_PER_TRIAL = 64;
 
     /** Not the very first, so that a small section is compressed only once. */
@@ -44,8 +49,13 @@ final class Compressor {
             return compress(raw, length, level);
         }
         byte[] thorough = compress(raw, length, THOROUGH_LEVEL);
-        boolean quickIsEnough = compress(raw, length, QUICK_LEVEL).length <= QUICK_GROWTH_MAX * thorough.length;
-        level = quickIsEnough ? QUICK_LEVEL : THOROUGH_LEVEL;
+        level = THOROUGH_LEVEL;
+        for (int quick : QUICK_LEVELS) {
+            if (compress(raw, length, quick).length <= QUICK_GROWTH_MAX * thorough.length) {
+                level = quick;
+                break;
+            }
+        }
         return thorough;
     }
 

@@ -69,9 +69,9 @@ final class MemoryTable {
         return addresses[row];
     }
 
-    /** The addresses of the first rows, as a few sorted lists. */
-    List<int[]> sortedPieces(int count) {
-        return pieces.covering(addresses, count);
+    /** The addresses of the first rows, as a few sorted lists. Rows after the timestamp may be left out. */
+    List<int[]> sortedPieces(int count, long timestamp) {
+        return pieces.covering(addresses, count, timestamp);
     }
 
     int[] sorted(int count) {

@@ -80,7 +80,7 @@ record Recent(
     List<RowSource> sources(Stretch stretch, Selection selection) {
         List<RowSource> sources = new ArrayList<>();
         if (rows > 0 && selection.mayUse(oldest, newest)) {
-            for (int[] piece : table.sortedPieces(rows)) {
+            for (int[] piece : table.sortedPieces(rows, selection.to())) {
                 sources.add(new TableRows(this, piece, stretch, selection));
             }
         }

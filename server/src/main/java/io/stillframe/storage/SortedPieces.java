@@ -15,19 +15,24 @@ final class SortedPieces {
     private static final int ROWS_MAX = 16_384;
 
     private final Arena arena;
+    private final Arrivals arrivals;
     private volatile Kept kept = new Kept(0, List.of());
 
     private record Kept(int rows, List<int[]> pieces) {}
 
     SortedPieces(Arena arena) {
         this.arena = arena;
+        this.arrivals = new Arrivals(arena);
     }
 
-    List<int[]> covering(int[] addresses, int rows) {
+    /** Pieces that hold at least those of the rows that are at or before the timestamp. */
+    List<int[]> covering(int[] addresses, int rows, long timestamp) {
+        int needed = arrivals.rowsUpTo(timestamp, addresses, rows);
         List<int[]> known = kept.pieces();
         List<int[]> pieces = new ArrayList<>();
         boolean reusing = true;
-        for (int start = 0; start < rows; start += pieces.getLast().length) {
+        int start = 0;
+        for (; start < needed; start += pieces.getLast().length) {
             int size = sizeOfNext(rows - start);
             reusing = reusing && pieces.size() < known.size() && known.get(pieces.size()).length == size;
             pieces.add(
@@ -35,8 +40,8 @@ final class SortedPieces {
                             ? known.get(pieces.size())
                             : RowSorter.sort(arena, Arrays.copyOfRange(addresses, start, start + size)));
         }
-        if (rows > kept.rows()) {
-            kept = new Kept(rows, pieces);
+        if (start > kept.rows()) {
+            kept = new Kept(start, pieces);
         }
         return pieces;
     }

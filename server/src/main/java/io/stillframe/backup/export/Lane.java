@@ -132,6 +132,7 @@ final class Lane {
                 onFailure(from, failure);
             }
             advance();
+            worker.noteActivity();
         });
     }
 

@@ -73,6 +73,10 @@ public final class Assignment {
     public void finish(Output output) {
         outputs.add(output);
         announce();
+        if (queue.isEmpty() && active() == 0) {
+            // This may be all that the job still waits for.
+            loop.execute(this::answer);
+        }
     }
 
     /** Gives up the whole assignment. */
