@@ -33,6 +33,23 @@ with a heap that was not touched in advance, fell to 14,000 to 35,000 answers a 
 `OverloadTest` keeps the client's part, in simulated time: at three times the capacity, over 90% of it goes to useful
 answers, and the backlog is gone 4 s after the load drops to half.
 
+## Admitting writes by their delay
+
+With all of the above, writes still stayed slow for 15 s after the zone's return, or after a burst. A node admitted 24 MiB of
+writes, which was about 7 s of work here, and the spare room of 192 clients filled that. So a node that has had three seconds'
+work waiting twice in a row now admits one second's work, until it has refused nothing for a second.
+
+`bench/overload burst --rate 70000 --ranges 4000 --clients 96`, one run each, side by side on a crowded machine:
+
+| The steady traffic | Limit on memory only | And on delay |
+|---|---|---|
+| Write p99 in the three windows of 5 s after the burst's last | 10.6, 16.1 and 18.2 s | 7.7 s, 44 ms and 18 ms |
+| Errors | 229,417 refusals, and 12,615 timeouts | 43,548 refusals |
+
+A first form limited at one second's work, and cut the client's write window to half a second, so that one large batch would not
+be refused. At 100,000 a second it also recovered sooner, but refused 37,000 writes in a stall before the burst, and failed
+`OverloadTest`.
+
 ## Choices, and what failed
 
 - **A turn for every blocked search every 2 s** kept ranges without a majority from hiding the others. With many ranges
@@ -47,14 +64,7 @@ answers, and the backlog is gone 4 s after the load drops to half.
 
 ## Still missed
 
-**Writes do not recover within two seconds on saturated nodes.** After the zone's return, write p99 stayed at 4 to 8 s
-for 15 s. In `bench/overload burst` with the same options, the nodes served 205,000 to 230,000 operations a second, but
-the steady traffic had 61,607 errors, most of them in the 15 s after the burst, while writes drained at 31,000 a second
-against 22,000 offered. (0.2.0, in a burst that reached only 180,000, had no errors and recovered in about 5 s.)
-
-A node admits 24 MiB of writes, which was about 7 s of work here, and 192 clients' spare room fills that. The design that
-should end it is to admit writes by their delay in the node, and to let reads give way to the range loop, which got 19%
-of its core. A node that returns from a cut should also get its leases back gradually, as a restarted one does.
+**Recovery takes up to five seconds on saturated nodes,** and a write that queues behind earlier writes of its key can wait 14 s.
 
 **Through the Redis protocol** (`burst --redis --rate 50000 --burst-rate 300000 --clients 96`) there were under 120 probes
 a second, and goodput reached 149,000. But the slowest answers took 15 s, the steady traffic had 43,981 refusals, and

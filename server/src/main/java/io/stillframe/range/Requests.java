@@ -26,7 +26,7 @@ final class Requests {
     private final NodeContext node;
     final Reads reads;
     private final Intake intake;
-    private final Budget writes;
+    final Budget writes;
     private final Budget loads;
     private final Budget waitingReads;
 
