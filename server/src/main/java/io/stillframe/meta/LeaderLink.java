@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** Finds the metadata leader, and gets calls to it through leader changes and broken connections. */
 final class LeaderLink {
     private static final long LEADERLESS_NANOS_MAX = Duration.ofSeconds(15).toNanos();
-    private static final Duration FIND_TIMEOUT = Duration.ofSeconds(1);
+
+    /** Long, or a leader that is merely busy would never be found again. Other nodes are asked meanwhile. */
+    private static final Duration FIND_TIMEOUT = Duration.ofSeconds(5);
+
     private static final Duration ANSWER_TIMEOUT = Duration.ofMinutes(10);
     private static final int WAITING_MAX = 10_000;
 

@@ -20,7 +20,7 @@ final class Reporter {
     /** Each report wakes several of the leader's threads, so the largest clusters report half as often. */
     private static final long PERIOD_NANOS_PER_NODE = 2_000_000;
 
-    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final int TIMEOUT_PERIODS = 2;
 
     /** Keeps a report, and the commit that it causes, small even if every bound is a key of the largest size. */
     private static final int RANGES_PER_REPORT = 256;
@@ -139,7 +139,9 @@ final class Reporter {
                 figures.apply(gauges.load()),
                 digest,
                 changed);
-        return link.call(report, TIMEOUT).thenApply(news -> {
+        Duration timeout =
+                Duration.ofNanos(TIMEOUT_PERIODS * periodNanos(config.roster().size()));
+        return link.call(report, timeout).thenApply(news -> {
             if (news.term() != term) {
                 term = news.term();
                 gauges.reportAllAgain();

@@ -25,8 +25,8 @@ final class Crew {
 
         void onTrouble(Crew crew, Trouble trouble);
 
-        /** How long the node's next news may wait. */
-        Duration pollPause(Crew crew);
+        /** The least time from one poll of the node to the next. */
+        Duration pollPeriod(Crew crew);
     }
 
     private final Cluster cluster;
@@ -42,6 +42,7 @@ final class Crew {
     private int giveBack;
     private @Nullable String waitingFor;
     private Loop.@Nullable Timer pause;
+    private long polledAtNanos;
     private boolean assigned;
     private boolean sending;
     private boolean dismissed;
@@ -132,10 +133,11 @@ final class Crew {
         if (dismissed) {
             return;
         }
-        Duration wait = listener.pollPause(this);
+        // A late answer shortens the pause, or a busy coordinator's assignments would expire and make it busier.
+        Duration wait = listener.pollPeriod(this).minusNanos(cluster.loop().nanoTime() - polledAtNanos);
         if (report.trouble() != null) {
             listener.onTrouble(this, report.trouble());
-        } else if (wait.isZero() || report.outputs().size() == WorkCalls.OUTPUTS_MAX) {
+        } else if (!wait.isPositive() || report.outputs().size() == WorkCalls.OUTPUTS_MAX) {
             poll();
         } else {
             pause = cluster.loop().schedule(wait, this::poll);
@@ -148,6 +150,7 @@ final class Crew {
             pause = null;
         }
         if (!dismissed) {
+            polledAtNanos = cluster.loop().nanoTime();
             call(new Poll(id), this::onReport);
         }
     }

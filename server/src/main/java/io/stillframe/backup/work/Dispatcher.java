@@ -40,10 +40,10 @@ public final class Dispatcher {
     private static final Duration SLICE_PAUSE = Duration.ofMillis(10);
     private static final int RELIEFS_PER_TICK = 64;
 
-    /** Each crew beyond this many lengthens every crew's pause between polls, which keeps them to about 300 a second. */
+    /** Each crew beyond this many lengthens the time between every crew's polls, which keeps them to about 300 a second. */
     private static final int UNPACED_CREWS_MAX = 16;
 
-    private static final Duration POLL_PAUSE_PER_CREW = Duration.ofMillis(3);
+    private static final Duration POLL_PERIOD_PER_CREW = Duration.ofMillis(3);
 
     /** Hears how the work goes. After {@code onFinished} or {@code onFailed} the dispatcher has stopped. */
     public interface Listener {
@@ -259,10 +259,10 @@ public final class Dispatcher {
 
         /** As crews run out of work the others are heard sooner, so that the job's end is not held up. */
         @Override
-        public Duration pollPause(Crew crew) {
+        public Duration pollPeriod(Crew crew) {
             int paced = (crew.isIdle() ? crews.size() : busyCrews) - UNPACED_CREWS_MAX;
-            long pauseNanos = paced * POLL_PAUSE_PER_CREW.toNanos();
-            return Duration.ofNanos(Math.clamp(pauseNanos, 0, WorkCalls.POLL_PAUSE_MAX.toNanos()));
+            long periodNanos = paced * POLL_PERIOD_PER_CREW.toNanos();
+            return Duration.ofNanos(Math.clamp(periodNanos, 0, WorkCalls.POLL_PERIOD_MAX.toNanos()));
         }
     }
 }

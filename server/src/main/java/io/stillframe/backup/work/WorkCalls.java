@@ -13,8 +13,8 @@ final class WorkCalls {
     /** A node answers a poll after this long even with nothing to tell, so that its silence means something. */
     static final Duration POLL_HOLD = Duration.ofSeconds(1);
 
-    /** The longest that a coordinator waits between an answer and its next poll. */
-    static final Duration POLL_PAUSE_MAX = Duration.ofSeconds(3);
+    /** The longest that a coordinator waits between polls that are answered in time. */
+    static final Duration POLL_PERIOD_MAX = Duration.ofSeconds(3);
 
     static final Duration TIMEOUT = Duration.ofSeconds(5);
 

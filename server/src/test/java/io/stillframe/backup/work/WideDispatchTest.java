@@ -41,6 +41,7 @@ class WideDispatchTest implements Dispatcher.Listener {
     /** A turn of the loop takes no virtual time, so its moment names it. */
     private final Map<Long, Integer> lookupsByTurn = new HashMap<>();
 
+    private Duration answerTime = WorkHost.GATHER;
     private int extentsPerReport = 1;
     private long polls;
     private long finishedExtents;
@@ -62,6 +63,18 @@ class WideDispatchTest implements Dispatcher.Listener {
         simulator.await("the end of the job", Duration.ofSeconds(20), () -> finished);
         assertThat(finishedExtents).isEqualTo(RANGES);
         assertThat(Collections.max(lookupsByTurn.values())).isLessThan(RANGES / 40);
+    }
+
+    @Test
+    void lateAnswersDoNotPutTheNextPollsOffFurther() {
+        answerTime = Duration.ofSeconds(2);
+        start();
+        simulator.runFor(Duration.ofSeconds(10));
+
+        polls = 0;
+        simulator.runFor(WorkCalls.POLL_PERIOD_MAX.multipliedBy(10));
+
+        assertThat(polls).isGreaterThanOrEqualTo(10 * NODES);
     }
 
     @Override
@@ -110,7 +123,7 @@ class WideDispatchTest implements Dispatcher.Listener {
     private CompletableFuture<?> answer(List<Extent> queue, Object call) {
         if (call instanceof WorkCalls.Poll) {
             polls++;
-            return Futures.delay(loop, WorkHost.GATHER).thenApply(_ -> report(queue));
+            return Futures.delay(loop, answerTime).thenApply(_ -> report(queue));
         }
         if (call instanceof WorkCalls.Assign assign) {
             queue.addAll(assign.extents());
