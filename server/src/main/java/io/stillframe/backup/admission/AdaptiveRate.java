@@ -81,7 +81,7 @@ final class AdaptiveRate {
         if (period.owing()) {
             floor.account(period.seconds(), savedBytes, ceilingBytesPerSecond / scannedPerSaved);
         } else {
-            floor.forgive();
+            floor.rest();
         }
         interval = recorder.getIntervalHistogram(interval);
         samples.add(interval);

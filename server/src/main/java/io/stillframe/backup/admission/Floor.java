@@ -12,6 +12,11 @@ final class Floor {
     /** A job also spends time before its first page and after its last, and its nodes do not all end together. */
     static final double PACE = PROMISED_BYTES_PER_SECOND * 1.15;
 
+    /** Those ends take about a second whatever the job's size, so a short one needs a head start. */
+    private static final double OPENING_PACE = PROMISED_BYTES_PER_SECOND * 1.3;
+
+    private static final double OPENING_SECONDS = 8;
+
     private static final double CATCH_UP_SECONDS = 1;
 
     /** Catching up must not become the disturbance that the throttle is there to prevent. */
@@ -23,6 +28,7 @@ final class Floor {
     private static final double ARREARS_PER_EXTRA_PAGE = PACE / 4;
 
     private double arrearsBytes;
+    private double secondsAtWork;
 
     /** Several pages at once take cores from the foreground, however nice their threads are. So one, unless behind. */
     int pagesAtOnce() {
@@ -30,16 +36,23 @@ final class Floor {
     }
 
     double bytesPerSecond() {
-        return PACE + Math.min(arrearsBytes / CATCH_UP_SECONDS, CATCH_UP_RATE_MAX);
+        return pace() + Math.min(arrearsBytes / CATCH_UP_SECONDS, CATCH_UP_RATE_MAX);
     }
 
     /** Counts a time in which the node had something to export. What the operator's ceiling held back is not owed. */
     void account(double seconds, double savedBytes, double ceilingBytesPerSecond) {
-        double dueBytes = Math.min(PACE, ceilingBytesPerSecond) * seconds;
+        double dueBytes = Math.min(pace(), ceilingBytesPerSecond) * seconds;
         arrearsBytes = Math.clamp(arrearsBytes + dueBytes - savedBytes, 0, ARREARS_MAX);
+        secondsAtWork += seconds;
     }
 
-    void forgive() {
+    /** The node has nothing to export. */
+    void rest() {
         arrearsBytes = 0;
+        secondsAtWork = 0;
+    }
+
+    private double pace() {
+        return secondsAtWork < OPENING_SECONDS ? OPENING_PACE : PACE;
     }
 }

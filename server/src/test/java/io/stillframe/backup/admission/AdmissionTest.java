@@ -196,6 +196,17 @@ class AdmissionTest {
     }
 
     @Test
+    void aShortJobKeepsTheFloorEvenWithASecondLostAtItsEnds() {
+        configure(new ExportLimits(4, 200 * MIB, MIB, true));
+        loop.repeat(ofMillis(2), () -> admission.recordWriteLatency(20 * MILLISECOND));
+        simulator.runFor(ofSeconds(5));
+        export(1, 4);
+        simulator.runFor(ofSeconds(5));
+
+        assertThat(data.scannedBytes / 6).isBetween(Floor.PROMISED_BYTES_PER_SECOND, 36_000_000L);
+    }
+
+    @Test
     void whatTheCeilingHeldBackIsNotMadeUp() {
         startAdaptiveExport(_ -> 20 * MILLISECOND);
         configure(new ExportLimits(4, MIB, MIB, true));
