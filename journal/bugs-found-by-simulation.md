@@ -153,6 +153,13 @@ A restore now lasts, for the checker, until the last version that changes a valu
 appear once the job has ended, where before only a changed value was noticed. `FenceTest` sets up the repeat, and the planted
 bug `restore-visible-early` shows that half a restore is still caught.
 
+## A new cluster that took itself for an old one
+
+A backup may run beside a restore only once every node is known to be of a version that can do it. The coordinator asked as its
+term began and then every five seconds. In one seed a founder was still starting at the first asking, and some node was down at
+each later one, so a restore held up backups as it does during an upgrade. Nothing was wrong but the refusal. The coordinator now
+asks again after 10 ms, and doubles that pause. `NewClusterTest` failed before, once its network was slow enough to make a founder late.
+
 ## Cost
 
 After warm-up, on a busy shared machine, a cluster seed took 0.22 to 0.33 CPU-seconds for about 25 simulated seconds. A

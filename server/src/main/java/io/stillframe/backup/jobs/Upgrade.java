@@ -6,6 +6,8 @@ import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -14,7 +16,11 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Upgrade {
     private static final String KEY = "backups-beside-restores";
-    private static final Duration ASK_EVERY = Duration.ofSeconds(5);
+
+    /** Short, so that a new cluster knows as soon as its founders serve, and before one of them can go missing. */
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(10);
+
+    private static final Duration PAUSE_MAX = Duration.ofSeconds(5);
 
     /** An older node does not know this call. */
     record BacksUpBesideRestores() implements Call<Call.Ok> {}
@@ -36,8 +42,7 @@ public final class Upgrade {
     /** Asks the nodes until they have all answered, or the term ends. */
     static Upgrade watch(Term term) {
         Upgrade upgrade = new Upgrade(term);
-        upgrade.askIfUnknown();
-        term.leader().repeat(ASK_EVERY, upgrade::askIfUnknown);
+        upgrade.askUntilKnown(FIRST_PAUSE);
         return upgrade;
     }
 
@@ -45,17 +50,22 @@ public final class Upgrade {
         return table.get(KEY) != null;
     }
 
-    private void askIfUnknown() {
-        if (isComplete()) {
+    private void askUntilKnown(Duration pause) {
+        if (!term.leader().isLeading() || isComplete()) {
             return;
         }
+        Duration nextPause = Collections.min(List.of(pause.multipliedBy(2), PAUSE_MAX));
+        term.cluster().loop().schedule(pause, () -> askUntilKnown(nextPause));
         Futures.all(term.leader().nodes().stream()
                         .filter(node -> node.state().mayReturn())
-                        .map(node -> term.cluster().call(node.id(), new BacksUpBesideRestores(), ASK_EVERY))
+                        .map(node -> term.cluster().call(node.id(), new BacksUpBesideRestores(), PAUSE_MAX))
                         .toList())
-                .thenRun(() -> term.leader()
-                        .changes()
-                        .put(table, KEY, new Row(term.time()))
-                        .commit());
+                .thenRun(this::note);
+    }
+
+    private void note() {
+        if (term.leader().isLeading() && !isComplete()) {
+            term.leader().changes().put(table, KEY, new Row(term.time())).commit();
+        }
     }
 }
