@@ -121,7 +121,7 @@ class Stillframe(Store):
 
 class Etcd(Store):
     client = {"connections": 6, "threads": 3}
-    in_flight = 2048
+    in_flight = 4096
     BIN = TOOLS / "etcd/usr/bin"
 
     @classmethod
@@ -156,7 +156,8 @@ class Etcd(Store):
                 f"--quota-backend-bytes={8 << 30}",
                 *"--experimental-backend-bbolt-freelist-type=map --logger=zap --log-level=error".split(),
             ]
-            self.launch(member, self.BIN / "etcd", *flags, GOGC="300")
+            # It is fastest if it collects garbage only when its heap is as large as the JVMs'.
+            self.launch(member, self.BIN / "etcd", *flags, GOGC="off", GOMEMLIMIT="4GiB")
         wait_until(self.is_healthy, "etcd to serve")
         status = json.loads(run(*self.control(*self.addresses()), "endpoint", "status", "--write-out=json"))
         self.follower = next(
@@ -192,7 +193,7 @@ class Etcd(Store):
 
 
 class Ignite(Store):
-    in_flight = 1024
+    in_flight = 4096
 
     @staticmethod
     def install():
@@ -227,7 +228,7 @@ class Valkey(Store):
     """A primary and two replicas."""
 
     client = {"connections": 16}
-    in_flight = 4096
+    in_flight = 16384
     PREFIX = TOOLS / "valkey-server"
 
     @classmethod
