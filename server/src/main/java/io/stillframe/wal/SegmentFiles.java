@@ -19,6 +19,9 @@ final class SegmentFiles {
     /** Zeros are synced a little at a time, or they would queue up in front of a batch. */
     private static final int ZEROING_STEP_BYTES = 1 << 20;
 
+    /** Linux caches a file in pieces as large as its first writes, and each later sync goes over a whole piece. */
+    private static final int ZEROING_WRITE_BYTES = 32 << 10;
+
     private final LogDirectory directory;
     private final RandomGenerator random;
     private final long recycledBytesMax;
@@ -53,7 +56,7 @@ final class SegmentFiles {
         long salt = random.nextLong() | 1;
         LogDirectory.File file = directory.open(SPARE);
         for (long size = file.size(); size < bytesMin; size = file.size()) {
-            file.write(size, ByteBuffer.allocate((int) Math.min(ZEROING_STEP_BYTES, bytesMin - size)));
+            writeZeros(file, size, Math.min(size + ZEROING_STEP_BYTES, bytesMin));
             file.sync();
         }
         file.write(0, SegmentFile.header(sequence, salt));
@@ -75,5 +78,11 @@ final class SegmentFiles {
             directory.delete(segment.name());
         }
         directory.sync();
+    }
+
+    private static void writeZeros(LogDirectory.File file, long start, long end) throws IOException {
+        for (long offset = start; offset < end; offset += ZEROING_WRITE_BYTES) {
+            file.write(offset, ByteBuffer.allocate((int) Math.min(ZEROING_WRITE_BYTES, end - offset)));
+        }
     }
 }
