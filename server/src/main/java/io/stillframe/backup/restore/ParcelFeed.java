@@ -11,6 +11,7 @@ import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.range.ParcelPost.Waybill;
+import io.stillframe.runtime.Courtesy;
 import io.stillframe.storage.Parcel;
 import io.stillframe.storage.ParcelWriter;
 import io.stillframe.storage.VersionView;
@@ -30,6 +31,8 @@ final class ParcelFeed implements Feed {
 
     /** Counts for a row's header, so that a part of tiny rows is not huge. */
     private static final int ROW_OVERHEAD_BYTES = 16;
+
+    private static final int ROWS_PER_COURTESY = 16;
 
     private final Courier courier;
     private final Blocking blocking;
@@ -75,7 +78,9 @@ final class ParcelFeed implements Feed {
                 return false;
             }
             writer.add(row);
-            versions++;
+            if (++versions % ROWS_PER_COURTESY == 0) {
+                Courtesy.giveWay();
+            }
             logicalBytes += row.logicalBytes();
             return true;
         }
