@@ -12,6 +12,9 @@ final class CachedRange {
     int leader;
     long term;
 
+    /** The last round of {@link Standbys} that was told of this range. */
+    long usedInRound = -1;
+
     @Nullable
     LeaderSearch search;
 

@@ -36,6 +36,7 @@ final class Dispatcher {
     final Duration timeout;
 
     final AtomicLong highestSeen;
+    private final Standbys standbys;
     private final ByteBudget budget;
     private final Map<Long, Operation<?>> oldestFirst = new LinkedHashMap<>();
     private final Queue<Operation<?>> woken = new ArrayDeque<>();
@@ -53,6 +54,7 @@ final class Dispatcher {
         this.highestSeen = highestSeen;
         this.loop = loop;
         nodes = new Nodes(loop, caller, options.addresses(), sessionId);
+        standbys = new Standbys(loop, nodes);
         locator = new Locator(loop, nodes, routes);
         searchPace = new SearchPace(loop);
         session = new Session(sessionId);
@@ -205,6 +207,7 @@ final class Dispatcher {
     }
 
     private void sendToLeader(Operation<?> operation, CachedRange range) {
+        standbys.onUsed(range);
         RpcConnection connection = range.leader == RangeDescriptor.NO_NODE ? null : nodes.connection(range.leader);
         if (connection == null) {
             LeaderSearch.join(this, range, operation);

@@ -13,6 +13,9 @@ final class LeaseShedder {
 
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+    /** In a rolling restart, the node before this one still runs cold code, and would get many leases at once. */
+    private static final Duration WARM_UP = Duration.ofSeconds(15);
+
     private final NodeContext node;
     private final List<CompletableFuture<Void>> waiting = new ArrayList<>();
 
@@ -50,10 +53,14 @@ final class LeaseShedder {
         if (replica.changer() == null) {
             return true;
         }
-        List<Integer> heirs = replica.raft.members().voters().stream()
+        List<Integer> fit = replica.raft.members().voters().stream()
                 .filter(voter -> voter != node.self && !node.liveness.refusesLeases(voter))
                 .filter(leadership::isCaughtUp)
                 .toList();
+        List<Integer> warm = fit.stream()
+                .filter(voter -> !node.liveness.hasComeOrGoneWithin(voter, WARM_UP))
+                .toList();
+        List<Integer> heirs = warm.isEmpty() ? fit : warm;
         return !heirs.isEmpty() && leadership.handOver(heirs.get(node.random.nextInt(heirs.size())));
     }
 }

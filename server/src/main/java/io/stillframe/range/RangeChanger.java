@@ -26,6 +26,12 @@ final class RangeChanger implements Waiter {
     /** Members that have only just been asked, as after an election or a split, get this long to answer. */
     private static final long CATCH_UP_NANOS = Duration.ofMillis(500).toNanos();
 
+    /**
+     * A node that is just back is busy with handshakes, catching up and loading code, and one that has just stopped
+     * still counts as alive. A range that depended on either would stall.
+     */
+    private static final Duration SETTLING = Duration.ofSeconds(4);
+
     private final NodeContext node;
     private final Lifecycle lifecycle;
     private final RangeChange change;
@@ -128,6 +134,8 @@ final class RangeChanger implements Waiter {
             fail(NOT_HERE, "range %d does not end at %s".formatted(left.id, boundary));
         } else if (right == null || !right.start.equals(boundary) || !haveSameVoters(range, right.descriptor())) {
             failSoon("the ranges on both sides of %s are not on the same nodes".formatted(boundary));
+        } else if (range.voters().stream().anyMatch(this::isUnsettled)) {
+            failSoon("a merge waits for every replica, and one is stopping or has only just come back");
         } else if (right.isMerging()
                 || !right.hasData()
                 || !range.voters().stream().allMatch(leadership::isCaughtUp)) {
@@ -148,11 +156,17 @@ final class RangeChanger implements Waiter {
     private void moveLease(Replica replica, Leadership leadership, int target) {
         if (!replica.raft.members().isVoter(target)) {
             fail(ERR, "node %d has no voting replica of range %d".formatted(target, replica.id));
+        } else if (isUnsettled(target)) {
+            failSoon("node %d is stopping, or has only just come back".formatted(target));
         } else if (!node.liveness.refusesLeases(target) && leadership.handOver(target)) {
             proposed = true;
         } else {
             failSoon("node %d is down, stopping or behind in range %d".formatted(target, replica.id));
         }
+    }
+
+    private boolean isUnsettled(int member) {
+        return member != node.self && node.liveness.hasComeOrGoneWithin(member, SETTLING);
     }
 
     private void remove(Replica replica, Leadership leadership, int target, int votersMin) {

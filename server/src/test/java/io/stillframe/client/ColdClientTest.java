@@ -33,4 +33,18 @@ class ColdClientTest extends ModelTestBase {
         assertThat(since(startNanos)).isLessThan(LOOKUP.multipliedBy(25));
         assertThat(cluster.locateCalls).isLessThan(3 * PAGES);
     }
+
+    @Test
+    void aHandoverFindsTheConnectionToTheNewLeaderOpen() {
+        assertThat(cluster.greetings).as("connections for a single call").hasSizeLessThan(3);
+        simulator.runFor(Duration.ofSeconds(2));
+        cluster.greetings.clear();
+
+        for (int leader : List.of(2, 3)) {
+            cluster.lead("key", leader);
+            await(client.put(KEY, bytes(leader)));
+        }
+
+        assertThat(cluster.greetings).isEmpty();
+    }
 }

@@ -44,6 +44,10 @@ final class ModelCluster {
 
     final List<Request> received = new ArrayList<>();
     final List<Version> history = new ArrayList<>();
+
+    /** A node's id for each connection that it has greeted. */
+    final List<Integer> greetings = new ArrayList<>();
+
     Interceptor interceptor = (node, request, reply) -> reply.accept(answer(node, request));
     boolean directoryUp = true;
     long clockOffsetNanos = 1_000_000_000_000L;
@@ -222,6 +226,7 @@ final class ModelCluster {
 
         @Override
         public int nodeId() {
+            greetings.add(id);
             return id;
         }
 

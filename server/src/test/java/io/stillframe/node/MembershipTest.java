@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest {
     @Test
@@ -62,6 +64,81 @@ class MembershipTest {
         cluster.runFor(Duration.ofSeconds(1));
         assertThat(leasesOf(cluster, 3)).isLessThanOrEqualTo(2);
         cluster.eventually("its share", () -> leasesOf(cluster, 3) >= 15);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLeaseThatIsMovedToANodeWaitsUntilItHasBeenBackForAWhile(boolean restarts) {
+        TestCluster cluster = TestCluster.of(3);
+        cluster.fill(1);
+        TestNode away = cluster.withId(3);
+        if (restarts) {
+            restart(cluster, away);
+        } else {
+            away.freeze(Duration.ofSeconds(3));
+            cluster.runFor(Duration.ofSeconds(3));
+        }
+
+        var moved = cluster.send(cluster.withId(1), new Admin.MoveLease(Key.of("k000"), 3));
+
+        cluster.runFor(Duration.ofSeconds(3));
+        assertThat(leasesOf(cluster, 3)).isZero();
+        assertThat(cluster.result(moved).ranges()).allMatch(range -> range.leader() == 3);
+    }
+
+    @Test
+    void aMergeWaitsUntilEveryReplicaHasBeenBackForAWhile() {
+        TestCluster cluster = TestCluster.of(3);
+        cluster.fill(2);
+        restart(cluster, cluster.withId(3));
+
+        var merged = cluster.send(cluster.withId(1), new Admin.MergeRanges(Key.of("k001")));
+
+        cluster.runFor(Duration.ofSeconds(2));
+        assertThat(merged).isNotDone();
+        cluster.result(merged);
+        assertThat(cluster.ranges()).hasSize(2);
+    }
+
+    @Test
+    void aMergeDoesNotFreezeARangeToWaitForANodeThatHasJustStopped() {
+        TestCluster cluster = TestCluster.of(3);
+        cluster.fill(2);
+        cluster.runFor(Duration.ofSeconds(5));
+        TestNode stopped = cluster.withId(cluster.status().metaLeader() == 3 ? 2 : 3);
+        cluster.result(stopped.node.handOver());
+        cluster.runFor(Duration.ofMillis(200));
+        stopped.kill();
+
+        cluster.send(cluster.withId(1), new Admin.MergeRanges(Key.of("k001")));
+
+        for (int i = 0; i < 20; i++) {
+            var put = cluster.client().put(Key.of("k001"), new byte[1]);
+            cluster.runFor(Duration.ofMillis(100));
+            assertThat(put).isCompleted();
+        }
+    }
+
+    @Test
+    void aRollingRestartHandsNoLeasesToTheNodeThatRestartedLast() {
+        TestCluster cluster = TestCluster.of(3);
+        cluster.fill(60);
+        restart(cluster, cluster.withId(3));
+        cluster.runFor(Duration.ofSeconds(2));
+        assertThat(leasesOf(cluster, 2)).isGreaterThan(10);
+
+        cluster.result(cluster.withId(2).node.handOver());
+
+        cluster.runFor(Duration.ofMillis(500));
+        assertThat(leasesOf(cluster, 2)).isZero();
+        assertThat(leasesOf(cluster, 3)).isZero();
+    }
+
+    private static void restart(TestCluster cluster, TestNode node) {
+        cluster.result(node.node.handOver());
+        node.kill();
+        node.start();
+        cluster.awaitServing();
     }
 
     private static long leasesOf(TestCluster cluster, int node) {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -108,6 +109,12 @@ public final class Liveness implements Promises {
         return peers.get(node).refusesLeases;
     }
 
+    /** Whether the node has in this time come back from a restart, a freeze or a partition, or begun to stop or drain. */
+    public boolean hasComeOrGoneWithin(int node, Duration time) {
+        OptionalLong cameOrWentNanos = peers.get(node).cameOrWentNanos;
+        return cameOrWentNanos.isPresent() && loop.nanoTime() - cameOrWentNanos.getAsLong() < time.toNanos();
+    }
+
     /** Starts heartbeats to a node that now shares a range with this one. */
     public void track(int node) {
         Peer peer = peers.get(node);
@@ -132,6 +139,9 @@ public final class Liveness implements Promises {
             peer.receivedBytes = frame.sentBytes();
         }
         if (peer.incarnation != frame.incarnation()) {
+            if (peer.incarnation != 0) {
+                noteComingOrGoing(peer);
+            }
             peer.incarnation = frame.incarnation();
             listener.onPeerChanged(peer.id, true);
         }
@@ -140,6 +150,9 @@ public final class Liveness implements Promises {
     public void onHeartbeat(PeerFrame frame, Heartbeat heartbeat) {
         Peer peer = peers.get(frame.from());
         long now = loop.nanoTime();
+        if (peer.away || (heartbeat.refusesLeases() && !peer.refusesLeases)) {
+            noteComingOrGoing(peer);
+        }
         boolean renewed = peer.givenEpoch == NO_EPOCH;
         if (renewed) {
             peer.givenEpoch = ++lastEpoch;
@@ -203,8 +216,14 @@ public final class Liveness implements Promises {
         } else if (now - peer.givenUntilNanos > 0) {
             peer.givenEpoch = NO_EPOCH;
             peer.asksForHeartbeats = false;
+            peer.away = peer.sharesRanges;
             listener.onPeerChanged(peer.id, false);
         }
+    }
+
+    private void noteComingOrGoing(Peer peer) {
+        peer.away = false;
+        peer.cameOrWentNanos = OptionalLong.of(loop.nanoTime());
     }
 
     private void announce(Peer peer) {

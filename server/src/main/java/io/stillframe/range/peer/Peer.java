@@ -3,6 +3,7 @@ package io.stillframe.range.peer;
 import io.stillframe.raft.Promises;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** What this node knows of another. Only {@link #held} is read off the range loop. */
 final class Peer {
@@ -20,6 +21,12 @@ final class Peer {
     long givenUntilNanos;
 
     long incarnation;
+
+    /** Whether it fell silent while it shared a range with this node, and has not been heard from since. */
+    boolean away;
+
+    /** When it last came back from a restart or a silence, or began to refuse leases. */
+    OptionalLong cameOrWentNanos = OptionalLong.empty();
 
     /** Whether its answer has been noted in the log. It counts as vouching once that note is on disk. */
     boolean answerSyncing;
