@@ -61,19 +61,70 @@ The rest are single runs on a shared machine.
 | 400 MB of 16-byte values | 141 MB/s, or 3.5 million keys a second |
 | Two new nodes and one of 93a8798 | Exact, at 75 MB/s, all through the log |
 | Four prefixes of 280 MB in turn, beside 30,000 operations a second on other keys | The jobs took 1.7, 0.8, 0.8 and 0.9 s; with 93a8798, 5.4, 2.2, 2.4 and 2.1 |
-| That traffic's worst five-second write p99 | 65 ms, against 185 with 93a8798 and about 11 without a restore. `restore.rate` is the remedy |
+| That traffic's worst five-second write p99 | 65 ms, against 185 with 93a8798 and about 11 without a restore |
 | Uniform reads in the first five seconds after a restore | 514,000 a second, against 310,000 |
+
+## A second pass, for 0.3.0
+
+All figures here are from a shared machine with a load average of 40 to 90, where one run in three was off by a tenth or
+more. Each is of three new nodes of three cores, from the command's start to its end, with the backup in the page cache.
+
+| Three alternating runs | d73768f | With the changes below |
+|---|---|---|
+| 560 MB, seconds | 2.60, 3.32, 2.90 | 2.33, 2.57, 2.82 |
+| Its CPU seconds | 14.9, 20.4, 19.0 | 14.0, 15.8, 16.8 |
+| 2.8 GB, seconds | 6.41, 7.18, 6.96 | 6.41, 4.52, 6.61 |
+| Its CPU seconds | 44.5, 50.0, 47.8 | 43.6, 29.2, 45.4 |
+
+The runs overlap. The first run of `bench/compare` on a quiet machine gave 208 MB/s for 560 MB, which is no gain.
+
+| Change | What was seen |
+|---|---|
+| A full backup's rows are offered a block at a time, without merging or copying | The packing threads took 7.4 CPU seconds for 2.8 GB, against 9.0 |
+| A part goes to the socket's buffer without a frame for each peer | The control loops took 6.3 against 8.5, in the same two runs |
+| `dontinline` for `Locale.forLanguageTag` | Jackson's start maps every locale in a stream. C2 later spent 0.4 to 0.8 s, twice, on inlining that into `Stream.map`, while the packing loop waited in its queue |
+| The codecs of jobs are prepared as a node starts | 2.49, 2.11 and 2.31 s against 2.40, 2.77 and 2.62 |
+| The command polls every 1% of the time so far, not every 5% | Calculated: 2% sooner on average |
+| Not kept: parts of 3 MiB, also with 6 lanes; G1 or Parallel; higher thresholds for C2 | No difference beyond the noise |
+| Not kept: an AOT cache for nodes, trained on a restore | 2.50 and 2.35 s against 2.30 and 2.54 |
+| Not kept: no C2 at all | The job took 1.86 s against 2.46, but a serving node needs it |
+
+## Beside traffic
+
+A restore at full speed takes every core and much of the disk. Feedback alone comes too late: 50 slow milliseconds
+spoil a five-second p99. So on a node that takes writes it starts at 31 MB/s, gains 15% every 200 ms while 99% of them take
+under 15 ms, and otherwise loses 40%. The exports' throttle was not reused: it aims at a backup that nobody notices, and
+someone is waiting for a restore.
+
+Prefixes of 280 MB were restored in turn into a serving cluster. Each line is one run on the shared machine.
+
+| Operations/s | Throttle | Write p99 of each five seconds with restores, ms | Seconds for a prefix, after the first |
+|---|---|---|---|
+| 100,000 | None | 159, 65, 49 | 0.6 to 0.9 |
+| 100,000 | Adaptive | 26, 24, 13, 14 | 1.9 to 2.7 |
+| 250,000 | None | 170, 94 | 0.7 to 1.0 |
+| 250,000 | Adaptive | 122, 29, 18; and 31, 34, 58 | 2.3 to 2.9 |
+| 250,000 | Adaptive, and packing steps aside (kept) | 56, 16, 20; and 26, 26, 126 | 2.2 to 3.3 |
+| 300,000 | Adaptive | 112, 32, 30, 33, 89 | 1.9 to 3.1 |
+
+So 50 ms held at 100,000 operations/s, and is not shown above that. Windows before any restore reached 72 ms there, so
+some of the spikes are the machine's. Those of a node's first restore are probably compilation, but were not traced.
 
 ## Still missed
 
-The goal is 500 MB/s for 560 MB, and twice Ignite's 1,060. Ignite copies each node's own files into a cluster of the
-same shape; this restore changes the format, the timestamps and the placement.
+The goal is 500 MB/s for 560 MB, and twice Ignite's 1,060. Ignite copies each node's own files into a running cluster of
+the same shape; this restore changes the format, the timestamps and the placement, on new JVMs.
 
-A small restore is mostly a cold JVM. Of about 2.4 s, the command's own start is 0.35 s, and checking, slicing and
-splitting about 0.45 s. The two compilers take 40% of the CPU, and packing rows 14%. A cache of compiled code for
-nodes would cut that, but Java 25's cache holds only classes and profiles. In a large restore, sending and storing the
-bytes is the greater part. Each part is copied into a frame for each peer and out of one again, and handing the buffer
-itself to the socket would save the 5 to 7% that those fresh arrays cost.
+500 MB/s leaves 1.1 s. In one timeline the command made its call at 0.28 s, and the first row was packed at 0.81 s. Nine
+cores were then busy to the end. Of about 14 CPU seconds, the compilers take 5, the control loops 2.3, packing 2.1, and
+receiving, storing and the range loops 1.2 each. A warm node restores 280 MB in 0.6 s, beside traffic.
+
+Two designs would reach it, and neither was built:
+
+- **A cache of compiled code.** Java 25's holds only classes and profiles.
+- **Serving from the backup's own blocks.** Each replica would fetch and check its sections, list them unopened, and
+  repack them in the background. A restore would then be a file copy, as Ignite's is. Until repacked, a read would
+  expand 64 KiB of zstd with no filter to spare it, and a chain would need a layer for each backup.
 
 Copies for a new replica do not use parcels. They carry many timestamps, go to one node, and are held to
 `replication.transfer-rate`, so sharing the path would have meant a second kind of parcel.
