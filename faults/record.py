@@ -41,6 +41,8 @@ RESTORED_PREFIX = "fr/"
 JAVA_CLIENT = "java"
 # A Java client's first seconds are not timed, since they would measure its own compiler.
 WARM_UP_SECONDS = 10
+# A restarted node gets its leases back a few at a time, after the cluster is whole. That is part of the restart.
+AFTER_RESTART_SECONDS = 15
 
 
 class Writer:

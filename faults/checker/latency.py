@@ -6,7 +6,7 @@ import math
 from faults.checker.exports import scanned_so_far
 from faults.checker.findings import Promise
 from faults.checker.periods import overlaps
-from faults.record import JAVA_CLIENT, WARM_UP_SECONDS
+from faults.record import AFTER_RESTART_SECONDS, JAVA_CLIENT, WARM_UP_SECONDS
 
 WINDOW_SECONDS = 5
 WRITE_P99_MS_MAX = 50
@@ -31,8 +31,20 @@ def check(operations, impacts, events, findings):
     for impact in impacts:
         if impact.kind in FAILOVERS:
             findings.expect_at_most(Promise.FAILOVER, impact.stall_seconds, FAILOVER_SECONDS_MAX, impact.__str__)
-        elif impact.kind == "restart":
-            findings.expect_at_most(Promise.RESTART, 1000 * impact.stall_seconds, RESTART_MS_MAX, impact.__str__)
+    for fault in events["fault"]:
+        if fault["kind"] == "restart":
+            _check_restart(fault, operations, events["fault"], findings)
+
+
+def _check_restart(restart, operations, faults, findings):
+    others = [fault for fault in faults if fault is not restart]
+    writes = [item for item in operations
+              if item.changes and item.node not in restart["nodes"]
+              and restart["start"] <= item.end and item.start <= restart["end"] + AFTER_RESTART_SECONDS
+              and not overlaps(item.start, item.end, others)]
+    if slowest := max(writes, key=lambda write: write.end - write.start, default=None):
+        findings.expect_at_most(Promise.RESTART, 1000 * (slowest.end - slowest.start), RESTART_MS_MAX,
+                                lambda: f"{slowest} in {restart}")
 
 
 def _java_windows(operations):

@@ -6,6 +6,7 @@ import time
 
 from faults.command_line import Failed
 from faults.local.injector import Injector
+from faults.record import AFTER_RESTART_SECONDS
 from faults.recorder.drills import DRILLS
 from faults.recorder.settings import Settings
 
@@ -50,6 +51,8 @@ class Nemesis:
                 self._inject(kind, victims)
             if self._cluster.ids_of(sound) != ids:
                 raise Failed(f"one of the nodes {ids} gave up sound data after {kind}")
+            if kind == "restart":
+                stop.wait(AFTER_RESTART_SECONDS)
 
     def _inject(self, kind, victims):
         start = time.monotonic()

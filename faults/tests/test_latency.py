@@ -64,3 +64,8 @@ class LatencyTest(HistoryTest):
         self.assert_holds(Promise.RESTART)
         self.send(f"SF.PUT {A} 2", "20", start=122, end=122.11)
         self.assert_breaks(Promise.RESTART)
+
+    def test_a_stall_as_leases_return_to_a_restarted_node(self):
+        self.fault("restart", 120, 130, nodes=["n2"])
+        self.send(f"SF.PUT {A} 1", "10", start=140, end=140.11)
+        self.assert_breaks(Promise.RESTART)
