@@ -31,7 +31,7 @@ With 500,000 files, the catalog took 0.8 s to write and has 27.8 MB. Cutting it 
 | **Writer, choosing by trial** | 390, 647 | 0.510 | 281, 402 | 0.284 |
 | The same, encrypted | 370, 602 | 0.511 | 271, 382 | 0.284 |
 
-I expected level 1 to reach the goal of 600 MB/s, and it did not. Level -1 does, but makes JSON half as large again. So every 32nd block is compressed both ways, and the quick level is used while it costs under 3%. The goal is met only for binary values, and only in the best rounds. Reusing a zstd context would add about 12%, but the writer would then hold native memory and need closing on every path.
+I expected level 1 to reach the goal of 600 MB/s, and it did not. Level -1 does, but makes JSON half as large again. So every 32nd block is compressed both ways, and the quick level is used while it costs under 3%. The goal is met only for binary values, and only in the best rounds. Reusing a zstd context would add about 12%, but the writer would then hold native memory and need closing on every path. Contexts have since been pooled, and [the trial has more levels](backup-speed.md#less-cpu-for-each-byte).
 
 In a single earlier run on binary values, level 3 gave 358 MB/s against level 1's 590, for 0.6% less. Blocks of 16, 64 and 256 KiB gave sizes of 0.515, 0.506 and 0.502. 64 KiB was chosen because a merge holds a block for each backup. A larger value gets a block of its own, whose key is in the index, so it is loaded only when its turn comes: 200 incrementals, each with a 4 MiB value for the same key, restore in a 64 MiB heap (`LargeCollectionTest`).
 

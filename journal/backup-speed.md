@@ -16,7 +16,7 @@ With zipfian writes, a full of 560 MB scanned 990 to 1,220 MB, and 42% of each n
 | Count the adaptive floor in bytes saved | Chosen. The throttle learns the ratio of scanned to saved, up to six. `export.rate` still limits what is scanned |
 
 So a full still costs more than it saves, and the throttle now pays for that. At Larkspur's size the excess is small:
-four hours of writes are 2.5% of the store. The floor's margin rose from 5% to 15%, for the ends of a job, and
+four hours of writes are 2.5% of the store. The floor's margin rose from 5% to 15%, for the ends of a job ([it now does more](export-floor.md)), and
 `bench/compare` now uses the default `export.rate`; its old 48MiB cannot save 31 MB/s once under 62% of a scan is visible.
 
 In the last run, on a shared machine, a node saved 35 MB/s while a job ran at half of the peak, and 32 at 80%. With the
@@ -43,3 +43,47 @@ opening each page's sources 8%, encoding 7% and writing files 7%. Reusing zstd's
 cheap gains. Ignite copies its files, which is not a read at a timestamp. To match that, a backup would have to be
 whole segments, copied as they are, with history and other ranges' keys in them. That is another format, and was not
 built.
+
+## Less CPU for each byte
+
+**Why 407 MB/s had become 308.** A full's cost follows the overwrites that are retained. With one build, 560 MB scanned 576 MB
+when fresh, 1,750 MB after 12 million overwrites, and 2,900 to 3,400 MB after about 26 million. Its export threads took about 2, 4
+and 9 to 12 CPU-seconds. Right after the writes, merges took up to 9 more. The older build was not rerun on the longer load.
+
+In the last of those profiles, comparing keys took 22% of the export threads, reading files 20%, zstd 12% and LZ4 10%. One pass
+allocated 5.8 GB, mostly for read buffers that each page grew anew for each run.
+
+| Change | Why |
+|---|---|
+| A page holds versions in a backup block's own encoding (`Pack`) | No object is made for a version, and none is visited again. The format is unchanged |
+| A tournament with offset-value codes replaces the merge's heap | Most matches compare one number, and "the same key" needs no comparison. Merges, folds and scans share it |
+| Pages of 4 MiB, and reads of at most 24 KiB | Each page opens every run. With the first change, allocation fell to 1.3 GB |
+| Rows that came after the timestamp are not sorted | A table that opened just before it was sorted again and again as it grew: 11% of a backup beside traffic |
+| The trial chooses among zstd's levels -3, -2 and -1 | On values like the benchmark's: 1,660, 1,500 and 1,090 MB/s, for 2.5%, 1.2% and 0% more than level 1. JSON stays at level 1 |
+
+Three nodes of three cores, on a machine whose other cores were overloaded; one run of each build, with three backups in a cell
+but for the first. The second build also has other changes, among them wider merges, with which it scanned 7% more.
+
+| 560 MB | d73768f: export threads, CPU-s | Job, s | 40ab327: CPU-s | Job, s |
+|---|---|---|---|---|
+| A node's first backup | 3.0 | 1.21 | 1.7 | 0.73 |
+| Fresh | 2.6, 2.3, 2.1 | 0.74, 0.58, 0.44 | 1.3, 1.3, 1.5 | 0.40, 0.37, 0.38 |
+| After 12 million overwrites | 4.3, 3.8, 4.4 | 1.19, 0.70, 0.77 | 3.7, 3.4, 3.2 | 0.82, 0.74, 0.74 |
+
+Another run of d73768f had fresh backups of 1.6 to 2.2 CPU-seconds, so the noise is near half of the gain. On one thread and one
+store with 26 million overwrites, a warm pass went from 4.1 and 4.6 s to between 2.4 and 3.2.
+
+We expected the first two changes to halve the cost. Alone, they could not be told from the noise. And level -3 alone
+was a mistake: on fresh data it is so near the 3% limit that a failed trial fell back to level 1.
+
+**Still missed: 1,000 MB/s and three times Ignite, for 560 MB.** What is left is flat: LZ4 14%, zstd 13%, reading 12%, and the
+rest in the merge and in cache misses on the indexes. It grows with the sum of each run's distinct keys, since a block
+must be expanded to learn its keys. These designs were only reasoned about:
+
+| Design | Why not |
+|---|---|
+| Copy blocks into the backup as they are | Helps only where one run holds all of a span's live keys. After the benchmark's overwrites none does, and the base's blocks are RocksDB's |
+| Keep each full's result as a run, for the next to start from | Speeds up only fulls that are closer together than the retention, which is the benchmark and not a nightly job |
+| Segments with keys apart from values, and values that can be read one by one | **This would do it:** an overwritten version would cost only its key. It needs a new store format, and gives up compressing values together |
+
+Even a job that took no time would miss three times Ignite, because the command takes longer than that to start.
