@@ -50,6 +50,7 @@ one network thread and three with two. Figures are the median of the six windows
   what a cheaper hand-off to the readers could gain. It cannot be kept, since a miss may wait for the disk.
 
 [Pacing and the collector](pacing-and-collector.md) has the gap between sends, and the collectors.
+[Background work](background-work.md) has later profiles and changes.
 
 ## The goal is still missed
 
