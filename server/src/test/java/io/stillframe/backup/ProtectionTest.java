@@ -12,6 +12,7 @@ import io.stillframe.backup.api.JobState;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.DiskUse;
 import io.stillframe.sim.SimDisk;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -153,7 +154,8 @@ class ProtectionTest extends ClusterFixture {
                 .filter(node -> node != cluster.coordinator() && node != cluster.nodes.getFirst())
                 .findFirst()
                 .orElseThrow()
-                .cutPower();
+                .process()
+                .pause(Duration.ofMinutes(10).toNanos());
 
         assertThatThrownBy(cluster::startIncremental)
                 .hasMessageContaining("nearly full. Free some space or add nodes, then run it again");
