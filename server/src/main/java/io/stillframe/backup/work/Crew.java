@@ -27,6 +27,9 @@ final class Crew {
 
         /** The least time from one poll of the node to the next. */
         Duration pollPeriod(Crew crew);
+
+        /** Whether more extents are about to come, so that sending at once would make many small messages. */
+        boolean isHandingOut();
     }
 
     private final Cluster cluster;
@@ -119,7 +122,9 @@ final class Crew {
             assigned = true;
             poll();
         }
-        send();
+        if (!listener.isHandingOut()) {
+            send();
+        }
     }
 
     private void onReport(Report report) {

@@ -38,7 +38,7 @@ public final class Dispatcher {
 
     private static final int RANGES_PER_SLICE = 1_000;
     private static final Duration SLICE_PAUSE = Duration.ofMillis(10);
-    private static final int RELIEFS_PER_TICK = 64;
+    private static final int CREWS_PER_TICK = 64;
 
     /** Each crew beyond this many lengthens the time between every crew's polls, which keeps them to about 300 a second. */
     private static final int UNPACED_CREWS_MAX = 16;
@@ -134,11 +134,12 @@ public final class Dispatcher {
             blockedBy = null;
             handOutSlice();
         }
+        List<Crew> inTurn = crewsInTurn();
         if (round.isOver()) {
-            relieveSome();
+            inTurn.forEach(this::relieveIfBehind);
         }
         busyCrews = (int) crews.values().stream().filter(crew -> !crew.isIdle()).count();
-        crews.values().forEach(Crew::send);
+        inTurn.forEach(Crew::send);
     }
 
     private boolean finishIfDone() {
@@ -209,12 +210,12 @@ public final class Dispatcher {
         return (load + 1) * (rightKind ? 1 : WRONG_KIND_COST);
     }
 
-    /** In a large cluster the crews take turns. */
-    private void relieveSome() {
-        int turns = Math.ceilDiv(crews.size(), RELIEFS_PER_TICK);
-        crews.values().stream()
+    /** In a large cluster the crews take turns at being relieved and sent to. */
+    private List<Crew> crewsInTurn() {
+        int turns = Math.ceilDiv(crews.size(), CREWS_PER_TICK);
+        return crews.values().stream()
                 .filter(crew -> crew.node() % turns == ticks % turns)
-                .forEach(this::relieveIfBehind);
+                .toList();
     }
 
     /** Takes work back from a node when another replica of that work has run out, or nearly. */
@@ -255,6 +256,11 @@ public final class Dispatcher {
             } else {
                 dismiss(crew, trouble.reason());
             }
+        }
+
+        @Override
+        public boolean isHandingOut() {
+            return !round.isOver();
         }
 
         /** As crews run out of work the others are heard sooner, so that the job's end is not held up. */

@@ -44,16 +44,18 @@ class WideDispatchTest implements Dispatcher.Listener {
     private Duration answerTime = WorkHost.GATHER;
     private int extentsPerReport = 1;
     private long polls;
+    private long otherCalls;
     private long finishedExtents;
     private boolean finished;
 
     @Test
     void noTurnLooksAtManyRangesAndPollsDoNotGrowWithTheNodes() {
         start();
-        simulator.runFor(Duration.ofSeconds(5));
+        simulator.runFor(Duration.ofSeconds(6));
         assertThat(finishedExtents
                         + queues.values().stream().mapToInt(List::size).sum())
                 .isEqualTo(RANGES);
+        assertThat(otherCalls).isLessThan(2 * NODES);
 
         polls = 0;
         simulator.runFor(Duration.ofSeconds(30));
@@ -125,6 +127,7 @@ class WideDispatchTest implements Dispatcher.Listener {
             polls++;
             return Futures.delay(loop, answerTime).thenApply(_ -> report(queue));
         }
+        otherCalls++;
         if (call instanceof WorkCalls.Assign assign) {
             queue.addAll(assign.extents());
         } else if (call instanceof WorkCalls.Adjust adjust) {
