@@ -1,9 +1,79 @@
 # The large runs
 
-[Scale](../docs/scale.md) has the results. One request for 6 machines was refused, and a request for 93 more got 74. That
-decided the layout: 17 nodes went onto machines meant for load generators, which left too few of those.
+[Scale](../docs/scale.md) has the results. Larkspur was run twice. The second run cost 813 core-hours.
 
-## Bottlenecks that were removed
+## The second run
+
+| Bottleneck | How we knew | Change |
+|---|---|---|
+| Saturated generators | A machine's tunnel uses at most one core, and at 46,000 operations a second it used 0.85 to 0.97 | 56 generators at 20,500 each: 0.59 |
+| Cold nodes stalled for a minute, with timeouts | First touching 512 MiB took 2.4 s, or 18 µs a page, as the host supplies each page. A growing heap paid that on the serving threads | Touch the heap and the machine's memory in advance. The worst window of a restart under load then had a p99 of 0.4 s. It probably explains the first run's slow start too |
+| Full backups at 20 to 22 MB/s a node | Every node was equally slow, and one of 20 S3 machines held the whole bucket. SeaweedFS ignores the gateway's data centre until that has a volume | `bench/machine bucket`. Adding volumes in the middle of a backup raised it from about 23 to 38 MB/s a node. It probably explains the first run's rate too |
+| A zone's loss caused a storm | See [overload](overload.md) | No error in three cuts at the full rate |
+| A short retention rewrote all data | See [when to fold](when-to-fold.md) | |
+| Packets queued on single links between peers | Below | `fd6f641` |
+
+### Pacing frames by the round trip
+
+Write p99 was three times read p99, and the nodes' own figures showed spikes of 100 to 390 ms that moved between nodes.
+On one such node fsync took at most 8 ms, and the range loop and the writer were mostly idle. Sampling `ss` every 30 ms
+found it: one link's round trip would climb from 25 to 280 ms, with 100 packets unacknowledged, while the same machine's
+other links stayed quick. Each link to a peer carried about 750 frames a second each way, and one to a generator about 340
+requests. We infer that the tunnel limits each link's packets. We did not look inside it.
+
+| Option | Verdict |
+|---|---|
+| A fixed longer gap between flushes | Tried in the first run, below. It leaves replies alone, and slows quick networks too |
+| Two-way links, so that replies carry TCP's acknowledgements | Reasoned only. Those were 2,000 of a node's 57,000 packets a second, and it changes the protocol |
+| Nagle's algorithm on the links | Reasoned only. It stalls for 40 ms when it meets a delayed acknowledgement |
+| Another congestion control than BBR | Not tried. BBR's smallest window showed in 1% of the samples, and not in the long stalls |
+| **A gap for each peer, of a third of its heartbeats' round trip** | Built. It is off below 3 ms, so a quick network is not paced |
+
+| 60 nodes at the full load | `f809ffc` | `24953da` with pacing |
+|---|---|---|
+| Frames sent by one of the slowest nodes (not the same one) | 4,300 a second | 1,640 |
+| Write p50 | 23 ms | 27 ms |
+| Write p99 of the median window: no backup, crawling full, full | 102, 108, 119 ms | 73 to 80, 85, 98 ms |
+| Worst window of a full | 195 ms | 192 ms |
+| The tunnel's busiest process, mean | 0.69 cores | 0.66 |
+
+That is one run of each on the same machines, and other changes lie between the builds. The usual tail is a fifth to a
+quarter shorter, the median 4 ms longer, and the worst window no better.
+
+### Why 50 ms is still missed
+
+One node sent and received 57,000 packets a second: 35,500 requests and answers, 10,200 acknowledgements of those, and
+11,200 for Raft. With 10,000 connections each carries 115 operations a second, so clients' packets cannot be batched. Reads,
+which take one round trip and no disk write, had a p99 of 40 ms. Twelve nodes at the same load each had 25 ms for reads and
+40 to 45 for writes. With 60, some machine is always losing time to its host, and any one serves more than 1% of requests.
+
+Pinning the nodes to three cores, or the generators to one, and lowering the generators' priority, changed nothing or
+made it worse. What should reach the promise is a real network. Short of that: fewer, busier connections, and moving
+leases off a node whose round trips are long. Neither was tried.
+
+### Mistakes
+
+- We meant to fingerprint the cluster at each backup's timestamp after the traffic had ended. A finished backup holds its
+  history for one retention, which was 60 s, so those moments were gone. The faults had to be repeated. `slow` now raises the
+  retention as it ends.
+- Only a volume of 8 GiB can lose power on these machines. We moved seven nodes there, with their finished files left
+  behind as links. One filled it while its store rewrote those files, which failed the repeat, so there was a third.
+- The run with 1,020 nodes had ten minutes, on machines that were too small. Its `slow` step had not ended after three,
+  and was cut off without its timings.
+
+## Still open
+
+- **Reads of one to two seconds while a zone is away,** for over 1% of them, in two cuts of three. Writes were quick
+  meanwhile. One node's read threads used 0.96 cores. Cold caches on the new leaders are a guess.
+- **1,020 nodes:** ten timeouts on "no leader that answers" without a fault, and stalls of 1 to 6 s in many windows
+  while backups ran. A backup took 15 s to get its timestamp. `6d2ec5b` came after that run.
+- **Reading a backup from one machine** got about 45 MB/s through the tunnel, so 92 GB can be checked only by a restore.
+- **`FoldPolicy.indexBytes` and `Run.countWhile`** each took 7% of a profiled node at `f809ffc`.
+
+## The first run
+
+It had 4 cores a node, 17 nodes on shared machines, and too few generators. Its full backups and faults ran at 750,000
+operations a second: write p99 254 ms at best, 22 MB/s a node, and 375,121 errors when a zone was cut off.
 
 | Bottleneck | How we knew | Change |
 |---|---|---|
@@ -16,7 +86,7 @@ The last one showed no clear gain on a busy machine, where the busiest idle node
 in place. Nearly all the rest is the cost of waking threads, and ZGC's director. The goal was met on a quiet machine,
 where the old build was not measured.
 
-## Packets: a change that did not help
+### A fixed longer gap, which did not help
 
 With 10,000 connections each carries about 115 operations a second, so nothing batches, and nothing short of a 10 ms
 delay would make it. Raft's frames can be paced. `f830107` lengthens the gap between flushes from 0.5 ms to as much as
@@ -30,36 +100,12 @@ delay would make it. Raft's frames can be paced. `f830107` lengthens the gap bet
 | Their write p50, and p99 | 12.5 ms, 56 ms | 10.9 ms, 59 ms |
 
 There is no gain beyond the noise. Probably a busy range loop already batches as much. The change landed before the last
-two rows were measured, because the large runs had used it. **It can be reverted.**
+two rows were measured, because the large runs had used it. `6bca254` reverted it.
 
-## Still open
+### Mistakes
 
-- **Retries feed an overload.** A refused request is sent again within 100 ms, for 2 s, or until its timeout if it may
-  have been applied. A node that falls behind then spends its time refusing. We saw it three times: loading with 32,768
-  writes in flight from each generator gave 1.0 million keys a second, and 4,096 gave 1.8 to 2.3 million; the zone cut;
-  and the 2-core nodes. That retries are the cause is inferred from packet and request counts. The design that should end
-  it is a window for each connection in the client, halved on a refusal, so that the backlog waits there.
-- **The latency promise.** Four cores left the nodes' own p99 at 38 ms without a backup. The next run should have 8 cores
-  a node and twice the generators, and let the loaded data age before it shortens the retention. In a profile during the
-  slow full, folding and RocksDB's flushes and compactions took 37% of a node, exports 15%, and the network, reads and
-  the range loop 34%.
-- **22 MB/s a node** in the full backup. We did not sample the nodes' progress, so cannot tell a slow tail from a slow
-  store. One S3 machine took twice the mean share of the data.
-- **The metadata leader during a backup of 1,000 nodes** used 0.69 and 0.87 cores, and some splits took seconds. It
-  hears a report and makes a poll for each node every second, in JSON, on one thread. Progress could ride on the
-  reports. Not profiled, and nor was the 12 s stall of that step.
-- **Eight reads timed out** at the full rate with no fault, on "no leader that answers". Not explained.
-- **Nine cold 2-core nodes** had not loaded 3 million keys after 90 s. The second try took 25 s. Not explained.
-- **Reading a backup of 100,000 small ranges** from one machine takes minutes. Not profiled.
-
-## Mistakes
-
-We started traffic four times before every generator had finished loading, or after a load had timed out, and the
-generators reported keys as missing. In Larkspur's first try, at the full rate on 14 generators, that was 60,271 reads.
-The ten examples all lay in the unfinished part, and later runs and backups found all 714,285,715 keys. The three small
-clusters gave no wrong answer when their runs were repeated after the load. Those tries are not in the results.
-
-Larkspur's ranges were spread by hand, 280 first and the rest once those had settled, as the fix was not ready.
+We started traffic four times before every generator had finished loading, and the generators reported keys as missing.
+The examples all lay in the unfinished part, and later runs and backups found every key. Those tries are not in the results.
 
 ## Earlier runs
 
