@@ -15,7 +15,7 @@ The options were reasoned about, not measured:
 |---|---|
 | One call for each range | The coordinator would hold the queue, so it would sit between every two ranges of every node |
 | Accept results from anyone, and drop those that overlap | Two attempts cut their files at different places, so one overlap wastes both, and leaves slivers |
-| One assignment for each node, polled once a second | Chosen. No call is retried: after any failure the whole assignment is taken back and never heard again |
+| One assignment for each node, polled once a second ([less often](wide-stalls.md) in a large cluster) | Chosen. No call is retried: after any failure the whole assignment is taken back and never heard again |
 
 The price is that one lost call costs that node's open files, which hold at most four seconds of work.
 

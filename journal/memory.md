@@ -34,5 +34,18 @@ which a reader would wait for (reasoned, not measured).
 ## What still grows
 
 A node keeps a tombstone for each range that has left it, so that a late message cannot bring the range back. For a range
-that only moved, it also keeps its term and vote. By the objects' sizes that is 80 or 600 bytes a range. Dropping them safely
-would need a bound on how late a message can be.
+that only moved, it also keeps its term and vote. By the objects' sizes that is 80 or 600 bytes a range.
+
+**It is not bounded.** A node that has seen 100,000 ranges leave holds 8 to 60 MB for them. The options, all only reasoned:
+
+| Option | Trouble |
+|---|---|
+| Drop them by age or count | A deposed leader that wakes from a long freeze offers its old state, in which this node is a voter. Without the tombstone the node takes it, and the two are a majority that serves stale reads and accepts writes. Nothing bounds such a freeze |
+| Keep one timestamp for all that were dropped, and refuse older copies | A node can hear of its removal from the directory without having reached that entry's time, so safety would rest on clocks |
+| Keep them only on disk | The range loop cannot wait for a read, and the term and vote, which are most of the bytes, live in the log's index |
+| Hand them to the directory | Looks sound, and is not built |
+
+In that design a node drops a tombstone once the directory has committed that generation or a later one, and saves only the
+highest id dropped. For a lower id with no replica it never votes, and takes a copy only after the directory has
+confirmed the offer's generation. That changes who may vote, where a mistake loses data and earlier ones showed in one seed
+of tens of thousands. It needs the simulator to run with a limit of two or three tombstones, and a full campaign.
