@@ -140,7 +140,12 @@ final class Services implements AgentConfig.Host {
     private void checkDisk() {
         if (!checkingDisk) {
             checkingDisk = true;
-            files.run(config.disk()::use).thenAccept(frontDoor::setDisk).whenComplete((_, _) -> checkingDisk = false);
+            files.run(config.disk()::use).thenAccept(this::onDiskUse).whenComplete((_, _) -> checkingDisk = false);
         }
+    }
+
+    private void onDiskUse(DiskUse use) {
+        frontDoor.setDisk(use);
+        replicas.store().setShortOfSpace(use.nearlyFull());
     }
 }

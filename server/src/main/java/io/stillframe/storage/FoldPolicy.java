@@ -28,16 +28,24 @@ final class FoldPolicy {
     /** By run id: the bytes of older versions that a run replaces, for each byte of its own. */
     private final Map<Long, Double> replacedShares = new HashMap<>();
 
+    private volatile boolean shortOfSpace;
+
     FoldPolicy(StoreSizes sizes, SegmentUse use) {
         this.use = use;
         this.sizes = sizes;
+    }
+
+    /** Any thread. */
+    void setShortOfSpace(boolean isShort) {
+        shortOfSpace = isShort;
     }
 
     /** The expired runs are the oldest of those stored, and there is at least one. */
     boolean isWorthFolding(List<Run> expired, Stored stored, long threshold) {
         replacedShares.keySet().retainAll(expired.stream().map(Run::id).toList());
         long bytes = Run.bytesOf(expired);
-        return bytes <= (long) CHEAP_SEGMENTS_MAX * sizes.segmentBytes()
+        return shortOfSpace
+                || bytes <= (long) CHEAP_SEGMENTS_MAX * sizes.segmentBytes()
                 || threshold - expired.getFirst().newest() >= OVERDUE_NANOS
                 || indexesOverflow()
                 || garbageBytes(expired, stored) >= GARBAGE_SHARE_MIN * bytes;

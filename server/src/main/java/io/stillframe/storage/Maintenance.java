@@ -69,6 +69,10 @@ final class Maintenance {
         return upkeep.collectedVersions();
     }
 
+    void setShortOfSpace(boolean isShort) {
+        upkeep.setShortOfSpace(isShort);
+    }
+
     /** The writer calls this when it has frozen a table. */
     void onFrozen() {
         while (hasTooManyTables()) {

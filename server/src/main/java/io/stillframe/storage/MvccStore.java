@@ -102,6 +102,11 @@ final class MvccStore implements Store {
     }
 
     @Override
+    public void setShortOfSpace(boolean isShort) {
+        maintenance.setShortOfSpace(isShort);
+    }
+
+    @Override
     public void expectBackup() {
         policy.expectBackup();
     }

@@ -41,6 +41,9 @@ public interface Store extends AutoCloseable {
     /** Says how long history is kept, which sets how much time a run of history may span. Never waits. */
     void setRetentionNanos(long retentionNanos);
 
+    /** Says whether the disk is nearly full. If so, expired history is collected however little it frees. Never waits. */
+    void setShortOfSpace(boolean isShort);
+
     /**
      * Says that a backup's timestamp is about to be chosen, at or above every version here. The open run of history ends,
      * so that the incremental which follows scans nothing older. Only a hint. Never waits.

@@ -63,6 +63,11 @@ final class Upkeep {
         return collectedVersions.get();
     }
 
+    /** Any thread. */
+    void setShortOfSpace(boolean isShort) {
+        foldPolicy.setShortOfSpace(isShort);
+    }
+
     /** Returns whether there was anything to do. */
     boolean step() {
         boolean folded = foldStep();
