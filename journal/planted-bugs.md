@@ -8,7 +8,7 @@ with [the check for old disks](old-disks.md). A star marks a test that was writt
 | Patch | The bug | Caught by |
 |---|---|---|
 | `acknowledge-before-fsync` | A follower acknowledges before its fsync | `SimulationTest`, Raft seeds |
-| `node-does-not-wait-for-fsync` | A whole node does not wait for its fsync | `SimulationTest`, cluster seeds |
+| `node-does-not-wait-for-fsync` | A whole node does not wait for its fsync | `DurabilityTest`* |
 | `log-skips-fsync` | The log never syncs | `SimulationTest`, log seeds |
 | `commit-by-counting-copies` | An earlier term's entry is committed by counting | `SimulationTest`, Raft seeds |
 | `export-unsealed` | A replica exports without a seal | `SealTest.aFollowerThatIsNotSealedRefusesToExport`, and two more |
@@ -44,6 +44,8 @@ In each case the older test ran with the bug planted, and passed.
   carries its sender's clock, so the left leader is past the freeze anyway. The new test strips clocks from frames.
 - **The revived lease.** The test with a paused leader passes when leases ignore epochs. The new one lets heartbeats
   through before Raft messages, so the old leader gets promises before it hears of the new term.
+- **A node that does not wait for its fsync** was caught by CI's 40 cluster seeds in 0.1.0, and survived them in 0.3.0.
+  Every change reshuffles a seed's story. The new test stalls a majority's disks and expects no answer.
 - **A merge's receipts.** The retry test wrote before the split, so the left half had the receipt too.
 - **The two bugs that had survived 400 cluster seeds.** `MergeFailoverTest` catches neither. An older test catches the
   early merge. The frozen seal needs a merge that commits while two right-hand replicas live on and elect a leader; the
