@@ -66,8 +66,9 @@ leases off a node whose round trips are long. Neither was tried.
 - **Reads of one to two seconds while a zone is away,** for over 1% of them, in two cuts of three. Writes were quick
   meanwhile. One node's read threads used 0.96 cores. Cold caches on the new leaders are a guess.
 - **1,020 nodes:** ten timeouts on "no leader that answers" without a fault, and stalls of 1 to 6 s in many windows
-  while backups ran. A backup took 15 s to get its timestamp. `6d2ec5b` came after that run.
-- **Reading a backup from one machine** got about 45 MB/s through the tunnel, so 92 GB can be checked only by a restore.
+  while backups ran. A backup took 15 s to get its timestamp. `6d2ec5b` came after that run. The likely cause is a route
+  to a range that had moved, which only [the busy metadata leader](wide-stalls.md#still-open-a-leader-that-cannot-keep-up) can correct.
+- **Reading a backup from one machine** got about 45 MB/s through the tunnel, so 92 GB can be checked only by a restore. Many small ranges are [now read in parallel](reading-backups.md).
 - **`FoldPolicy.indexBytes` and `Run.countWhile`** each took 7% of a profiled node at `f809ffc`.
 
 ## The first run

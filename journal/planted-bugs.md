@@ -2,8 +2,7 @@
 
 Passing tests mean little unless they fail when a rule is broken. `bench/planted-bugs` applies each patch in
 `bench/bugs/` to a scratch copy, and runs the tests that the patch names. It first checks that they pass without it, and
-does not count a compile error as a catch. All 22 bugs of the first release are caught, and so are three added
-with [the check for old disks](old-disks.md). A star marks a test that was written for this.
+does not count a compile error as a catch. All 29 are caught in 0.3.0. A star marks a test that was written for this.
 
 | Patch | The bug | Caught by |
 |---|---|---|
@@ -32,6 +31,10 @@ with [the check for old disks](old-disks.md). A star marks a test that was writt
 | `parcel-passes-a-cancel` | A restore's parcel is applied after the restore was cancelled | `IngestTest` |
 | `incremental-misses-early-rows` | The incremental after a restore holds only the rows loaded in its window | `BesideRestoreTest` |
 | `restart-deletes-parcels` | A restart deletes parcels that the log still names | `ParcelTest` |
+| `forgotten-range-gets-a-sure-vote` | A disk that may be old gives a sure vote in a range that it has no trace of | `LeaseTest` |
+| `memo-is-not-kept` | The machine does not remember how far the log got | `OldDiskTest` |
+| `reboot-trusts-the-disk` | A disk counts as current after a reboot | `OldDiskTest` |
+| `restore-visible-early` | A restore becomes visible at the time of its fence, so reads of the past see it half loaded | `RestoreTest`, `SimulationTest` |
 
 No export or checkpoint holds a range id, so "resuming by range id" cannot be planted to the letter. Two patches plant
 its effects instead: a range that was begun counts as done, and work ends where its range now ends.
