@@ -49,3 +49,9 @@ In that design a node drops a tombstone once the directory has committed that ge
 highest id dropped. For a lower id with no replica it never votes, and takes a copy only after the directory has
 confirmed the offer's generation. That changes who may vote, where a mistake loses data and earlier ones showed in one seed
 of tens of thousands. It needs the simulator to run with a limit of two or three tombstones, and a full campaign.
+
+## Thirty minutes, by version
+
+At `5672f5b` (0.2.0) a node's memory was level at 5.4 GiB for the last nine minutes, and three windows' write p99 was over 50 ms:
+455 and 145 ms in backups, and 100 ms outside them. At `6d2ec5b` it was 5,491, 5,520, 5,555 and 5,585 MiB in the last four periods of three
+minutes. No longer run has shown where that ends.
