@@ -32,6 +32,36 @@ outlasts the first, and the next nodes were the frozen ones. Wide scans and rout
 
 Listing the promises showed that the background comparison had not been built. It is now `ReplicaAudit`.
 
+## Commands were slow with TLS
+
+**Seen.** Every split took over 2 s. On idle cores any command took 1.5 to 1.7 s with certificates.
+
+**Cause and fix.** The class cache was prepared without TLS. Commands now take about 0.5 s, and a split under load 0.8 s.
+
+## A graceful restart stalled writes for 495 ms
+
+Writes waited as the node stopped, and again a second after it was back. [The fix](graceful-restarts.md) brought the worst
+to 82 ms in one timed run and 114 ms in the other, so the goal of 100 ms is not reliably met.
+
+## Overload is refused slowly (open)
+
+Under a flood of writes, `OVERLOADED` came after up to 12.3 s before clients had windows, and comes after up to 10.9 s with them.
+That is also twice what the client's manual leads one to expect. Where the time goes was not traced. Memory stayed
+bounded, and requests were quick again a second after the flood.
+
+## Exports overshoot a very low rate (open)
+
+At 16 KiB a second, a node scanned up to 1.7 times the rate in five seconds. Its counter rose by up to 86 KB between two
+scrapes, and then stood still until that was repaid. So a page can read far more than its budget; the many versions of one
+hot key are a guess. On the virtual machines it was never seen at 3 MiB a second or more.
+
+## Writes and splits missed their limits on busy machines (open)
+
+On virtual machines, write p99 passed 50 ms in 27 of 295 windows, and 2 of 102 splits passed 2 s. Ten of the windows and
+both splits were in the first two minutes. Most others followed a fault, and the worst, 8.8 s, came just after a power
+cut on all nodes. The clients' machine had no idle CPU and a split's time includes starting a JVM there, so the record
+cannot say how much was the server's. With cores of their own, and a tenth of the load, both limits held.
+
 ## Changes to the test itself
 
 - A multi-get was first required to be the state at one timestamp. The client may answer from two equal reads, which
