@@ -14,7 +14,34 @@ etcd has no increment. A compare-and-swap loop would manage about one success fo
 which would make our ratio meaningless. A put that returns the key's write count is a counter that only adds 1, and gave
 61,138 and 52,147 a second. The goal is judged against that.
 
-## What went wrong
+## Tuning the other stores
+
+Single trials of 7 to 26 s on an idle machine, in thousands of operations a second.
+
+| Store | Trial | Result |
+|---|---|---|
+| etcd, `GOGC=300` | 512, 2,048, 4,096 and 8,192 in flight | 24, 23 to 29, 32, 26 |
+| | 3 connections with 2,048, and 24 with 4,096 | 25, 29 |
+| etcd, 4,096 in flight | `GOGC=1000` | 19, 26 |
+| | `GOGC=off` with a limit of 6 GiB, and of 4 GiB (chosen, to match the JVMs' heaps) | 30 and 37, 30 |
+| Ignite | 256, 1,024, 4,096 and 16,384 in flight | 32, 27 rising to 38 as it warmed up, 34, 36 |
+| Ignite, 500,000 keys | 8 stripes; 128 stripes with 512 partitions; no WAL archive or fsync delay | 30, 30, 25 |
+| | A dedicated fsync worker | It did not start |
+| | The usual settings on tmpfs | 69 |
+| Valkey | 4,096 and 16,384 in flight | 449 to 539, 575 |
+
+Ignite used only half of its cores, and tmpfs doubled its speed, so the disk limits it. A synced write takes 0.29 ms here, against
+0.17 where it reached 54,000. etcd nearly filled its cores, and swung between 4,000 and 59,000 from second to second with every
+setting. I guessed that first touches of memory were the cause, but touching it beforehand changed nothing. Its restore does end, after about 35 s.
+
+## Two runs that did not end
+
+At 6d2ec5b the first full run took 534 s. The next two, on the same VM, were cut off at 700 s. I had sent their progress to a file
+to be printed at the end, so it was lost. Each had used about 2,824 CPU seconds, against 3,726 for the whole run. Stillframe's part
+takes about 1,450 and etcd's roughly 1,100, which points to an early step of Ignite's. That is only an inference: two runs of each of
+Stillframe and Ignite alone did not hang. The script waits without a limit for its Java programs' answers.
+
+## What went wrong in earlier runs
 
 - **Valkey's write p99 was 1.4 to 2.0 s with no backup**, in all three quiet runs. I had assumed that 16 writing
   connections would keep each other's `WAITAOF` moving. A replica reports its fsyncs once a second, or when a client

@@ -2,6 +2,32 @@
 
 [docs/performance.md](../docs/performance.md) has the commands and the hardware. Lists are in the order of the runs.
 
+## Version 0.3.0
+
+`bench/compare --warm-up 20`. The first run at 6d2ec5b was the side-by-side one, and the other two had a second VM. Two more
+side-by-side runs [did not end](comparing-with-peers.md#two-runs-that-did-not-end). The run at 24953da had no memory touched beforehand, and
+preceded the head start for a backup's first seconds (126e6f0). It missed 31 MB/s at 80%, and no 20 s run followed.
+
+| | 6d2ec5b, `--seconds 10` | 24953da, `--seconds 20` |
+|---|---|---|
+| Peak, thousands of operations/s | 1,014, 1,182, 1,179 | 992 |
+| Through the Redis protocol | 570, 742, 697 | 587 |
+| Increments | 504, 530, 521 | 491 |
+| Half of peak: write p99, ms | 10.1, 8.7, 9.0 | 20.6 |
+| The same with backups | 18.2, 11.4, 19.5 | 18.2 |
+| Those backups, MB/s a node | 33.4, 33.7, 32.6 | 31.7 |
+| 80% of peak: write p99, ms | 42.2, 20.7, 18.2 | 33.8 |
+| The same with backups | 46.3, 37.4, 30.0 | 40.7 |
+| Those backups, MB/s a node | 33.0, 33.8, 35.0 | 29.2 |
+| Unthrottled backup, MB/s | 420, 421, 434 | 413 |
+| Restore, MB/s | 266, 296, 314 | 208 |
+
+- With 2.8 GB at 412bdfb, backups gave 1,280, 1,443 and 1,363 MB/s, and restores 590, 603 and 634.
+- Alternating on one VM with `--warm-up 14 --seconds 8`, version 0.2.0 peaked at 750 and 885 thousand, and 7222afd at 1,018 and
+  938. Through Redis they gave 591 and 606, against 645 and 622.
+- Ignite on the second VM, with `--rows backup,restore`: a peak of 34,483, a backup at 617 MB/s and a restore at 1,209. A repeat
+  was cut off as its restore began, when the time ran out.
+
 ## Commit 5672f5b
 
 | `bench/backup-under-load`, `export.rate` 200MiB | `baseline` | 5672f5b |
@@ -39,6 +65,74 @@ The two columns differ in method as well as in code: 9172e9d had `--seconds 10`,
 pipelines. Two figures got worse. At 80% of peak the runs overlap, and the backups now save twice as much. The unthrottled
 backup follows about 37 million writes (calculated from the rates) in place of 20 million. That is the likely cause, since
 [equal runs](backup-speed.md#unthrottled) gave 399 and 413 MB/s, but it was not tested at this commit.
+
+The tables published for this commit follow. The other stores had been run separately, and ¹ and ² mark one and two runs.
+
+| | Stillframe | etcd 3.4.23 | Ignite 2.18.0 | Valkey 9.1.0 |
+|---|---|---|---|---|
+| Peak operations/s | 1,073,000 (1,058,000) | 28,400 (21,400) | 35,300 (32,600) | 474,000 (445,000) |
+| Through the Redis protocol | 671,000 (670,000) | | | |
+| Increments/s on one key | 495,000 (483,000) | 61,100 and 52,100 ² | 2,470 ¹ | 301,000 (289,000) |
+| At half of its own peak: write p99, ms | 10 (25) | 305 ¹ | 59 (105) | not measured |
+| The same with backups | 22 (51) | 506 ¹ | 5,240 (5,640) | not measured |
+| Operations/s served meanwhile | 537,000 (529,000) | 14,200 ¹ | 10,700 (10,500) | |
+| Those backups, MB/s a node | 30.3 (30.1) | 33 ¹ | 34 (29) | |
+| The same while a job runs | 33.3 (33.2) | | | |
+| At 80% of peak: write p99, ms | 40 (139) | | | |
+| The same with backups | 114 (179) | | | |
+| Operations/s served meanwhile | 859,000 (847,000) | | | |
+| Those backups, MB/s a node | 28.3 (27.6) | | | |
+| The same while a job runs | 31.4 (30.5) | | | |
+| Unthrottled backup, MB/s | 308 (290) | 142 ¹ | 614 (559) | 155 (151) |
+| The same without starting the command | 391 (370) | | | |
+| Restore until replicated and serving, MB/s | 222 (211) | not measured | 1,060 (1,020) | 46 (40) |
+
+| | Java, a second | p99 | Alone | Redis, a second | p99 | Alone |
+|---|--:|--:|--:|--:|--:|--:|
+| Get | 1,440,000 | 4 | 0.12 | 709,000 | 9 | 0.26 |
+| Get of an absent key | 1,710,000 | 3 | 0.12 | 841,000 | 11 | 0.29 |
+| Multi-get of 10 keys | 75,800 | 52 | 0.36 | 43,500 | 130 | 0.57 |
+| Scan of 10 keys | 65,500 | 82 | 1.34 | 37,500 | 211 | 1.59 |
+| Scan of 10 keys past 900 deleted | 5,650 | 31 | 1.71 | 6,540 | 22 | 2.17 |
+| Get as of the past | 1,180,000 | 4 | 0.14 | 641,000 | 16 | 0.22 |
+| Put | 322,000 | 22 | 0.94 | 169,000 | 26 | 1.27 |
+| Get, then conditional put | 167,000 | 36 | 1.18 | 103,000 | 43 | 1.53 |
+| Group write of two increments | 127,000 | 28 | 0.88 | 126,000 | 35 | 1.12 |
+| Increment of one key | 378,000 | 12 | 0.89 | 298,000 | 13 | 0.99 |
+| 78% reads, zipfian | 794,000 | 34 |  | 603,000 | 80 |  |
+| 78% reads, uniform | 724,000 | 31 |  | 561,000 | 79 |  |
+| 78% reads, hot keys in one range | 810,000 | 27 |  | 566,000 | 94 |  |
+| 78% reads, rising keys | 682,000 | 21 |  | 790,000 | 51 |  |
+| One client or socket | 380,000 | 12 |  | 166,000 | 20 |  |
+| 100 sockets | 635,000 | 17 |  | 328,000 | 19 |  |
+| 1,000 sockets | 220,000 | 25 |  | 201,000 | 46 |  |
+| 10,000 sockets | 164,000 | 272 |  | 186,000 | 212 |  |
+| Get, 16 B | 1,550,000 | 9 |  | 673,000 | 30 |  |
+| Put, 16 B | 241,000 | 60 |  | 172,000 | 60 |  |
+| Get, 4 KiB | 392,000 | 41 |  | 458,000 | 31 |  |
+| Put, 4 KiB | 74,500 | 232 |  | 52,000 | 175 |  |
+| Get, 64 KiB | 34,200 | 40 |  | 27,400 | 52 |  |
+| Put, 64 KiB | 4,610 | 414 |  | 3,580 | 266 |  |
+| Get, 1 MiB | 1,570 | 50 |  | 1,000 | 90 |  |
+| Put, 1 MiB | 248 | 506 |  | 232 | 487 |  |
+| Cold get | 17,600 | 95 |  | 14,000 | 48 |  |
+| Cold multi-get | 2,320 | 228 |  | 2,680 | 152 |  |
+| Cold scan | 5,280 | 198 |  | 5,990 | 95 |  |
+| Cold get, then conditional put | 4,710 | 242 |  | 4,180 | 144 |  |
+
+| Command | Result |
+|---|---|
+| `get` and `put` (also of 1 MiB, as of the past, or conditional), `del`, `status`, `scan --limit 10` | 0.28 to 0.37 s each, with Java's start |
+| `backup verify`, and `backup dump` | 284 and 137 MB/s |
+| `fingerprint`, of a cluster and of a backup | 250 and 205 MB/s |
+| `scan` of all keys, as text | 119 MB/s |
+| A split through the Java client, with 300 exports queued on a node and 100,000 operations/s offered | Median 8 ms, p99 55 ms; write p99 9 ms |
+
+| | Java client | Redis protocol |
+|---|--:|--:|
+| Slowest request as the node dies, ms | 1,147 | 1,204 |
+| Slowest while its replicas are rebuilt, ms | 289 | 165 |
+| The rebuild, s | 17 | 27 |
 
 ## Commit e16f26d
 
