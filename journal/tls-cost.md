@@ -18,3 +18,15 @@ No run had an error or a wrong answer. TLS cost more in every round: from 9% to 
 `bench/tls-cost` then ran three times on twelve cores that other benchmarks did not use, at a load average of about 40. The first run was on an earlier commit than the other two. The figures are in [the security guide](../docs/security.md#what-tls-costs). They agree with round 4 above for the Java client, whose peak was partly limited by the load generator's three cores.
 
 The JDK's provider stays. A native one, such as Netty's BoringSSL, was not tried: it could win back at most that tenth to a sixth, for a native library on each platform.
+
+## Version 0.2.0
+
+The medians of three runs on a shared machine, before [the current ones](../docs/security.md#what-tls-costs):
+
+| | Without | With TLS | Change in each run |
+|---|--:|--:|---|
+| Peak operations/s, Java client | 672,000 | 649,000 | -10%, -4%, -13% |
+| Peak operations/s, Redis protocol | 568,000 | 469,000 | -10%, -17%, -24% |
+| Median get at 100,000 operations/s, ms | 0.24 | 0.28 | +0.02, +0.03, +0.04 |
+| Median put, ms | 1.58 | 1.64 | +0.11, +0.07, +0.06 |
+| Put p99, ms | 7.8 | 6.6 | -1.5, +0.5, -1.7 |
