@@ -193,3 +193,37 @@ with a quiet machine's. Times are in ms.
 | `fingerprint`, of a cluster and of a backup | 156 and 125 MB/s |
 | `scan` of all keys, as text | 15 MB/s, at commit `9172e9d` on a busier machine |
 | A split through the Java client, with 300 exports queued on a node and 100,000 operations/s offered | Median 28 ms, p99 85 ms; write p99 38 ms |
+
+## Version 0.3.0 on a shared machine
+
+A fourth run of `bench/compare --warm-up 20 --seconds 10` finished. It had 16 cores, and `bench/backup-under-load` used the other 16 and the
+same disk during Stillframe's and etcd's parts.
+
+```
+                                      stillframe        etcd      ignite      valkey
+Peak operations/s                        791,047      18,518      26,356     484,938
+  through the Redis protocol             437,021
+At half of peak: write p99, ms            14.271     626.687     252.927      43.519
+  with backups                            17.791     929.791  10,944.511      73.215
+  operations/s served meanwhile          395,545       9,270       8,200     242,603
+  backup MB/s per node                      35.0        29.4        20.2        35.0
+  the same while a job runs                 42.1
+At 80% of peak: write p99, ms             28.031
+  with backups                            38.399
+  operations/s served                    632,877
+  backup MB/s per node                      33.6
+  the same while a job runs                 37.4
+Increments/s on one key                  318,305      43,511       2,211     410,008
+Unthrottled backup, MB/s                     529         163         466         105
+  without starting the command               892
+Restore, MB/s                                225          11         793          37
+Errors                                         0     229,663           0           0
+```
+
+Those three runs of `bench/backup-under-load`, disturbed in turn by that comparison, had no error, and every restore matched:
+
+| Peak | Write p99 alone, ms | With backups | Backup, MB/s a node | Restore, MB/s |
+|--:|--:|--:|--:|--:|
+| 473,192 | 10.9 | 7.8 | 43.9 | 211 |
+| 554,168 | 22.9 | 222.2 | 51.3 | 280 |
+| 673,470 | 7.8 | 6.3 | 43.9 | 244 |
