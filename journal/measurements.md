@@ -227,3 +227,18 @@ Those three runs of `bench/backup-under-load`, disturbed in turn by that compari
 | 473,192 | 10.9 | 7.8 | 43.9 | 211 |
 | 554,168 | 22.9 | 222.2 | 51.3 | 280 |
 | 673,470 | 7.8 | 6.3 | 43.9 | 244 |
+
+## A backup under load, in version 0.2.0
+
+Medians of three runs, with the worst in brackets.
+
+| | `baseline` | `5672f5b` | Ratio | |
+|---|--:|--:|--:|---|
+| Peak operations/s | 366,000 (233,000) | 779,000 (522,000) | 2.13 | Better |
+| Worst-window write p99, no backup, ms | 5.3 (6.2) | 4.0 (4.1) | 0.75 | Better |
+| The same with backups | 16.3 (16.6) | 5.0 (5.5) | 0.31 | Better |
+| Longest stall, no backup, ms | 18.4 (20.2) | 10.4 (15.6) | 0.56 | Runs overlap |
+| The same with backups | 72.7 (74.2) | 13.6 (21.0) | 0.19 | Better |
+| Backup, MB/s saved by a node | 29.3 (29.2) | 36.5 (36.3) | 1.25 | Better |
+| Backup, MB/s scanned by a node | 38.7 (37.6) | 61.7 (61.2) | 1.59 | Better |
+| Restore, MB/s | 73 (60) | 237 (207) | 3.25 | Better |
