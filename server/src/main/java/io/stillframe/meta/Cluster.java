@@ -19,7 +19,7 @@ public interface Cluster {
 
     String clusterId();
 
-    /** The node's control loop, or the jobs' loop for the cluster that {@link Agent#forJobs} gives. */
+    /** The node's control loop, or the jobs' loop for the cluster that {@code Agent#forJobs} gives. */
     Loop loop();
 
     /** The last settings that this node heard of, kept through restarts. */

@@ -5,6 +5,6 @@ import java.util.List;
 /**
  * What a node keeps on disk, so that it can find its peers and serve while the metadata group is down.
  *
- * @param release the {@link Upgrade#RELEASE} that every node is known to have
+ * @param release the {@code Upgrade#RELEASE} that every node is known to have
  */
 public record ClusterView(Settings settings, List<Member> members, List<Integer> metaVoters, int release) {}

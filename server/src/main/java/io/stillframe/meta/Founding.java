@@ -10,7 +10,7 @@ import java.util.List;
  * @param gated whether it serves nothing until a restore of all keys is complete
  */
 public record Founding(String clusterId, List<Member> founders, boolean gated) {
-    static final long FIRST_RANGE_ID = 2;
+    public static final long FIRST_RANGE_ID = 2;
 
     public List<RangeDescriptor> firstRanges() {
         List<Integer> voters = founders.stream().map(Member::id).toList();

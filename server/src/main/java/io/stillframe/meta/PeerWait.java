@@ -20,7 +20,7 @@ public final class PeerWait {
     }
 
     /** Follows a node's name. */
-    static String warning(List<Integer> awaited) {
+    public static String warning(List<Integer> awaited) {
         return "has replicas that are waiting for " + describe(awaited);
     }
 }

@@ -25,11 +25,11 @@ public record Protection(
         return new Protection(owner, timestamp, from + retention.toNanos(), from);
     }
 
-    boolean followsRetention() {
+    public boolean followsRetention() {
         return retainedFrom != 0;
     }
 
-    Protection under(Duration retention) {
+    public Protection under(Duration retention) {
         return followsRetention() ? forOneRetention(owner, timestamp, retainedFrom, retention) : this;
     }
 }

@@ -41,13 +41,13 @@ public final class Roster {
         return metaVoters().stream().map(Member::address).toList();
     }
 
-    Settings settings() {
+    public Settings settings() {
         return settings;
     }
 
     /** See {@link Cluster#isUpgraded}. */
     public boolean isUpgraded() {
-        return release >= Upgrade.RELEASE;
+        return release >= Release.CURRENT;
     }
 
     public @Nullable Member member(int node) {
@@ -70,33 +70,33 @@ public final class Roster {
                 .toList();
     }
 
-    int highestId() {
+    public int highestId() {
         return members.lastKey();
     }
 
-    int size() {
+    public int size() {
         return members.size();
     }
 
-    List<Member> metaVoters() {
+    public List<Member> metaVoters() {
         return metaVoters.stream()
                 .flatMap(id -> Stream.ofNullable(members.get(id)))
                 .toList();
     }
 
-    long membersVersion() {
+    public long membersVersion() {
         return membersVersion;
     }
 
     /** Whether anyone has asked for an unknown node since the last call, which makes it worth asking for news. */
-    boolean takeMissedAddress() {
+    public boolean takeMissedAddress() {
         boolean missed = missedAddress;
         missedAddress = false;
         return missed;
     }
 
     /** Takes in the leader's news, which holds every member changed after {@link #membersVersion()}. */
-    void update(ClusterView news) {
+    public void update(ClusterView news) {
         boolean newSettings = news.settings().version() > settings.version();
         boolean newRelease = news.release() > release;
         if (newSettings
@@ -113,7 +113,7 @@ public final class Roster {
     }
 
     /** Notes a member heard of from a peer. It gets version 0, so that the leader still sends all that came before. */
-    void hint(Member member) {
+    public void hint(Member member) {
         Member known = members.get(member.id());
         if (known == null
                 || (known.version() < member.version() && !known.address().equals(member.address()))) {

@@ -115,11 +115,11 @@ public final class Setting<T> {
         return name;
     }
 
-    static Collection<Setting<?>> all() {
+    public static Collection<Setting<?>> all() {
         return Collections.unmodifiableCollection(BY_NAME.values());
     }
 
-    static Setting<?> named(String name) {
+    public static Setting<?> named(String name) {
         Setting<?> setting = BY_NAME.get(name);
         if (setting == null) {
             throw new StillframeException(
@@ -133,7 +133,7 @@ public final class Setting<T> {
         return defaultText;
     }
 
-    Admin.SettingInfo describe(String value) {
+    public Admin.SettingInfo describe(String value) {
         return new Admin.SettingInfo(name, value, defaultText, meaning);
     }
 

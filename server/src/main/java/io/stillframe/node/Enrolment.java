@@ -5,7 +5,7 @@ import io.stillframe.meta.ClusterView;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.Join;
 import io.stillframe.meta.Member;
-import io.stillframe.meta.Upgrade;
+import io.stillframe.meta.Release;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
@@ -110,7 +110,7 @@ final class Enrolment {
         if (!decided && askers.size() < ASKERS_REMEMBERED) {
             askers.add(probe.from());
         }
-        return new Standing(self, identity.founding(), Upgrade.RELEASE);
+        return new Standing(self, identity.founding(), Release.CURRENT);
     }
 
     /** Tries for a moment, since a node that has just begun to listen may still be remembered as unreachable. */
@@ -188,7 +188,7 @@ final class Enrolment {
 
     /** As a founder, an older node would create its replica without the gate. */
     private static void requireGates(String address, Standing standing) {
-        if (standing.release() < Upgrade.RELEASE) {
+        if (standing.release() < Release.CURRENT) {
             throw new StillframeException(
                     ErrorCode.ERR, address + " runs a version of Stillframe without `init --restore`; upgrade it");
         }
@@ -224,7 +224,7 @@ final class Enrolment {
         if (decided || members.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        Join join = new Join(self.token(), self.address(), self.zone(), Upgrade.RELEASE);
+        Join join = new Join(self.token(), self.address(), self.zone(), Release.CURRENT);
         return caller.call(members.get(random.nextInt(members.size())), join, CALL_TIMEOUT)
                 .thenAccept(joined -> enrol(joined.nodeId(), joined.founding(), joined.view()));
     }

@@ -34,7 +34,7 @@ class RosterTest {
         Roster saving = new Roster(view(0), saved::add);
         assertThat(saving.isUpgraded()).isFalse();
 
-        saving.update(view(Upgrade.RELEASE));
+        saving.update(view(Release.CURRENT));
         saving.update(view(0));
 
         assertThat(saving.isUpgraded()).isTrue();

@@ -1,0 +1,9 @@
+package io.stillframe.meta;
+
+/** The number by which nodes tell whether all of them know this release's messages and log entries. */
+public final class Release {
+    /** Rises with each release that nodes must all have before they use what is new in it. Version 0.3.0 reports 0. */
+    public static final int CURRENT = 4;
+
+    private Release() {}
+}

@@ -1,0 +1,355 @@
+package io.stillframe.meta.agent;
+
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.MetaLeader;
+import io.stillframe.meta.NodeStatus;
+import io.stillframe.meta.Release;
+import io.stillframe.meta.Roster;
+import io.stillframe.meta.Setting;
+import io.stillframe.meta.Settings;
+import io.stillframe.meta.calls.Handlers;
+import io.stillframe.meta.calls.Internal;
+import io.stillframe.meta.leader.Leader;
+import io.stillframe.meta.leader.LeaderCalls;
+import io.stillframe.meta.time.ClusterTime;
+import io.stillframe.meta.time.Timekeeper;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FindLeaders;
+import io.stillframe.protocol.FindNodes;
+import io.stillframe.protocol.Locate;
+import io.stillframe.protocol.Now;
+import io.stillframe.range.MetaLease;
+import io.stillframe.range.Ranges;
+import io.stillframe.rpc.RpcCaller;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's part in the metadata: it reports, follows the settings, answers lookups, and leads when it is its turn. */
+public final class Agent implements Cluster, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
+
+    private static final Duration INTRODUCTION_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration TICK = Duration.ofMillis(50);
+
+    /** In a larger cluster the metadata leader finds "now" for all, or every node would connect to every other. */
+    private static final int NODES_FOR_SHARED_TIME = 16;
+
+    private static final Duration SHARED_TIME_TIMEOUT = Duration.ofSeconds(3);
+
+    private final AgentConfig config;
+    private final Roster roster;
+    private final Ranges ranges;
+    private final Handlers handlers = new Handlers();
+    private final LeaderLink link;
+    private final Reporter reporter;
+    private final ClusterTime time;
+    private final Timekeeper timekeeper;
+    private final List<Consumer<Settings>> settingsListeners = new ArrayList<>();
+    private final JobCluster jobs;
+    private final List<Supplier<List<String>>> warningSources = new ArrayList<>();
+    private final CompletableFuture<Void> firstNews = new CompletableFuture<>();
+    private final Loop.Timer ticker;
+    private @Nullable Leader leader;
+    private boolean stopping;
+    private boolean refusingLeases;
+
+    /** Call it on the control loop. */
+    public Agent(AgentConfig config) {
+        this.config = config;
+        roster = config.roster();
+        ranges = config.ranges();
+        jobs = new JobCluster(this, config.jobsLoop(), config.server(), config.jobsCaller());
+        link = new LeaderLink(this, roster, () -> leader, config.random());
+        reporter = new Reporter(config, this, link, this::figures, this::hear);
+        time = new ClusterTime(this, roster::nodes);
+        timekeeper = new Timekeeper(this, roster, ranges.timelines(), config.host(), config.random());
+        answerPeers();
+        answerLookups(new Locator(this, ranges, roster, link));
+        LeaderCalls.forward(this);
+        new WaitCalls(this, roster, link).register(config.host());
+        watchSettings(settings -> {
+            config.store()
+                    .setRetentionNanos(settings.get(Setting.HISTORY_RETENTION).toNanos());
+            ranges.setTransferRate(settings.get(Setting.TRANSFER_RATE));
+        });
+        ticker = loop().repeat(TICK, this::tick);
+    }
+
+    /** Starts a term as the metadata leader. */
+    public void lead(MetaLease lease) {
+        if (lease.ended().isDone()) {
+            return;
+        }
+        LOG.info("Leading the metadata group in term {}", lease.term());
+        Leader started = new Leader(this, jobs, lease, config.founding());
+        LeaderCalls calls = new LeaderCalls(this, started, config.founding(), ranges);
+        calls.register();
+        started.addWarnings(timekeeper::warnings);
+        started.addWarnings(started::reportedWarnings);
+        started.handle(
+                Internal.GatherTime.class, call -> time.now(call.forBackup()).thenApply(Now.Reply::new));
+        started.startJobs(ranges::now);
+        leader = started;
+        started.ended().thenRun(() -> leader = leader == started ? null : leader);
+        link.found(nodeId(), lease.term());
+        calls.nudgeAll();
+    }
+
+    /** The same cluster for jobs and other long work, on a loop that no split or lookup ever waits for. */
+    public Cluster forJobs() {
+        return jobs;
+    }
+
+    /** Tells a peer where this node is. Without a metadata leader, one that has never heard of it could not answer. */
+    public void introduceTo(int node) {
+        call(node, new Internal.Introduce(config.self()), INTRODUCTION_TIMEOUT);
+    }
+
+    /** An id above that of every range made so far. */
+    public CompletableFuture<Long> takeRangeId() {
+        return callLeader(new Internal.TakeRangeId()).thenApply(Internal.RangeId::id);
+    }
+
+    /** Completes when the metadata leader first answers this node. */
+    public CompletableFuture<Void> firstNews() {
+        return firstNews.copy();
+    }
+
+    /** See {@link Timekeeper#firstTimeline}. */
+    public CompletableFuture<Void> firstTimeline() {
+        return timekeeper.firstTimeline();
+    }
+
+    /** Any thread may call this. */
+    public void onRangeChanged() {
+        reporter.hurry();
+    }
+
+    /** Gives this node's leases away, before a stop. */
+    public CompletableFuture<Void> handOver() {
+        stopping = true;
+        refusingLeases = true;
+        reporter.reportNow();
+        return ranges.refuseLeases(true);
+    }
+
+    @Override
+    public void close() {
+        ticker.cancel();
+        jobs.close();
+    }
+
+    @Override
+    public int nodeId() {
+        return config.self().id();
+    }
+
+    @Override
+    public String clusterId() {
+        return config.founding().clusterId();
+    }
+
+    @Override
+    public Loop loop() {
+        return config.loop();
+    }
+
+    @Override
+    public Settings settings() {
+        return roster.settings();
+    }
+
+    @Override
+    public boolean isUpgraded() {
+        return roster.isUpgraded();
+    }
+
+    @Override
+    public void watchSettings(Consumer<Settings> listener) {
+        settingsListeners.add(listener);
+        listener.accept(settings());
+    }
+
+    @Override
+    public CompletableFuture<Long> now() {
+        return findNow(false);
+    }
+
+    @Override
+    public CompletableFuture<Long> nowForBackup() {
+        return findNow(true);
+    }
+
+    @Override
+    public <R, C extends Call<R>> void handle(Class<C> type, Role role, Function<C, CompletableFuture<R>> handler) {
+        handlers.add(type, handler);
+        config.server().onCall(type, role, loop(), handlers::answer);
+    }
+
+    @Override
+    public <R, C extends Call<R>> void forwardToLeader(Class<C> type, Role role) {
+        handle(type, role, this::callLeader);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> call(int node, Call<R> call, Duration timeout) {
+        if (node == nodeId()) {
+            return Futures.withTimeout(loop(), answer(call), timeout, "a call to this node");
+        }
+        return callPeer(config.caller(), loop(), node, call, timeout);
+    }
+
+    /** Any thread may call this, with the caller's loop. */
+    <R> CompletableFuture<R> callPeer(RpcCaller caller, Loop loop, int node, Call<R> call, Duration timeout) {
+        String address = roster.addressOf(node);
+        return address == null
+                ? Futures.on(loop, Futures.failed(ErrorCode.UNAVAILABLE, "node " + node + " has no known address"))
+                : caller.call(address, call, timeout);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callLeader(Call<R> call) {
+        return link.call(call);
+    }
+
+    @Override
+    public void whenLeading(Consumer<MetaLeader> service) {
+        jobs.whenLeading(service);
+    }
+
+    @Override
+    public void reportExports(Supplier<NodeStatus.Exports> figures) {
+        jobs.reportExports(figures);
+    }
+
+    @Override
+    public void reportWarnings(Supplier<List<String>> source) {
+        warningSources.add(source);
+    }
+
+    @Override
+    public NodeStatus.Exports exports() {
+        return jobs.publishedExports();
+    }
+
+    private <R> CompletableFuture<R> answer(Call<R> call) {
+        return CompletableFuture.completedFuture(call).thenComposeAsync(handlers::answer, loop());
+    }
+
+    private void answerPeers() {
+        handle(
+                Internal.AskLeader.class,
+                Role.NODE,
+                request -> leader == null
+                        ? Futures.failed(ErrorCode.NOT_HERE, "this node does not lead the metadata group")
+                        : leader.answerWrapped(request));
+        handle(Internal.FindLeader.class, Role.NODE, _ -> {
+            long term = leader != null && leader.isLeading() ? leader.term() : 0;
+            return CompletableFuture.completedFuture(new Internal.LeaderHint(term, roster.metaVoters()));
+        });
+        handle(Internal.Nudge.class, Role.NODE, nudge -> {
+            roster.hint(nudge.leader());
+            link.found(nudge.leader().id(), nudge.term());
+            return reporter.reportNow().thenApply(_ -> new Call.Ok());
+        });
+        handle(Internal.Introduce.class, Role.NODE, call -> {
+            roster.hint(call.member());
+            return CompletableFuture.completedFuture(new Call.Ok());
+        });
+        handle(
+                Internal.ChangeRange.class,
+                Role.NODE,
+                call -> ranges.change(call.rangeId(), call.change()).thenApply(Internal.Routes::new));
+        handle(Internal.ReadLeaseTime.class, Role.NODE, call -> {
+            if (call.forBackup()) {
+                config.store().expectBackup();
+            }
+            return CompletableFuture.completedFuture(ranges.leaseTime());
+        });
+    }
+
+    private void answerLookups(Locator locator) {
+        handle(Locate.class, Role.READ, locator::locate);
+        handle(Now.class, Role.READ, _ -> now().thenApply(Now.Reply::new));
+        handle(
+                FindNodes.class,
+                Role.READ,
+                call -> CompletableFuture.completedFuture(new FindNodes.Reply(locator.addresses(call.ids()))));
+        handle(FindLeaders.class, Role.READ, call -> CompletableFuture.completedFuture(locator.ownLeaders(call)));
+        handle(
+                Internal.LocateHere.class,
+                Role.NODE,
+                call -> CompletableFuture.completedFuture(new Internal.Routes(locator.own(call.key(), call.limit()))));
+    }
+
+    private CompletableFuture<Long> findNow(boolean forBackup) {
+        boolean shared = link.hasLeader() && roster.nodes().size() > NODES_FOR_SHARED_TIME;
+        CompletableFuture<Long> now = shared
+                ? link.call(new Internal.GatherTime(forBackup), SHARED_TIME_TIMEOUT)
+                        .thenApply(Now.Reply::timestamp)
+                        .exceptionallyCompose(_ -> time.now(forBackup))
+                : time.now(forBackup);
+        return now.thenApply(timestamp -> {
+            ranges.observe(timestamp);
+            return timestamp;
+        });
+    }
+
+    private void tick() {
+        boolean refuse = stopping
+                || state() != NodeStatus.State.ACTIVE
+                || config.host().diskUse().full();
+        if (refuse != refusingLeases) {
+            refusingLeases = refuse;
+            ranges.refuseLeases(refuse);
+            reporter.hurry();
+        }
+        link.tick();
+        reporter.tick();
+        timekeeper.tick();
+    }
+
+    private NodeStatus.State state() {
+        return Objects.requireNonNullElse(roster.member(nodeId()), config.self())
+                .state();
+    }
+
+    private Internal.NodeFigures figures(long load) {
+        return new Internal.NodeFigures(
+                load,
+                config.host().writeP99Micros(),
+                config.store().collectedVersions(),
+                exports(),
+                config.host().diskUse(),
+                !refusingLeases,
+                Release.CURRENT,
+                warningSources.stream().flatMap(source -> source.get().stream()).toList());
+    }
+
+    private void hear(Internal.News news) {
+        ranges.observe(news.clock());
+        config.store().raiseGcThreshold(news.gcThreshold());
+        Settings before = settings();
+        roster.update(news.view());
+        if (settings() != before) {
+            settingsListeners.forEach(listener -> listener.accept(settings()));
+        }
+        if (state() == NodeStatus.State.REMOVED) {
+            config.host().onRemoved();
+        }
+        firstNews.complete(null);
+    }
+}

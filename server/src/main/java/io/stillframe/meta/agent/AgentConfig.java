@@ -1,0 +1,54 @@
+package io.stillframe.meta.agent;
+
+import io.stillframe.meta.DiskUse;
+import io.stillframe.meta.Founding;
+import io.stillframe.meta.Member;
+import io.stillframe.meta.Roster;
+import io.stillframe.meta.time.SavedTimelines;
+import io.stillframe.range.Ranges;
+import io.stillframe.rpc.RpcCaller;
+import io.stillframe.rpc.RpcServer;
+import io.stillframe.runtime.Loop;
+import io.stillframe.storage.Store;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * What an {@link Agent} needs.
+ *
+ * @param self this node's id, with the address and zone that it was started with
+ * @param worker a thread that may wait for the disk
+ * @param jobsCaller runs on the jobs' loop, and is closed by the agent
+ */
+public record AgentConfig(
+        Member self,
+        Founding founding,
+        Roster roster,
+        Loop loop,
+        Executor worker,
+        RandomGenerator random,
+        RpcServer server,
+        RpcCaller caller,
+        Loop jobsLoop,
+        RpcCaller jobsCaller,
+        Ranges ranges,
+        Store store,
+        Host host) {
+
+    /** The node around the agent. None of these methods blocks. */
+    public interface Host extends SavedTimelines {
+        DiskUse diskUse();
+
+        long writeP99Micros();
+
+        /** The silent peers that some of this node's replicas have waited for too long to expect them back at once. */
+        List<Integer> awaitedNodes();
+
+        /** An operator says that a silent peer's data is gone for good. */
+        void onDeclaredLost(int node);
+
+        /** An operator has removed this node from the cluster. */
+        void onRemoved();
+    }
+}

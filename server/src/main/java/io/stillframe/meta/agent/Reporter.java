@@ -1,0 +1,161 @@
+package io.stillframe.meta.agent;
+
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.calls.Internal;
+import io.stillframe.meta.calls.ReportPeriod;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.range.ReplicaStatus;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tells the metadata leader every second or two that this node is alive, and sooner when one of its ranges changes. */
+final class Reporter {
+    private static final Logger LOG = LoggerFactory.getLogger(Reporter.class);
+
+    private static final int TIMEOUT_PERIODS = 2;
+
+    /** Keeps a report, and the commit that it causes, small even if every bound is a key of the largest size. */
+    private static final int RANGES_PER_REPORT = 256;
+
+    /** Listing the replicas takes the range loop's time, so a node with many of them hurries less. */
+    private static final long REST_NANOS_PER_REPLICA = 40_000;
+
+    /** However many nodes have news, the leader then gets about 2,000 reports a second at most. */
+    private static final long REST_NANOS_PER_NODE = 500_000;
+
+    /** An idle node with thousands of replicas lists them only for every few reports. */
+    private static final long IDLE_LIST_NANOS_PER_REPLICA = 4_000_000;
+
+    private static final long IDLE_LIST_NANOS_MAX = Duration.ofSeconds(16).toNanos();
+
+    private final AgentConfig config;
+    private final LeaderLink link;
+    private final RangeGauges gauges;
+    private final Retirer retirer;
+    private final LongFunction<Internal.NodeFigures> figures;
+    private final Consumer<Internal.News> onNews;
+    private CompletableFuture<Void> nextReport = new CompletableFuture<>();
+    private volatile boolean urgent = true;
+    private boolean reporting;
+    private long lastReportNanos;
+    private long restNanos;
+    private long nextListNanos;
+    private long reportedRequests;
+    private long digest;
+    private long term;
+
+    Reporter(
+            AgentConfig config,
+            Cluster cluster,
+            LeaderLink link,
+            LongFunction<Internal.NodeFigures> figures,
+            Consumer<Internal.News> onNews) {
+        this.config = config;
+        this.link = link;
+        this.figures = figures;
+        this.onNews = onNews;
+        lastReportNanos = config.loop().nanoTime();
+        gauges = new RangeGauges(
+                config.loop(), config.store(), config.ranges().integrity().damage(), config.worker(), this::hurry);
+        retirer = new Retirer(cluster, config.ranges());
+    }
+
+    /** Asks for a report at the next tick. Any thread may call this. */
+    void hurry() {
+        urgent = true;
+    }
+
+    /** Completes once a report that began after this call has ended. */
+    CompletableFuture<Void> reportNow() {
+        CompletableFuture<Void> report = nextReport;
+        restNanos = 0;
+        hurry();
+        tick();
+        return report;
+    }
+
+    void tick() {
+        long nowNanos = config.loop().nanoTime();
+        long sinceNanos = nowNanos - lastReportNanos;
+        if (reporting || !link.hasLeader() || sinceNanos < restNanos) {
+            return;
+        }
+        if (!urgent
+                && sinceNanos < ReportPeriod.nanos(config.roster().size())
+                && !config.roster().takeMissedAddress()) {
+            return;
+        }
+        long requests = config.ranges().requestCount();
+        boolean list = urgent || requests != reportedRequests || gauges.load() > 0 || nowNanos - nextListNanos >= 0;
+        reportedRequests = requests;
+        reporting = true;
+        urgent = false;
+        lastReportNanos = nowNanos;
+        CompletableFuture<Void> ended = nextReport;
+        nextReport = new CompletableFuture<>();
+        CompletableFuture<?> sent = list
+                ? Futures.on(config.loop(), config.ranges().replicas()).thenCompose(this::report)
+                : send(List.of());
+        sent.whenComplete((_, failure) -> {
+            reporting = false;
+            if (failure != null) {
+                failed(failure);
+            }
+            ended.complete(null);
+        });
+    }
+
+    private CompletableFuture<Void> report(List<ReplicaStatus> replicas) {
+        restNanos = Math.min(
+                ReportPeriod.LEAST_NANOS,
+                Math.max(
+                        replicas.size() * REST_NANOS_PER_REPLICA,
+                        config.roster().size() * REST_NANOS_PER_NODE));
+        gauges.update(replicas, config.roster().settings());
+        nextListNanos = lastReportNanos + Math.min(IDLE_LIST_NANOS_MAX, replicas.size() * IDLE_LIST_NANOS_PER_REPLICA);
+        digest = Retirer.digest(replicas);
+        return send(gauges.news(RANGES_PER_REPORT))
+                .thenAccept(news -> retirer.check(replicas, news.expectedReplicas()));
+    }
+
+    private CompletableFuture<Internal.News> send(List<Internal.RangeReport> changed) {
+        Internal.Report report = new Internal.Report(
+                config.self().id(),
+                config.self().address(),
+                config.self().zone(),
+                config.ranges().now(),
+                config.roster().membersVersion(),
+                figures.apply(gauges.load()),
+                digest,
+                changed);
+        Duration timeout = Duration.ofNanos(
+                TIMEOUT_PERIODS * ReportPeriod.nanos(config.roster().size()));
+        return link.call(report, timeout).thenApply(news -> {
+            if (news.term() != term) {
+                term = news.term();
+                gauges.reportAllAgain();
+                hurry();
+            }
+            gauges.delivered(changed);
+            if (changed.size() == RANGES_PER_REPORT) {
+                hurry();
+            }
+            onNews.accept(news);
+            return news;
+        });
+    }
+
+    private void failed(Throwable failure) {
+        if (Futures.codeOf(failure) == ErrorCode.UNKNOWN) {
+            link.doubt();
+        } else {
+            LOG.warn("The metadata leader refused this node's report: {}", Futures.messageOf(failure));
+        }
+    }
+}

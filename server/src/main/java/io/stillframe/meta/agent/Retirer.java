@@ -1,0 +1,78 @@
+package io.stillframe.meta.agent;
+
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.calls.Internal;
+import io.stillframe.meta.placement.Holdings;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Route;
+import io.stillframe.range.Ranges;
+import io.stillframe.range.ReplicaStatus;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds replicas that their ranges have left behind. Nobody tells a removed replica that it is gone, so the node
+ * compares what it has with the directory. The range layer makes the final check before it deletes anything.
+ */
+final class Retirer {
+    private static final int CHECKED_AT_ONCE = 256;
+    private static final long ALL_PERIOD_NANOS = Duration.ofMinutes(5).toNanos();
+    private static final long LEADERLESS_PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final Cluster cluster;
+    private final Ranges ranges;
+    private long allCheckedNanos;
+    private long leaderlessCheckedNanos;
+    private boolean checking;
+
+    Retirer(Cluster cluster, Ranges ranges) {
+        this.cluster = cluster;
+        this.ranges = ranges;
+        allCheckedNanos = cluster.loop().nanoTime();
+        leaderlessCheckedNanos = allCheckedNanos;
+    }
+
+    static long digest(List<ReplicaStatus> replicas) {
+        return replicas.stream()
+                .mapToLong(replica -> Holdings.digestOf(replica.route().range().id()))
+                .sum();
+    }
+
+    /** {@code expected} is the directory's list of this node's replicas, or null if it agrees with them. */
+    void check(List<ReplicaStatus> replicas, @Nullable List<Long> expected) {
+        if (checking) {
+            return;
+        }
+        long nowNanos = cluster.loop().nanoTime();
+        boolean all = nowNanos - allCheckedNanos > ALL_PERIOD_NANOS;
+        boolean leaderless = nowNanos - leaderlessCheckedNanos > LEADERLESS_PERIOD_NANOS;
+        allCheckedNanos = all ? nowNanos : allCheckedNanos;
+        leaderlessCheckedNanos = leaderless ? nowNanos : leaderlessCheckedNanos;
+        Set<Long> listed = expected == null ? null : new HashSet<>(expected);
+        List<Route> suspects = replicas.stream()
+                .filter(replica -> !replica.leading())
+                .map(ReplicaStatus::route)
+                .filter(route -> all
+                        || (leaderless && route.leader() == RangeDescriptor.NO_NODE)
+                        || (listed != null && !listed.contains(route.range().id())))
+                .toList();
+        checking = true;
+        ask(suspects).whenComplete((_, _) -> checking = false);
+    }
+
+    private CompletableFuture<Void> ask(List<Route> suspects) {
+        if (suspects.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        int count = Math.min(CHECKED_AT_ONCE, suspects.size());
+        return cluster.callLeader(new Internal.CheckReplicas(suspects.subList(0, count)))
+                .thenCompose(newer -> {
+                    newer.ranges().forEach(range -> ranges.retireIfObsolete(range.replicaRangeId(), range.current()));
+                    return ask(suspects.subList(count, suspects.size()));
+                });
+    }
+}

@@ -1,0 +1,124 @@
+package io.stillframe.meta.calls;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.stillframe.meta.ClusterView;
+import io.stillframe.meta.DiskUse;
+import io.stillframe.meta.Member;
+import io.stillframe.meta.NodeStatus;
+import io.stillframe.meta.placement.RangeFigures;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Now;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Route;
+import io.stillframe.range.RangeChange;
+import io.stillframe.range.Ranges;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What nodes ask each other about metadata. */
+public final class Internal {
+    private Internal() {}
+
+    /** Carries a call to the metadata leader. Any other node refuses it, so that it is never passed on in a circle. */
+    public record AskLeader(String kind, JsonNode call) implements Call<LeaderAnswer> {}
+
+    /** A refusal travels as an answer, with its reason as the reply, so that it is not taken for a lost connection. */
+    public record LeaderAnswer(JsonNode reply, @Nullable ErrorCode refusal) {}
+
+    public record FindLeader() implements Call<LeaderHint> {}
+
+    /** The term is 0 unless the node that answers is the leader. */
+    public record LeaderHint(long term, List<Member> metaVoters) {}
+
+    /** Tells a node that the leader has news. It answers once it has reported, and so heard the news. */
+    public record Nudge(Member leader, long term) implements Call<Call.Ok> {}
+
+    /** Takes a range id, which is above that of every range made so far. */
+    public record TakeRangeId() implements Call<RangeId> {}
+
+    public record RangeId(long id) {}
+
+    /** Asks a node for the peers that its replicas cannot do without. */
+    public record AskAwaited() implements Call<Awaited> {}
+
+    public record Awaited(int from, List<Integer> nodes) {}
+
+    /** Passes on an operator's word that a node is gone for good. */
+    public record NoteLost(int node) implements Call<Call.Ok> {}
+
+    /** Gives the address of a member that may have joined while the receiver was away. */
+    public record Introduce(Member member) implements Call<Call.Ok> {}
+
+    /**
+     * A node's sign of life.
+     *
+     * @param membersVersion the highest {@link Member#version} that it has
+     * @param replicaDigest sums up which replicas it has; see {@link Holdings#digestOf}
+     * @param changed those of the ranges that it leads on which there is news
+     */
+    public record Report(
+            int node,
+            String address,
+            String zone,
+            long clock,
+            long membersVersion,
+            NodeFigures figures,
+            long replicaDigest,
+            List<RangeReport> changed)
+            implements Call<News> {}
+
+    public record NodeFigures(
+            long requestsPerSecond,
+            long writeP99Micros,
+            long collectedVersions,
+            NodeStatus.Exports exports,
+            DiskUse disk,
+            boolean takesLeases,
+            int release,
+            List<String> warnings) {
+        public static final NodeFigures NONE =
+                new NodeFigures(0, 0, 0, NodeStatus.Exports.NONE, DiskUse.UNKNOWN, false, 0, List.of());
+
+        /** A node of release 0.3.0 sends no warnings. */
+        public NodeFigures {
+            warnings = Objects.requireNonNullElse(warnings, List.of());
+        }
+    }
+
+    /** There are no figures until the range has been measured. */
+    public record RangeReport(Route route, @Nullable RangeFigures figures) {}
+
+    /**
+     * The answer to a report.
+     *
+     * @param view has only the members that changed
+     * @param expectedReplicas the ranges that the directory has on the node, if the digests differ
+     */
+    public record News(
+            long term,
+            long clock,
+            long gcThreshold,
+            ClusterView view,
+            @Nullable List<Long> expectedReplicas) {}
+
+    /** Asks whether the directory has something newer than these replicas. */
+    public record CheckReplicas(List<Route> replicas) implements Call<NewerRanges> {}
+
+    public record NewerRanges(List<Newer> ranges) {}
+
+    public record Newer(long replicaRangeId, RangeDescriptor current) {}
+
+    public record ChangeRange(long rangeId, RangeChange change) implements Call<Routes> {}
+
+    /** Asks a node only about its own replicas. */
+    public record LocateHere(Key key, int limit) implements Call<Routes> {}
+
+    public record Routes(List<Route> routes) {}
+
+    public record ReadLeaseTime(boolean forBackup) implements Call<Ranges.LeaseTime> {}
+
+    public record GatherTime(boolean forBackup) implements Call<Now.Reply> {}
+}

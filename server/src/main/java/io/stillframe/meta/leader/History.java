@@ -1,0 +1,39 @@
+package io.stillframe.meta.leader;
+
+import io.stillframe.meta.Protection;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Raises the cluster's GC threshold. Protections are rows of the same log, checked against the threshold in the same
+ * order as they commit, so neither can overtake the other.
+ */
+final class History {
+    static final String THRESHOLD = "gc-threshold";
+
+    /** The threshold moves in steps of this share of the retention, so that an idle cluster seldom writes. */
+    private static final int STEPS_PER_RETENTION = 200;
+
+    private History() {}
+
+    static void advance(Rows rows, Duration retention, long now, BooleanSupplier shortOfSpace) {
+        Rows.Batch changes = rows.changes();
+        long wanted = now - retention.toNanos();
+        for (Protection stored : rows.protections()) {
+            Protection protection = stored.under(retention);
+            boolean dispensable = protection.followsRetention() && protection.timestamp() < now - retention.toNanos();
+            if (protection.expiresAt() <= now || (dispensable && shortOfSpace.getAsBoolean())) {
+                changes.release(protection.owner());
+            } else {
+                wanted = Math.min(wanted, protection.timestamp());
+                if (!protection.equals(stored)) {
+                    changes.protect(protection);
+                }
+            }
+        }
+        if (wanted - rows.gcThreshold() > retention.toNanos() / STEPS_PER_RETENTION) {
+            changes.set(THRESHOLD, wanted);
+        }
+        changes.commit();
+    }
+}

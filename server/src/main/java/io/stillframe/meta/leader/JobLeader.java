@@ -1,0 +1,194 @@
+package io.stillframe.meta.leader;
+
+import io.stillframe.meta.Changes;
+import io.stillframe.meta.Founding;
+import io.stillframe.meta.MetaLeader;
+import io.stillframe.meta.NodeStatus;
+import io.stillframe.meta.Protection;
+import io.stillframe.meta.Setting;
+import io.stillframe.meta.Settings;
+import io.stillframe.meta.Table;
+import io.stillframe.meta.calls.Handlers;
+import io.stillframe.meta.calls.Internal;
+import io.stillframe.meta.placement.SizeMap;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Span;
+import io.stillframe.range.MetaLease;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A term as the metadata leader, on the jobs' loop. It shares the log with the {@link Leader}, and nothing that can
+ * change: each table belongs to one of the two, and each waits only for its own commits.
+ *
+ * <p>The protections and the GC threshold are on this side. A job reads the threshold and commits its protection in
+ * one turn of the loop, and that is atomic only if the threshold is raised by the same loop. So while this loop is
+ * stuck, history is kept for longer. See {@code journal/jobs-loop.md}.
+ */
+final class JobLeader implements MetaLeader {
+    private static final Duration HISTORY_PERIOD = Duration.ofMillis(250);
+
+    /** This side's part of {@code status}. */
+    record Report(
+            long gcThreshold,
+            List<Protection> protections,
+            @Nullable Double backupLagSeconds,
+            List<String> warnings) {}
+
+    private final JobHost cluster;
+    private final Leader control;
+    private final Rows rows;
+    private final CompletableFuture<Void> ended;
+    private final Handlers handlers = new Handlers();
+    private final List<Supplier<List<String>>> warningSources = new ArrayList<>();
+    private Supplier<@Nullable Double> backupLag = () -> null;
+    private volatile long durableGcThreshold;
+
+    /** The control loop makes it, and then leaves it to the other. */
+    JobLeader(JobHost cluster, Leader control, MetaLease lease) {
+        this.cluster = cluster;
+        this.control = control;
+        rows = new Rows(lease, cluster.loop());
+        ended = Futures.on(cluster.loop(), lease.ended());
+        durableGcThreshold = rows.gcThreshold();
+    }
+
+    void start(LongSupplier clock) {
+        repeat(HISTORY_PERIOD, () -> advanceHistory(clock.getAsLong()));
+        cluster.startServices(this);
+    }
+
+    /** Any thread may ask. Stores may collect up to this. */
+    long durableGcThreshold() {
+        return durableGcThreshold;
+    }
+
+    <R> CompletableFuture<R> answer(Call<R> call) {
+        return rows.onceSettled(handlers.answer(call));
+    }
+
+    Call<?> unwrap(Internal.AskLeader request) {
+        return handlers.unwrap(request);
+    }
+
+    CompletableFuture<Report> report() {
+        List<String> warnings =
+                warningSources.stream().flatMap(source -> source.get().stream()).toList();
+        return rows.onceSettled(
+                CompletableFuture.completedFuture(new Report(gcThreshold(), protections(), backupLag.get(), warnings)));
+    }
+
+    @Override
+    public long term() {
+        return control.term();
+    }
+
+    @Override
+    public boolean isLeading() {
+        return control.isLeading();
+    }
+
+    @Override
+    public CompletableFuture<Void> ended() {
+        return ended;
+    }
+
+    @Override
+    public void repeat(Duration period, Runnable task) {
+        control.repeatOn(cluster.loop(), period, task);
+    }
+
+    @Override
+    public <T> Table<T> table(String name, Class<T> rowType) {
+        return rows.table(name, rowType);
+    }
+
+    @Override
+    public Changes changes() {
+        return rows.changes();
+    }
+
+    @Override
+    public <R, C extends Call<R>> void handle(Class<C> type, Function<C, CompletableFuture<R>> handler) {
+        handlers.add(type, handler);
+    }
+
+    @Override
+    public Founding founding() {
+        return control.founding();
+    }
+
+    @Override
+    public Settings settings() {
+        return control.settings();
+    }
+
+    @Override
+    public long gcThreshold() {
+        return rows.gcThreshold();
+    }
+
+    @Override
+    public List<Protection> protections() {
+        return rows.protections();
+    }
+
+    @Override
+    public List<NodeStatus> nodes() {
+        return control.publishedNodes().all();
+    }
+
+    @Override
+    public boolean isLive(int node) {
+        return control.publishedNodes().live().get(node);
+    }
+
+    @Override
+    public Route route(Key key) {
+        return control.catalog.directory().route(key);
+    }
+
+    @Override
+    public List<Route> routes(Span span) {
+        return control.catalog.directory().routes(span);
+    }
+
+    @Override
+    public SizeMap sizes() {
+        return control.catalog.directory().sizes();
+    }
+
+    @Override
+    public CompletableFuture<Void> splitAndScatter(List<Key> keys) {
+        return cluster.ask(() -> control.rangeCommands.splitAndScatter(keys, false));
+    }
+
+    @Override
+    public void addWarnings(Supplier<List<String>> source) {
+        warningSources.add(source);
+    }
+
+    @Override
+    public void reportBackupLag(Supplier<@Nullable Double> source) {
+        backupLag = source;
+    }
+
+    private void advanceHistory(long now) {
+        History.advance(rows, settings().get(Setting.HISTORY_RETENTION), now, this::isShortOfSpace);
+        long threshold = rows.gcThreshold();
+        rows.settled().thenRun(() -> durableGcThreshold = Math.max(durableGcThreshold, threshold));
+    }
+
+    private boolean isShortOfSpace() {
+        return nodes().stream().anyMatch(node -> node.live() && node.disk().nearlyFull());
+    }
+}

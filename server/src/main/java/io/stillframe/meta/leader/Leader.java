@@ -1,0 +1,210 @@
+package io.stillframe.meta.leader;
+
+import com.fasterxml.jackson.databind.node.POJONode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.Founding;
+import io.stillframe.meta.NodeStatus;
+import io.stillframe.meta.Settings;
+import io.stillframe.meta.Table;
+import io.stillframe.meta.calls.Handlers;
+import io.stillframe.meta.calls.Internal;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Locate;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.range.MetaLease;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * The metadata service for one term, on the control loop. It loads the rows, decides in memory, and answers once its
+ * commits are durable. Calls that it does not know go to the {@link JobLeader}, which may use the methods that are
+ * marked for any thread.
+ */
+public final class Leader {
+    private static final String CURRENT = "current";
+    private static final Duration PUBLISH_PERIOD = Duration.ofMillis(250);
+
+    /** The nodes as they were a moment ago. Nobody changes it. */
+    record Nodes(List<NodeStatus> all, BitSet live) {}
+
+    private final MetaLease lease;
+    private final Founding founding;
+    private final Loop loop;
+    private final CompletableFuture<Void> ended;
+    private final Handlers handlers = new Handlers();
+    private final List<Supplier<List<String>>> warningSources = new ArrayList<>();
+    private final Loop jobsLoop;
+    private final JobLeader jobs;
+    private volatile Settings settings;
+    private volatile Nodes publishedNodes;
+    private final Table<Settings> settingsTable;
+    final Rows rows;
+    final JobReports jobReports;
+    final Members members;
+    final Upgrade upgrade;
+    final Catalog catalog;
+    final NodeCommands nodeCommands;
+    final RangeCommands rangeCommands;
+
+    public Leader(Cluster cluster, JobHost jobCluster, MetaLease lease, Founding founding) {
+        this.lease = lease;
+        this.founding = founding;
+        loop = cluster.loop();
+        ended = Futures.on(loop, lease.ended());
+        rows = new Rows(lease, loop);
+        settingsTable = rows.table("meta.settings", Settings.class);
+        settings = settingsTable.rows().getOrDefault(CURRENT, Settings.DEFAULTS);
+        members = new Members(rows, loop);
+        upgrade = new Upgrade(rows, members);
+        catalog = new Catalog(rows, loop);
+        if (rows.isNew()) {
+            Rows.Batch first = rows.firstChanges();
+            members.found(founding, first);
+            catalog.found(founding, first);
+            first.commit();
+        }
+        Operations operations = new Operations(cluster, catalog, members, () -> !ended.isDone());
+        Placer placer = new Placer(loop, catalog, members, operations, this::settings, this::isLeading);
+        nodeCommands = new NodeCommands(catalog.directory(), members, this::settings);
+        rangeCommands = new RangeCommands(loop, catalog.directory(), members, operations, placer);
+        repeat(Placer.IDLE_PAUSE, placer::tick);
+        publishedNodes = new Nodes(nodes(), members.live());
+        repeat(PUBLISH_PERIOD, () -> publishedNodes = new Nodes(nodes(), members.live()));
+        jobsLoop = jobCluster.loop();
+        jobs = new JobLeader(jobCluster, this, lease);
+        jobReports = new JobReports(loop, jobs.durableGcThreshold(), () -> onJobsLoop(jobs::report));
+    }
+
+    /** Calls for the jobs queue up behind this. */
+    public void startJobs(LongSupplier clock) {
+        jobsLoop.execute(() -> jobs.start(clock));
+    }
+
+    /** Fails with NOT_HERE if the term is over before the answer is durable, so that the caller asks the next leader. */
+    public <R> CompletableFuture<R> answer(Call<R> call) {
+        if (call instanceof Locate && isLeading()) {
+            // A route is only a hint, and a request may be waiting for it, so it waits for no commit.
+            return handlers.answer(call);
+        }
+        return whileLeading(() ->
+                handlers.has(call) ? rows.onceSettled(handlers.answer(call)) : onJobsLoop(() -> jobs.answer(call)));
+    }
+
+    public CompletableFuture<Internal.LeaderAnswer> answerWrapped(Internal.AskLeader request) {
+        CompletableFuture<?> answer = handlers.has(request.kind())
+                ? answer(handlers.unwrap(request))
+                : whileLeading(() -> onJobsLoop(() -> jobs.answer(jobs.unwrap(request))));
+        return answer.handle((reply, failure) -> failure == null
+                ? new Internal.LeaderAnswer(new POJONode(reply), null)
+                : new Internal.LeaderAnswer(new TextNode(Futures.messageOf(failure)), Futures.codeOf(failure)));
+    }
+
+    private <R> CompletableFuture<R> whileLeading(Supplier<CompletableFuture<R>> answering) {
+        if (!isLeading()) {
+            return Futures.failed(ErrorCode.NOT_HERE, "this node no longer leads the metadata group");
+        }
+        return answering
+                .get()
+                .exceptionallyCompose(failure -> isLeading()
+                        ? CompletableFuture.failedFuture(asRefusal(failure))
+                        : Futures.failed(ErrorCode.NOT_HERE, "the metadata leader changed"));
+    }
+
+    /** The term may have ended by the time that the other loop gets to it. */
+    private <R> CompletableFuture<R> onJobsLoop(Supplier<CompletableFuture<R>> action) {
+        return CompletableFuture.supplyAsync(() -> whileLeading(action), jobsLoop)
+                .thenCompose(Function.identity());
+    }
+
+    /** NOT_HERE from this method must mean only that the term is over. */
+    private static Throwable asRefusal(Throwable failure) {
+        return Futures.codeOf(failure) == ErrorCode.NOT_HERE
+                ? new StillframeException(ErrorCode.UNAVAILABLE, Futures.messageOf(failure))
+                : failure;
+    }
+
+    public CompletableFuture<Void> change(Settings next) {
+        settings = next;
+        return rows.changes().put(settingsTable, CURRENT, next).commit();
+    }
+
+    public List<String> warnings() {
+        return warningSources.stream().flatMap(source -> source.get().stream()).toList();
+    }
+
+    /** What the nodes themselves warn of. */
+    public List<String> reportedWarnings() {
+        return nodeCommands.reportedWarnings();
+    }
+
+    public void addWarnings(Supplier<List<String>> source) {
+        warningSources.add(source);
+    }
+
+    public CompletableFuture<Void> ended() {
+        return ended;
+    }
+
+    public void repeat(Duration period, Runnable task) {
+        repeatOn(loop, period, task);
+    }
+
+    /** As {@link io.stillframe.meta.MetaLeader#handle}, for the control loop. */
+    public <R, C extends Call<R>> void handle(Class<C> type, Function<C, CompletableFuture<R>> handler) {
+        handlers.add(type, handler);
+    }
+
+    long durableGcThreshold() {
+        return jobs.durableGcThreshold();
+    }
+
+    public List<NodeStatus> nodes() {
+        return nodeCommands.list();
+    }
+
+    boolean isLive(int node) {
+        return members.isLive(node);
+    }
+
+    // Any thread may call the rest.
+
+    public long term() {
+        return lease.term();
+    }
+
+    public boolean isLeading() {
+        return !lease.ended().isDone() && lease.isHeld();
+    }
+
+    public Founding founding() {
+        return founding;
+    }
+
+    public Settings settings() {
+        return settings;
+    }
+
+    Nodes publishedNodes() {
+        return publishedNodes;
+    }
+
+    /** Runs a task again and again until the term ends. */
+    void repeatOn(Loop owner, Duration period, Runnable task) {
+        Loop.Timer timer = owner.repeat(period, () -> {
+            if (isLeading()) {
+                task.run();
+            }
+        });
+        lease.ended().thenRunAsync(timer::cancel, owner);
+    }
+}

@@ -1,0 +1,177 @@
+package io.stillframe.meta.leader;
+
+import io.stillframe.meta.Admin;
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.ClusterView;
+import io.stillframe.meta.Founding;
+import io.stillframe.meta.Join;
+import io.stillframe.meta.NodeStatus;
+import io.stillframe.meta.Setting;
+import io.stillframe.meta.agent.Locator;
+import io.stillframe.meta.calls.Internal;
+import io.stillframe.meta.placement.Directory;
+import io.stillframe.meta.placement.Holdings;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Locate;
+import io.stillframe.protocol.Route;
+import io.stillframe.range.Ranges;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The calls that the metadata leader answers, from nodes and from operators. */
+public final class LeaderCalls {
+    private static final Duration NUDGE_TIMEOUT = Duration.ofSeconds(1);
+
+    private final Cluster cluster;
+    private final Leader leader;
+    private final Founding founding;
+    private final Ranges ranges;
+    private final Directory directory;
+
+    public LeaderCalls(Cluster cluster, Leader leader, Founding founding, Ranges ranges) {
+        this.cluster = cluster;
+        this.leader = leader;
+        this.founding = founding;
+        this.ranges = ranges;
+        this.directory = leader.catalog.directory();
+    }
+
+    /** Makes a node accept the calls that come from outside the cluster. */
+    public static void forward(Cluster cluster) {
+        cluster.forwardToLeader(Join.class, Role.NODE);
+        cluster.forwardToLeader(Admin.ListNodes.class, Role.READ);
+        cluster.forwardToLeader(Admin.ListRanges.class, Role.READ);
+        cluster.forwardToLeader(Admin.DrainNode.class, Role.ADMIN);
+        cluster.forwardToLeader(Admin.RemoveNode.class, Role.ADMIN);
+        cluster.forwardToLeader(Admin.SplitRanges.class, Role.ADMIN);
+        cluster.forwardToLeader(Admin.SpreadRanges.class, Role.ADMIN);
+        cluster.forwardToLeader(Admin.MoveLease.class, Role.ADMIN);
+        cluster.forwardToLeader(Admin.ListSettings.class, Role.ADMIN);
+        cluster.forwardToLeader(Admin.SetSetting.class, Role.ADMIN);
+        // The boundary is checked apart from the merge, which may be sent twice and must then succeed.
+        cluster.handle(
+                Admin.MergeRanges.class,
+                Role.ADMIN,
+                merge -> cluster.callLeader(new Locate(merge.key(), 1))
+                        .thenCompose(found -> startsRange(merge.key(), found)
+                                ? cluster.callLeader(merge)
+                                : Futures.failed(
+                                        ErrorCode.ERR,
+                                        "there is no boundary at " + merge.key() + "; see `stillframe range list`")));
+    }
+
+    private static boolean startsRange(Key key, Locate.Reply found) {
+        return !key.isEmpty()
+                && found.routes().stream()
+                        .anyMatch(route -> route.range().span().start().equals(key));
+    }
+
+    public void register() {
+        answer(Internal.Report.class, this::hear);
+        answer(Internal.CheckReplicas.class, call -> leader.catalog.newerThan(call.replicas()));
+        leader.handle(
+                Internal.TakeRangeId.class, _ -> leader.catalog.newRangeId().thenApply(Internal.RangeId::new));
+        answer(Locate.class, this::locate);
+        answer(Join.class, call -> {
+            leader.upgrade.admit(call);
+            return new Join.Joined(leader.members.join(call).id(), founding, view(0));
+        });
+        leader.handle(Admin.GetStatus.class, _ -> leader.jobReports.fetch().thenApply(this::status));
+        answer(Admin.ListNodes.class, _ -> new Admin.Nodes(leader.nodes()));
+        answer(Admin.ListRanges.class, call -> leader.rangeCommands.list(call.from()));
+        answer(Admin.ListSettings.class, _ -> listSettings());
+        answer(Admin.DrainNode.class, call -> leader.nodeCommands.drain(call.id(), call.undo()));
+        answer(Admin.RemoveNode.class, call -> {
+            leader.nodeCommands.remove(call.id());
+            return new Call.Ok();
+        });
+        leader.handle(Admin.SetSetting.class, this::set);
+        leader.handle(Admin.SplitRanges.class, call -> leader.rangeCommands.split(call.keys()));
+        leader.handle(
+                Admin.SpreadRanges.class,
+                call -> leader.rangeCommands.splitAndScatter(call.keys(), true).thenApply(_ -> new Call.Ok()));
+        leader.handle(Admin.MergeRanges.class, call -> leader.rangeCommands.merge(call.key()));
+        leader.handle(Admin.MoveLease.class, call -> leader.rangeCommands.moveLease(call.key(), call.to()));
+    }
+
+    /** Has every live node report now. Completes when they have, or have had their chance. */
+    public CompletableFuture<Void> nudgeAll() {
+        Internal.Nudge nudge = new Internal.Nudge(leader.members.get(cluster.nodeId()), leader.term());
+        return CompletableFuture.allOf(leader.members.all().stream()
+                .filter(member -> leader.isLive(member.id()))
+                .map(member -> cluster.call(member.id(), nudge, NUDGE_TIMEOUT).exceptionally(_ -> new Call.Ok()))
+                .toArray(CompletableFuture[]::new));
+    }
+
+    private <R, C extends Call<R>> void answer(Class<C> type, Function<C, R> handler) {
+        leader.handle(type, call -> CompletableFuture.completedFuture(handler.apply(call)));
+    }
+
+    private Internal.News hear(Internal.Report report) {
+        leader.members.hear(report);
+        if (leader.upgrade.isDue()) {
+            leader.upgrade.note().thenRun(this::nudgeAll);
+        }
+        ranges.observe(report.clock());
+        leader.catalog.hear(report.changed());
+        Holdings expected = directory.holdings(report.node());
+        return new Internal.News(
+                leader.term(),
+                ranges.now(),
+                leader.durableGcThreshold(),
+                view(report.membersVersion()),
+                expected.digest() == report.replicaDigest() ? null : List.copyOf(expected.rangeIds()));
+    }
+
+    private ClusterView view(long membersVersion) {
+        return new ClusterView(
+                leader.settings(),
+                leader.members.changedAfter(membersVersion),
+                directory.metaGroup().voters(),
+                leader.upgrade.reached());
+    }
+
+    private Locate.Reply locate(Locate call) {
+        List<Route> routes = Locator.chain(call.key(), call.limit(), directory::route);
+        return new Locate.Reply(routes, Map.of());
+    }
+
+    private Admin.Status status(JobLeader.Report jobs) {
+        List<NodeStatus> nodes = leader.nodes();
+        NodeCommands.Shortfall shortfall = leader.nodeCommands.shortfall();
+        return new Admin.Status(
+                founding.clusterId(),
+                cluster.nodeId(),
+                directory.metaGroup().voters().stream().sorted().toList(),
+                directory.size(),
+                shortfall.underReplicated(),
+                shortfall.unavailable(),
+                jobs.gcThreshold(),
+                nodes,
+                jobs.protections(),
+                jobs.backupLagSeconds(),
+                Stream.of(NodeCommands.warnings(nodes), leader.warnings(), jobs.warnings())
+                        .flatMap(List::stream)
+                        .toList());
+    }
+
+    private Admin.SettingList listSettings() {
+        return new Admin.SettingList(Setting.all().stream()
+                .map(setting -> setting.describe(leader.settings().text(setting)))
+                .toList());
+    }
+
+    private CompletableFuture<Admin.SettingInfo> set(Admin.SetSetting call) {
+        return leader.change(leader.settings().with(call.name(), call.value()))
+                .thenCompose(_ -> nudgeAll())
+                .thenApply(_ -> Setting.named(call.name()).describe(call.value()));
+    }
+}

@@ -1,0 +1,204 @@
+package io.stillframe.meta.leader;
+
+import io.stillframe.meta.Changes;
+import io.stillframe.meta.Founding;
+import io.stillframe.meta.Join;
+import io.stillframe.meta.Member;
+import io.stillframe.meta.NodeStatus;
+import io.stillframe.meta.Table;
+import io.stillframe.meta.calls.Internal;
+import io.stillframe.meta.calls.ReportPeriod;
+import io.stillframe.meta.placement.Topology;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The leader's record of which nodes belong to the cluster, and which of them it hears from. */
+final class Members {
+    /** How late a report may be before its node counts as down. */
+    private static final long GRACE_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** A node that has just come back is still catching up, and may be about to go again. */
+    private static final long SETTLE_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private static final long LEASE_DOUBLING_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private final Rows rows;
+    private final Loop loop;
+    private final Table<Member> table;
+    private final TreeMap<Integer, Member> byId = new TreeMap<>();
+    private final TreeMap<Long, Member> byVersion = new TreeMap<>();
+    private final Map<Integer, Heard> heard = new HashMap<>();
+    private final long termStartNanos;
+
+    private record Heard(long lastNanos, long readySinceNanos, Internal.NodeFigures figures) {}
+
+    Members(Rows rows, Loop loop) {
+        this.rows = rows;
+        this.loop = loop;
+        termStartNanos = loop.nanoTime();
+        table = rows.table("meta.nodes", Member.class);
+        table.rows().values().forEach(this::index);
+    }
+
+    void found(Founding founding, Changes changes) {
+        founding.founders().forEach(founder -> save(founder, changes));
+    }
+
+    Member get(int id) {
+        Member member = byId.get(id);
+        if (member == null) {
+            throw new StillframeException(ErrorCode.ERR, "there is no node " + id + "; see `stillframe node list`");
+        }
+        return member;
+    }
+
+    Collection<Member> all() {
+        return byId.values();
+    }
+
+    List<Member> changedAfter(long version) {
+        return List.copyOf(byVersion.tailMap(version, false).values());
+    }
+
+    Member join(Join request) {
+        for (Member member : all()) {
+            if (member.token().equals(request.token())) {
+                return member;
+            }
+        }
+        int id = byId.lastKey() + 1;
+        settleAt(new Member(id, request.token(), request.address(), request.zone(), NodeStatus.State.ACTIVE, 0));
+        heard.put(id, new Heard(loop.nanoTime(), loop.nanoTime(), Internal.NodeFigures.NONE));
+        return get(id);
+    }
+
+    /** Notes a sign of life, and with it any new address or zone. */
+    void hear(Internal.Report report) {
+        Member known = get(report.node());
+        if (known.state() == NodeStatus.State.REMOVED) {
+            return;
+        }
+        boolean moved = !known.address().equals(report.address());
+        if (moved && isLive(known.id())) {
+            throw stillRunning(known);
+        }
+        // A node that was taken to be replaced is back if the right disk was only missing for a while.
+        boolean back = known.state() == NodeStatus.State.REPLACED;
+        if (moved || back || !known.zone().equals(report.zone())) {
+            NodeStatus.State state = back ? NodeStatus.State.ACTIVE : known.state();
+            settleAt(new Member(known.id(), known.token(), report.address(), report.zone(), state, 0));
+        }
+        Heard last = heard.get(known.id());
+        boolean wasReady = figures(known.id()).takesLeases();
+        long readySinceNanos = last != null && wasReady ? last.readySinceNanos() : loop.nanoTime();
+        heard.put(known.id(), new Heard(loop.nanoTime(), readySinceNanos, report.figures()));
+    }
+
+    void setState(int id, NodeStatus.State state) {
+        Changes changes = rows.changes();
+        save(withState(get(id), state), changes);
+        changes.commit();
+    }
+
+    boolean isLive(int id) {
+        Member member = byId.get(id);
+        return member != null
+                && member.state().mayReturn()
+                && silentNanos(id) < ReportPeriod.nanos(byId.size()) + GRACE_NANOS;
+    }
+
+    /** The ids of the live nodes, for a caller that asks about every range. */
+    BitSet live() {
+        BitSet live = new BitSet();
+        byId.keySet().forEach(id -> live.set(id, isLive(id)));
+        return live;
+    }
+
+    Internal.NodeFigures figures(int id) {
+        Heard last = heard.get(id);
+        return last != null && isLive(id) ? last.figures() : Internal.NodeFigures.NONE;
+    }
+
+    Topology topology(Duration deadAfter) {
+        return new Topology(all().stream().map(m -> placed(m, deadAfter)).toList());
+    }
+
+    private Topology.Node placed(Member member, Duration deadAfter) {
+        int id = member.id();
+        Heard last = heard.get(id);
+        Internal.NodeFigures figures = figures(id);
+        boolean leaving = member.state() != NodeStatus.State.ACTIVE
+                || silentNanos(id) > deadAfter.toNanos()
+                || figures.disk().full();
+        boolean willing = !leaving && figures.takesLeases();
+        return new Topology.Node(
+                id,
+                member.zone(),
+                isLive(id),
+                leaving,
+                willing && !figures.disk().nearlyFull(),
+                willing && last != null ? leasesMax(loop.nanoTime() - last.readySinceNanos()) : 0);
+    }
+
+    /** A process that has just started runs cold code, so it is given one lease at first, and then twice as many. */
+    private static long leasesMax(long readyNanos) {
+        long doublings = Math.floorDiv(readyNanos - SETTLE_NANOS, LEASE_DOUBLING_NANOS);
+        return doublings < 0 ? 0 : 1L << Math.min(doublings, Integer.SIZE);
+    }
+
+    /** Saves a member at its address. One address has one node, so whichever had it before is gone. */
+    private void settleAt(Member member) {
+        List<Member> previous = all().stream()
+                .filter(other -> other.id() != member.id() && other.state().mayReturn())
+                .filter(other -> other.address().equals(member.address()))
+                .toList();
+        for (Member other : previous) {
+            if (isLive(other.id())) {
+                throw stillRunning(other);
+            }
+        }
+        Changes changes = rows.changes();
+        previous.forEach(other -> save(withState(other, NodeStatus.State.REPLACED), changes));
+        save(member, changes);
+        changes.commit();
+    }
+
+    private static StillframeException stillRunning(Member member) {
+        return new StillframeException(
+                ErrorCode.OVERLOADED,
+                "node %d was running at %s a moment ago; two nodes cannot share an address or a data directory"
+                        .formatted(member.id(), member.address()));
+    }
+
+    private long silentNanos(int id) {
+        Heard last = heard.get(id);
+        return loop.nanoTime() - (last == null ? termStartNanos : last.lastNanos());
+    }
+
+    private static Member withState(Member member, NodeStatus.State state) {
+        return new Member(member.id(), member.token(), member.address(), member.zone(), state, 0);
+    }
+
+    private void save(Member member, Changes changes) {
+        long version = byVersion.isEmpty() ? 1 : byVersion.lastKey() + 1;
+        Member row = new Member(member.id(), member.token(), member.address(), member.zone(), member.state(), version);
+        index(row);
+        changes.put(table, Integer.toString(row.id()), row);
+    }
+
+    private void index(Member member) {
+        Member old = byId.put(member.id(), member);
+        if (old != null) {
+            byVersion.remove(old.version());
+        }
+        byVersion.put(member.version(), member);
+    }
+}

@@ -1,0 +1,47 @@
+package io.stillframe.meta.leader;
+
+import io.stillframe.meta.Join;
+import io.stillframe.meta.Release;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Notes, once and for all, that every node runs this release. Until then nodes keep to the messages and log entries
+ * that the release before it knows, so that a cluster can be upgraded one node at a time.
+ */
+final class Upgrade {
+    private static final String NUMBER = "release";
+
+    private final Rows rows;
+    private final Members members;
+
+    Upgrade(Rows rows, Members members) {
+        this.rows = rows;
+        this.members = members;
+    }
+
+    /** The release that every node is known to have. */
+    int reached() {
+        return (int) rows.number(NUMBER);
+    }
+
+    /** Whether every node that may return has now reported this release, which is not yet noted. */
+    boolean isDue() {
+        return reached() < Release.CURRENT
+                && members.all().stream()
+                        .filter(member -> member.state().mayReturn())
+                        .allMatch(member -> members.figures(member.id()).release() >= Release.CURRENT);
+    }
+
+    CompletableFuture<Void> note() {
+        return rows.changes().set(NUMBER, Release.CURRENT).commit();
+    }
+
+    void admit(Join request) {
+        if (request.release() < reached()) {
+            throw new StillframeException(
+                    ErrorCode.ERR, "the cluster runs a later version of Stillframe; upgrade this node before it joins");
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package io.stillframe.meta.time;
+
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.calls.Internal;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.range.Ranges;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds "now": the highest time reported by leaseholders whose own spans cover the keyspace. Each of them answered
+ * after the caller asked, and held its lease then, so no write acknowledged before is above the result. It needs
+ * neither the directory nor the metadata group, and does not wait for nodes that hold no lease.
+ */
+public final class ClusterTime {
+    private static final long TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+    private final Cluster cluster;
+    private final Supplier<List<Integer>> nodes;
+    private boolean gathering;
+    private @Nullable Gathering next;
+
+    public ClusterTime(Cluster cluster, Supplier<List<Integer>> nodes) {
+        this.cluster = cluster;
+        this.nodes = nodes;
+    }
+
+    /** Callers share a gathering, but never one that began before they asked. */
+    public CompletableFuture<Long> now(boolean forBackup) {
+        Gathering joined = next != null ? next : new Gathering();
+        joined.forBackup |= forBackup;
+        next = joined;
+        startNext();
+        return joined.result.copy();
+    }
+
+    private void startNext() {
+        Gathering starting = next;
+        if (!gathering && starting != null) {
+            next = null;
+            gathering = true;
+            starting.result.whenComplete((_, _) -> {
+                gathering = false;
+                startNext();
+            });
+            starting.askAll();
+        }
+    }
+
+    /** One round of questions. */
+    private final class Gathering {
+        final CompletableFuture<Long> result = new CompletableFuture<>();
+        boolean forBackup;
+        private final long startNanos = cluster.loop().nanoTime();
+        private final Set<Integer> asked = new HashSet<>();
+        private final Coverage coverage = new Coverage();
+        private long highest;
+
+        /** Asks again until the spans are complete, since a lease that is changing hands is in nobody's answer. */
+        void askAll() {
+            List<Integer> all = nodes.get();
+            boolean first = asked.isEmpty() && highest == 0;
+            all.stream().filter(asked::add).forEach(node -> ask(node, forBackup && first));
+            Loop.Timer timer = cluster.loop().schedule(Duration.ofMillis(20L + all.size()), this::askAgain);
+            result.whenComplete((_, _) -> timer.cancel());
+        }
+
+        private void askAgain() {
+            if (cluster.loop().nanoTime() - startNanos > TIMEOUT_NANOS) {
+                result.completeExceptionally(new StillframeException(
+                        ErrorCode.UNAVAILABLE,
+                        "the range at '" + coverage.firstGap()
+                                + "' has no leaseholder that answers; see `stillframe status`"));
+            } else if (!result.isDone()) {
+                askAll();
+            }
+        }
+
+        private void ask(int node, boolean expectBackup) {
+            cluster.call(node, new Internal.ReadLeaseTime(expectBackup), CALL_TIMEOUT)
+                    .whenComplete((time, failure) -> {
+                        asked.remove(node);
+                        if (failure == null && !time.spans().isEmpty()) {
+                            add(time);
+                        }
+                    });
+        }
+
+        private void add(Ranges.LeaseTime time) {
+            highest = Math.max(highest, time.timestamp());
+            coverage.add(time.spans());
+            if (coverage.isComplete()) {
+                result.complete(highest);
+            }
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package io.stillframe.meta.time;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+
+/** Tells when spans, which come in any order and may overlap, leave no key out. */
+final class Coverage {
+    private final Queue<Span> ahead = new PriorityQueue<>(Comparator.comparing(Span::start));
+    private Key coveredTo = Key.EMPTY;
+    private boolean complete;
+
+    void add(List<Span> spans) {
+        ahead.addAll(spans);
+        while (!ahead.isEmpty() && !coveredTo.isBefore(ahead.element().start())) {
+            Span span = ahead.remove();
+            if (span.end().isEmpty()) {
+                complete = true;
+            } else if (coveredTo.isBefore(span.end())) {
+                coveredTo = span.end();
+            }
+        }
+    }
+
+    boolean isComplete() {
+        return complete;
+    }
+
+    Key firstGap() {
+        return coveredTo;
+    }
+}

@@ -1,0 +1,230 @@
+package io.stillframe.meta.time;
+
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.Roster;
+import io.stillframe.meta.time.TimeCalls.Surveyed;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.range.TimelinePort;
+import io.stillframe.range.clock.Charter;
+import io.stillframe.range.clock.Standing;
+import io.stillframe.range.clock.Timelines;
+import io.stillframe.range.clock.WallLead;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's part in keeping the cluster supplied with a timeline: it starts a {@link TimelineChange}, and answers one. */
+public final class Timekeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(Timekeeper.class);
+
+    /** Each node that sees a need waits a random part of this for every node, so that one goes first, and soon. */
+    private static final long TURN_NANOS = Duration.ofMillis(100).toNanos();
+
+    /** After any step of a change, the others leave it this long for every node, and two turns, to take the next. */
+    private static final long STEP_NANOS_PER_NODE = Duration.ofMillis(4).toNanos();
+
+    private static final Duration FIRST_TIMELINE_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration MEASURE_TIMEOUT = Duration.ofMillis(800);
+    private static final Duration POLL_PAUSE = Duration.ofMillis(10);
+
+    private final Cluster cluster;
+    private final RandomGenerator random;
+    private final SavedTimelines disk;
+    private final Roster roster;
+    private final TimelinePort timelines;
+
+    private List<Charter> saved;
+    private CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
+    private boolean changing;
+    private boolean hadNeed;
+    private long nextTurnNanos;
+    private @Nullable String obstacle;
+
+    /** The timelines that were last found to have all stopped, and when that was first seen. */
+    private List<Charter> stopped = List.of();
+
+    private long stoppedSinceNanos;
+
+    /** Make it before the node takes any frame or request. */
+    public Timekeeper(
+            Cluster cluster, Roster roster, TimelinePort timelines, SavedTimelines disk, RandomGenerator random) {
+        this.cluster = cluster;
+        this.random = random;
+        this.disk = disk;
+        this.roster = roster;
+        this.timelines = timelines;
+        saved = disk.savedTimelines();
+        timelines.bind(saved);
+        nextTurnNanos = cluster.loop().nanoTime();
+        answer(TimeCalls.SurveyTime.class, call -> survey(call.silent()));
+        answer(TimeCalls.JoinDraft.class, call -> ok(timelines.joinDraft(call.draft(), call.startTime())));
+        answer(TimeCalls.MeasureDraft.class, call -> measureDraft(call.draft()));
+        answer(
+                TimeCalls.JoinTimeline.class,
+                call -> ok(timelines.becomeMember(call.charter(), call.draftId(), call.leadNanos())));
+        answer(TimeCalls.MeasureTimeline.class, call -> ok(measure(call.charter())));
+        answer(TimeCalls.BindTimeline.class, call -> bind(call.charter()));
+        answer(TimeCalls.EstablishTimeline.class, call -> ok(timelines.establish(call.charter(), call.floor())));
+    }
+
+    public void tick() {
+        timelines.setClusterSize(roster.size());
+        Standing standing = timelines.standing();
+        if (saving.isDone() && !standing.binding().isEmpty()) {
+            save(standing.binding());
+        }
+        boolean need = seesNeed(standing);
+        if (need && !hadNeed && isMyTurn()) {
+            waitForTurn(0);
+        }
+        hadNeed = need;
+        if (need && !changing && isMyTurn()) {
+            change(standing);
+        }
+    }
+
+    /** Completes once this node's writes obey a timeline, or after a short while, since all founders must be up for that. */
+    public CompletableFuture<Void> firstTimeline() {
+        return eventually(
+                        FIRST_TIMELINE_TIMEOUT,
+                        () -> CompletableFuture.completedFuture(timelines.standing()),
+                        Standing::isSettled)
+                .thenAccept(_ -> {})
+                .exceptionally(_ -> null);
+    }
+
+    /** What an operator should know of time, as this node sees it. */
+    public List<String> warnings() {
+        List<String> warnings = new ArrayList<>();
+        if (!timelines.clock().mayStampWrites()) {
+            warnings.add("node %d has lost track of cluster time, and takes no writes%s"
+                    .formatted(cluster.nodeId(), obstacle == null ? "" : ": " + obstacle));
+        }
+        long leadNanos = timelines.standing().wallLeadNanos();
+        long seconds = Math.round(Math.abs(leadNanos) / 1e9);
+        String lead = "%d:%02d:%02d".formatted(seconds / 3600, seconds / 60 % 60, seconds % 60);
+        if (leadNanos > WallLead.TOLERANCE.toNanos()) {
+            warnings.add(
+                    "most wall clocks are %s ahead of cluster time, which will jump to them if that lasts %d minutes"
+                            .formatted(lead, WallLead.PROBATION.toMinutes()));
+        } else if (-leadNanos > WallLead.TOLERANCE.toNanos()) {
+            warnings.add(
+                    ("most wall clocks are %s behind cluster time, which cannot go back; if they are right, add that"
+                                    + " much to a time of day in --as-of or a schedule")
+                            .formatted(lead));
+        }
+        return warnings;
+    }
+
+    private boolean seesNeed(Standing standing) {
+        if (!standing.isSettled()) {
+            return roster.isUpgraded() || !standing.binding().isEmpty();
+        }
+        int wanted = standing.isMember() ? standing.binding().getFirst().majority() : Charter.MEMBERS_MAX;
+        return standing.answeringMembers() < wanted || standing.contradicted() || standing.dueJumpNanos() > 0;
+    }
+
+    private void change(Standing standing) {
+        changing = true;
+        new TimelineChange(cluster, roster, random, this::hasOutlivedHoldover, standing.dueJumpNanos())
+                .run()
+                .whenComplete((_, failure) -> {
+                    changing = false;
+                    yieldTurn();
+                    String reason = failure == null ? null : Futures.messageOf(failure);
+                    if (reason != null && !reason.equals(obstacle)) {
+                        LOG.info("Other nodes cannot be given the keeping of cluster time yet: {}", reason);
+                    }
+                    obstacle = reason;
+                });
+    }
+
+    private boolean hasOutlivedHoldover(TimeSurvey survey) {
+        List<Charter> binding = survey.binding();
+        if (binding.isEmpty() || !binding.stream().allMatch(survey::hasStopped)) {
+            return false;
+        }
+        long nowNanos = cluster.loop().nanoTime();
+        if (!binding.equals(stopped)) {
+            stopped = binding;
+            stoppedSinceNanos = nowNanos;
+        }
+        return nowNanos - stoppedSinceNanos > Timelines.HOLDOVER.toNanos();
+    }
+
+    private boolean isMyTurn() {
+        return cluster.loop().nanoTime() - nextTurnNanos >= 0;
+    }
+
+    private void yieldTurn() {
+        waitForTurn(2 * TURN_NANOS + roster.size() * STEP_NANOS_PER_NODE);
+    }
+
+    private void waitForTurn(long leastNanos) {
+        nextTurnNanos = cluster.loop().nanoTime() + leastNanos + random.nextLong(roster.size() * TURN_NANOS);
+    }
+
+    private <R, C extends Call<R>> void answer(Class<C> type, Function<C, CompletableFuture<R>> handler) {
+        cluster.handle(type, Role.NODE, call -> {
+            yieldTurn();
+            return handler.apply(call);
+        });
+    }
+
+    private CompletableFuture<Call.Ok> ok(CompletableFuture<?> done) {
+        return done.thenApply(_ -> new Call.Ok());
+    }
+
+    private CompletableFuture<Surveyed> survey(List<Integer> silent) {
+        return timelines.survey(silent).thenApply(survey -> new Surveyed(survey, roster.highestId()));
+    }
+
+    private CompletableFuture<Boolean> measure(Charter charter) {
+        return eventually(MEASURE_TIMEOUT, () -> timelines.measure(charter), measured -> measured);
+    }
+
+    private CompletableFuture<TimeCalls.WallLead> measureDraft(Charter draft) {
+        return eventually(MEASURE_TIMEOUT, () -> timelines.measureDraft(draft), OptionalLong::isPresent)
+                .thenApply(lead -> new TimeCalls.WallLead(lead.orElseThrow()));
+    }
+
+    private <T> CompletableFuture<T> eventually(
+            Duration timeout, Supplier<CompletableFuture<T>> look, Predicate<T> ready) {
+        return Futures.retry(
+                cluster.loop(),
+                timeout,
+                POLL_PAUSE.plusNanos(roster.size() * STEP_NANOS_PER_NODE / 16),
+                Futures::isTransient,
+                () -> look.get()
+                        .thenCompose(found -> ready.test(found)
+                                ? CompletableFuture.completedFuture(found)
+                                : Futures.failed(ErrorCode.UNAVAILABLE, "the timeline's members do not answer")));
+    }
+
+    private CompletableFuture<Surveyed> bind(Charter charter) {
+        return Futures.on(cluster.loop(), timelines.bind(List.of(charter)))
+                .thenCompose(_ -> save(timelines.standing().binding()))
+                .thenCompose(_ -> survey(List.of()));
+    }
+
+    /** Completes once these are on disk. Files are written in the order in which they were asked for. */
+    private CompletableFuture<Void> save(List<Charter> binding) {
+        if (!binding.equals(saved) || saving.isCompletedExceptionally()) {
+            saved = binding;
+            saving = disk.saveTimelines(binding);
+        }
+        return saving;
+    }
+}

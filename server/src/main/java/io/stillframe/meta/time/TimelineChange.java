@@ -1,0 +1,195 @@
+package io.stillframe.meta.time;
+
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.Roster;
+import io.stillframe.meta.time.TimeCalls.BindTimeline;
+import io.stillframe.meta.time.TimeCalls.EstablishTimeline;
+import io.stillframe.meta.time.TimeCalls.JoinDraft;
+import io.stillframe.meta.time.TimeCalls.JoinTimeline;
+import io.stillframe.meta.time.TimeCalls.MeasureDraft;
+import io.stillframe.meta.time.TimeCalls.MeasureTimeline;
+import io.stillframe.meta.time.TimeCalls.SurveyTime;
+import io.stillframe.meta.time.TimeCalls.Surveyed;
+import io.stillframe.meta.time.TimeCalls.WallLead;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.range.TimelinePort;
+import io.stillframe.range.clock.Charter;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt to replace the cluster's timeline. Any node may make one at any time, and may stop at any step. It needs no
+ * metadata group, and where the old timeline still works no write waits for it.
+ *
+ * <p>The new timeline is established once no node can take a write without knowing of it. That is so if all nodes are
+ * bound, or a majority of every range's voters: each names the timeline in every frame, also after a restart, and a lease
+ * needs frames from one of them. Otherwise the silent nodes could be serving some range on their own, and the only proof
+ * left is that their bounds have grown too wide to write by. See journal/cluster-clock.md.
+ */
+final class TimelineChange {
+    private static final Logger LOG = LoggerFactory.getLogger(TimelineChange.class);
+
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration CALL_TIMEOUT_PER_NODE = Duration.ofMillis(2);
+
+    /** Longer than the calls before a draft can take. */
+    private static final Duration STALENESS_MAX = Duration.ofSeconds(15);
+
+    /** Ids that are drawn at the same time differ in these bits. */
+    private static final int RANDOM_ID_BITS = 32;
+
+    private final Cluster cluster;
+    private final Roster roster;
+    private final RandomGenerator random;
+    private final Predicate<TimeSurvey> outlivedHoldover;
+    private final long dueJumpNanos;
+    private final List<Integer> nodes;
+    private final int highestNodeId;
+
+    /**
+     * Prepares an attempt.
+     *
+     * @param outlivedHoldover whether every timeline in a survey has long stopped
+     * @param dueJumpNanos how far this node has for long seen the wall clocks ahead, or 0
+     */
+    TimelineChange(
+            Cluster cluster,
+            Roster roster,
+            RandomGenerator random,
+            Predicate<TimeSurvey> outlivedHoldover,
+            long dueJumpNanos) {
+        this.cluster = cluster;
+        this.roster = roster;
+        this.random = random;
+        this.outlivedHoldover = outlivedHoldover;
+        this.dueJumpNanos = dueJumpNanos;
+        this.nodes = roster.nodes();
+        this.highestNodeId = roster.highestId();
+    }
+
+    /** Completes when a change is made, or is found to be needless. */
+    CompletableFuture<Void> run() {
+        return survey(nodes, new SurveyTime(List.of())).thenCompose(first -> {
+            if (!first.needsNewTimeline() && jumpNanos(first) == 0) {
+                return CompletableFuture.completedFuture(null);
+            }
+            // A timeline that binds and is never established would only be a burden, so the proof is tried out first.
+            return prove(first, first).thenCompose(this::replace);
+        });
+    }
+
+    private CompletableFuture<Void> replace(TimeSurvey before) {
+        List<Charter> old = before.binding();
+        long count = old.isEmpty() ? 0 : old.getLast().id() >> RANDOM_ID_BITS;
+        long id = ((count + 1) << RANDOM_ID_BITS) + random.nextLong(1, 1L << RANDOM_ID_BITS);
+        Charter charter = new Charter(id, before.chooseMembers());
+        return setMembersClocks(charter, before)
+                .thenCompose(_ -> askAll(before.answering(), new MeasureTimeline(charter)))
+                .thenCompose(measured -> {
+                    require(measured.size() > before.answering().size() / 2, "too few nodes could measure it");
+                    return survey(before.answering(), new BindTimeline(charter));
+                })
+                .thenCompose(bound -> outlastPromises(bound).thenCompose(_ -> prove(bound, before)))
+                .thenCompose(after -> {
+                    LOG.info("Cluster time is now kept by nodes {}", charter.members());
+                    return askAll(after.answering(), new EstablishTimeline(charter, after.highestTimestamp()));
+                })
+                .thenAccept(_ -> {});
+    }
+
+    /**
+     * A time that is sent to the members is stale on arrival, by a different amount at each. So it only starts a draft,
+     * which never binds. The members measure that, and start their real clocks from it, together and up to date.
+     */
+    private CompletableFuture<?> setMembersClocks(Charter charter, TimeSurvey before) {
+        Charter draft = new Charter(charter.id() - 1, charter.members());
+        long highest = before.highestTimestamp();
+        long jumpNanos = jumpNanos(before);
+        long startTime = before.isColdStart() ? Math.max(highest, before.wallTime()) : highest + jumpNanos;
+        long leadNanosMax = before.isColdStart() || jumpNanos > 0 ? STALENESS_MAX.toNanos() : 0;
+        return askAll(draft.members(), new JoinDraft(draft, startTime))
+                .thenCompose(_ -> askAll(draft.members(), new MeasureDraft(draft)))
+                .thenCompose(leads -> {
+                    long lead = leads.values().stream()
+                            .mapToLong(WallLead::nanos)
+                            .sorted()
+                            .skip(leads.size() / 2)
+                            .findFirst()
+                            .orElse(0);
+                    return askAll(
+                            charter.members(),
+                            new JoinTimeline(charter, draft.id(), Math.clamp(lead, 0, leadNanosMax)));
+                });
+    }
+
+    /** Both this node, for ten minutes, and a majority of all nodes, just now, must have seen the clocks ahead. */
+    private long jumpNanos(TimeSurvey survey) {
+        boolean majority = survey.answering().size() > nodes.size() / 2;
+        return majority ? Math.clamp(survey.wallTime() - survey.highestTimestamp(), 0, dueJumpNanos) : 0;
+    }
+
+    /** A single silent node is not shown to have lost its leases, so it is given the time to need new ones. */
+    private CompletableFuture<Void> outlastPromises(TimeSurvey bound) {
+        return Futures.delay(cluster.loop(), bound.silent().size() == 1 ? TimelinePort.LEASE_LENGTH : Duration.ZERO);
+    }
+
+    /** Shows that the nodes which did not answer cannot take writes by themselves. Gives the newest answers. */
+    private CompletableFuture<TimeSurvey> prove(TimeSurvey answered, TimeSurvey before) {
+        List<Integer> silent = answered.silent();
+        if (silent.isEmpty()) {
+            return CompletableFuture.completedFuture(answered);
+        }
+        return survey(answered.answering(), new SurveyTime(silent)).thenApply(again -> {
+            require(again.silent().equals(silent), "a node stopped answering");
+            require(
+                    again.coversKeyspace() || hasExpired(before, again),
+                    "nodes " + silent + " do not answer, and may be serving some range by themselves");
+            return again;
+        });
+    }
+
+    /** Only this attempt's own timeline may have been added. Of two such attempts, one sees the other at an old member. */
+    private boolean hasExpired(TimeSurvey before, TimeSurvey again) {
+        List<Charter> old = before.binding();
+        return outlivedHoldover.test(before)
+                && old.stream().allMatch(again::hasStopped)
+                && again.binding().size() <= old.size() + 1;
+    }
+
+    private CompletableFuture<TimeSurvey> survey(List<Integer> asked, Call<Surveyed> call) {
+        return askAll(asked, call).thenApply(answers -> {
+            require(answers.containsKey(cluster.nodeId()), "this node is too busy");
+            TimeSurvey survey = new TimeSurvey(nodes, answers);
+            require(survey.highestNodeId() <= highestNodeId, "this node does not know all nodes yet");
+            return survey;
+        });
+    }
+
+    /** The answers that came in time. */
+    private <R> CompletableFuture<NavigableMap<Integer, R>> askAll(List<Integer> asked, Call<R> call) {
+        Duration timeout = CALL_TIMEOUT.plus(CALL_TIMEOUT_PER_NODE.multipliedBy(roster.size()));
+        NavigableMap<Integer, R> answers = new TreeMap<>();
+        return CompletableFuture.allOf(asked.stream()
+                        .map(node -> cluster.call(node, call, timeout)
+                                .thenAccept(answer -> answers.put(node, answer))
+                                .exceptionally(_ -> null))
+                        .toArray(CompletableFuture[]::new))
+                .thenApply(_ -> answers);
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new StillframeException(ErrorCode.UNAVAILABLE, otherwise);
+        }
+    }
+}
