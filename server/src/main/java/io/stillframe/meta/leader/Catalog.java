@@ -31,7 +31,7 @@ final class Catalog {
         this.loop = loop;
         table = rows.table("meta.ranges", RangeDescriptor.class);
         table.rows().values().forEach(range -> directory.offer(leaderless(range), loop.nanoTime()));
-        table.rows().clear();
+        StoredTable.of(table).rows.clear();
         lastId = Math.max(Founding.FIRST_RANGE_ID, rows.number(IDS_RESERVED));
     }
 
