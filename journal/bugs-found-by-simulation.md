@@ -174,16 +174,31 @@ which is 230 s of one node's rate. Shared unevenly by three nodes it took 128 s.
 The checker's two minutes took no account of the rate that the seed itself had set. For a continuous schedule it now adds
 the time that one node needs for the unsaved bytes, which is nothing where the rate is unlimited.
 
+## A half-copied replica that is ahead of its leader
+
+Seed 50110592 at e327dd9 ended with a range that served nothing, and 0.4.0 shipped with that limit. Its voters were 1, 2 and 4.
+Node 4 had committed a split without node 1 hearing of it, had begun to copy the left half to node 2, and was then lost. Node 1
+led at the generation before the split, and could not commit without node 2. Node 2 was hollow at the generation after it, and
+refused an older copy. No right half was left to prove the split.
+
+This was the third time that a leader could not learn of a commit, and the first two cures had each matched one story. The
+right half's id proved a split, but a grandchild's did not, and nothing proved a merge or a change of members.
+
+| Option | Finding |
+|---|---|
+| Let a hollow replica take an older copy (reasoned) | Its span would grow back over keys that it had given up. After a merge it has also destroyed the right half that the older state needs, so it would turn hollow again at the next entry |
+| Log the offer's index as committed when a copy begins (reasoned) | The log would claim entries that it lacks, and replicas that are already stuck would stay so |
+| Any later generation over the leader's keys proves its next change committed | Chosen (`CommitProof`). It replaces the rule about ids, and needs no new message: the refusal sends the descriptor as `Obsolete`, which older releases ignore |
+
+A key's generation rises only when a change is applied, and a leader's log holds every committed entry. So the first change after
+its applied index is committed, if any is. A leader that is several changes behind learns one from each refusal. As before, it
+believes this only under a lease, or once it has been elected since it heard.
+
+The seed passes at e327dd9 with this fix alone. `CommitProofTest` has the story for a split, a merge and a new member, and all
+three left the range without a leader before.
+
 ## Cost
 
 After warm-up, on a busy shared machine, a cluster seed took 0.22 to 0.33 CPU-seconds for about 25 simulated seconds. A
 Raft seed took 0.017, and a log seed 0.008. With the second store, the comparison of replicas, schedules, drains and
 overload, 3,000 cluster seeds took 0.43 each, on far more crowded cores. We did not measure which of those matters most.
-
-## Still open: a half-copied replica that is ahead of its leader
-
-Seed 50110592 at e327dd9 ends with a range that serves nothing. Its voters are 1, 2 and 4. Node 4 has set a rolled-back disk aside.
-Node 1 leads at the generation before a split, and cannot commit without node 2. Node 2 is hollow at the generation after it, and
-`CopyReceiver.mayReplace` refuses an older copy. No right half survives to prove the split. Probably node 4 committed the split
-without node 1 hearing of it, and had half copied node 2. No wrong answer was seen, but only a restore would end the wait. By
-reading, 0.3.0 has the same rule. An untested cure: the hollow replica sends its descriptor, and the leader commits the matching split.

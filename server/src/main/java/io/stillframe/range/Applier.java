@@ -247,7 +247,7 @@ final class Applier {
         return changesRange(entry) || LargeWrite.isIn(entry) || Command.Ingest.isIn(entry);
     }
 
-    private static boolean changesRange(Entry entry) {
+    static boolean changesRange(Entry entry) {
         return entry.kind() == Entry.Kind.CONTROL || entry.kind() == Entry.Kind.MEMBERSHIP;
     }
 

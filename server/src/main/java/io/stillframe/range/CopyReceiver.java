@@ -127,10 +127,15 @@ final class CopyReceiver {
         if (existing != null && existing.probation.isOver() && !existing.hasData()) {
             existing.raft.reportCommit();
         }
-        for (Replica other : node.replicas.overlapping(offered)) {
-            if (other.shape().generation() > offered.generation()) {
-                node.send(leader, new PeerMessage.Obsolete(offered.id(), other.descriptor()));
-            }
+        if (existing != null) {
+            tellIfNewer(leader, offered, existing.descriptor());
+        }
+        node.replicas.overlapping(offered).forEach(other -> tellIfNewer(leader, offered, other.descriptor()));
+    }
+
+    private void tellIfNewer(int leader, RangeDescriptor offered, RangeDescriptor known) {
+        if (known.generation() > offered.generation()) {
+            node.send(leader, new PeerMessage.Obsolete(offered.id(), known));
         }
     }
 

@@ -199,14 +199,13 @@ final class Lifecycle implements Replica.Events, Applier.Listener {
         if (current.generation() <= replica.shape().generation() || !replica.isQuiet()) {
             return;
         }
-        if (current.id() == replica.id) {
-            if (!current.hasMember(node.self)) {
-                destroy(replica, Tombstone.at(current.generation()));
-            }
-        } else if (hasTakenIn(current, replica) && !isAwaitedByLeft(replica)) {
+        boolean sameRange = current.id() == replica.id;
+        if (sameRange && !current.hasMember(node.self)) {
+            destroy(replica, Tombstone.at(current.generation()));
+        } else if (!sameRange && hasTakenIn(current, replica) && !isAwaitedByLeft(replica)) {
             destroy(replica, Tombstone.MERGED_AWAY);
         } else {
-            SplitProof.commitBirthOf(current, replica);
+            replica.commitProof.onDescriptor(replica, current);
         }
     }
 

@@ -67,8 +67,7 @@ final class Replica {
 
     long writtenBytes;
 
-    @Nullable
-    SplitProof splitProof;
+    final CommitProof commitProof = new CommitProof();
 
     private final NodeContext node;
     private final Events events;
