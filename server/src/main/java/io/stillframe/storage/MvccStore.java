@@ -175,7 +175,9 @@ final class MvccStore implements Store {
             LOG.warn("The store closes without its newest batches, as in a crash. {}", e.getMessage());
         } finally {
             maintenance.close();
+            // This comes first, since it ends any long compaction that the tidy thread has asked of RocksDB.
             engine.close();
+            threads.awaitTidying();
             folder.close();
         }
     }

@@ -35,6 +35,10 @@ public final class MemoryDisk {
         return engine;
     }
 
+    MemoryFolder folder() {
+        return folder;
+    }
+
     long segmentBytesWritten() {
         return folder.bytesWritten();
     }

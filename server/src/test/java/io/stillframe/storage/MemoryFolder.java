@@ -16,12 +16,17 @@ final class MemoryFolder implements SegmentFolder {
 
     private final Set<Long> unfinished = ConcurrentHashMap.newKeySet();
     private volatile Runnable beforeEachRead = () -> {};
+    private volatile Runnable beforeEachDelete = () -> {};
     private final AtomicLong reads = new AtomicLong();
     private final AtomicLong bytesRead = new AtomicLong();
     private final AtomicLong bytesWritten = new AtomicLong();
 
     void beforeEachRead(Runnable action) {
         beforeEachRead = action;
+    }
+
+    void beforeEachDelete(Runnable action) {
+        beforeEachDelete = action;
     }
 
     long reads() {
@@ -71,6 +76,7 @@ final class MemoryFolder implements SegmentFolder {
 
     @Override
     public void delete(long id) {
+        beforeEachDelete.run();
         files.remove(id);
     }
 

@@ -195,6 +195,10 @@ public final class TestStore implements AutoCloseable {
         return disk.segmentBytesWritten();
     }
 
+    MemoryFolder folder() {
+        return disk.folder();
+    }
+
     int runs() {
         return ((MvccStore) store).runs().size();
     }

@@ -4,6 +4,7 @@ import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** Runs a store's own tasks. One that fails stops the node, and none runs once the store is closed. */
 public final class StoreThreads {
@@ -15,6 +16,7 @@ public final class StoreThreads {
     /** Separate, because it may be in a long compaction of RocksDB. */
     private final Executor reclaimer;
 
+    private final ReentrantLock tidying = new ReentrantLock();
     private volatile boolean stopped;
 
     public StoreThreads(Environment environment, Loop timers) {
@@ -38,7 +40,12 @@ public final class StoreThreads {
     }
 
     void tidyAfter(Duration delay, Runnable task) {
-        timers.schedule(delay, guarded(() -> reclaimer.execute(guarded(task))));
+        timers.schedule(delay, guarded(() -> reclaimer.execute(() -> whileTidying(guarded(task)))));
+    }
+
+    /** After {@link #stop}, waits for the tidy thread. The others are kept out by the locks of {@link Maintenance}. */
+    public void awaitTidying() {
+        whileTidying(() -> {});
     }
 
     /** Returns whether it had been running. */
@@ -46,6 +53,15 @@ public final class StoreThreads {
         boolean running = !stopped;
         stopped = true;
         return running;
+    }
+
+    private void whileTidying(Runnable task) {
+        tidying.lock();
+        try {
+            task.run();
+        } finally {
+            tidying.unlock();
+        }
     }
 
     private Runnable guarded(Runnable task) {

@@ -161,7 +161,7 @@ public final class Run {
         return !isEmpty() && !overlapping(Interval.of(key)).isEmpty();
     }
 
-    /** The key's newest version at or before the target, if this run has one. */
+    /** The key's newest version at or before the target, if this run has one. Reads only if it {@link #covers} it. */
     public @Nullable Version find(Cursor target, long hash) {
         return find(target, hash, RibbonFilter.COLUMNS);
     }
@@ -171,7 +171,7 @@ public final class Run {
     Version find(Cursor target, long hash, int filterBits) {
         byte[] key = target.key().bytes();
         for (int index = countStartingBefore(target) - 1; index >= 0; index--) {
-            if (Arrays.compareUnsigned(edgeKeys[2 * index + 1], key) < 0) {
+            if (endsBefore(index, key)) {
                 return null;
             }
             Version version = slices[index].find(target, hash, filterBits);
@@ -181,6 +181,12 @@ public final class Run {
             }
         }
         return null;
+    }
+
+    /** A slice that was made from a span ends at a key, but before all of that key's versions. */
+    private boolean endsBefore(int index, byte[] key) {
+        int byKey = Arrays.compareUnsigned(edgeKeys[2 * index + 1], key);
+        return byKey < 0 || (byKey == 0 && slices[index].interval().end().afterTimestamp() == 0);
     }
 
     /** The index of the first slice that reaches beyond the position. */
