@@ -8,6 +8,12 @@
   </parent>
   <artifactId>stillframe-client</artifactId>
 
+  <properties>
+    <!-- Applications run this on Java 21. The tests run on the build's Java. -->
+    <maven.compiler.release>21</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.netty</groupId>

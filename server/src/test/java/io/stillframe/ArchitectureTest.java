@@ -34,7 +34,11 @@ class ArchitectureTest {
             List.of("range"),
             List.of("raft", "wal", "storage"),
             List.of("mvcc", "governor"),
-            List.of("client", "rpc", "net", "runtime", "protocol", "disk", "flow"));
+            List.of("client", "rpc", "machine", "disk"),
+            List.of("environment"),
+            List.of("net"),
+            List.of("runtime", "flow"),
+            List.of("protocol"));
 
     /** The audit has a pace of its own, and the rule below keeps it out of the export queue. */
     @Test

@@ -2,8 +2,8 @@ package io.stillframe.cli;
 
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
+import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.meta.Admin;
-import io.stillframe.net.NettyEnvironment;
 import io.stillframe.net.Tls;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;

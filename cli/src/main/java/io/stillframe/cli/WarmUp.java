@@ -1,7 +1,7 @@
 package io.stillframe.cli;
 
+import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.meta.Admin;
-import io.stillframe.net.NettyEnvironment;
 import io.stillframe.protocol.Json;
 import java.security.GeneralSecurityException;
 import java.security.KeyPairGenerator;

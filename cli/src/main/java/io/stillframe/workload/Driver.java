@@ -1,6 +1,6 @@
 package io.stillframe.workload;
 
-import io.stillframe.net.NettyEnvironment;
+import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;

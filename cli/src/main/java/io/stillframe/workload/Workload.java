@@ -1,6 +1,6 @@
 package io.stillframe.workload;
 
-import io.stillframe.net.NettyEnvironment;
+import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.net.Tls;
 import io.stillframe.protocol.Key;
 import io.stillframe.runtime.Futures;

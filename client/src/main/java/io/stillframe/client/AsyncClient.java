@@ -1,5 +1,6 @@
 package io.stillframe.client;
 
+import io.stillframe.net.ClientEnvironment;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
@@ -14,7 +15,6 @@ import io.stillframe.protocol.Validation;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.rpc.Self;
-import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.nio.charset.StandardCharsets;
@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * not ordered with a write that has not completed.
  */
 public final class AsyncClient implements AutoCloseable {
-    private final Environment environment;
+    private final ClientEnvironment environment;
     private final Loop loop;
     private final ClientOptions options;
     private final Self self;
@@ -48,17 +48,18 @@ public final class AsyncClient implements AutoCloseable {
     private volatile boolean closed;
 
     /** A client that runs on the given loop. It connects when first used. */
-    public AsyncClient(Environment environment, Loop loop, ClientOptions options) {
+    public AsyncClient(ClientEnvironment environment, Loop loop, ClientOptions options) {
         this(environment, loop, options, Self.CLIENT);
     }
 
     /** A client inside a node. It says which cluster it belongs to, so nodes of any other refuse it. */
-    public AsyncClient(Environment environment, Loop loop, ClientOptions options, Self self) {
+    public AsyncClient(ClientEnvironment environment, Loop loop, ClientOptions options, Self self) {
         this(environment, loop, options, self, new AtomicLong());
     }
 
     /** One of several clients that each stamp their writes above every timestamp that any of them has seen. */
-    public AsyncClient(Environment environment, Loop loop, ClientOptions options, Self self, AtomicLong highestSeen) {
+    public AsyncClient(
+            ClientEnvironment environment, Loop loop, ClientOptions options, Self self, AtomicLong highestSeen) {
         this.environment = environment;
         this.loop = loop;
         this.options = options;
@@ -185,7 +186,7 @@ public final class AsyncClient implements AutoCloseable {
     }
 
     private Attachment attach(@Nullable String clusterId, AtomicLong highestSeen) {
-        ClusterPin pin = new ClusterPin(clusterId, options.onRestore() == null ? _ -> {} : originSearch::ask);
+        ClusterPin pin = new ClusterPin(clusterId, options.onRestore() == null ? other -> {} : originSearch::ask);
         return Attachment.open(environment, loop, options, self, highestSeen, pin);
     }
 

@@ -1,8 +1,8 @@
 package io.stillframe.client;
 
+import io.stillframe.net.ClientEnvironment;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
-import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Loop;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 record Attachment(ClusterPin pin, RpcCaller data, RpcCaller control, Dispatcher dispatcher, SnapshotClock clock) {
     static Attachment open(
-            Environment environment,
+            ClientEnvironment environment,
             Loop loop,
             ClientOptions options,
             Self self,

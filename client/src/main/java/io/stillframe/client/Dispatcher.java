@@ -120,7 +120,8 @@ final class Dispatcher {
             case Response.Written written -> observe(written.timestamp());
             case Response.Rows rows -> observe(rows.versions());
             case Response.Done done -> observe(done.timestamp());
-            case Response.Redirect _, Response.Failure _ -> {}
+            case Response.Redirect unused -> {}
+            case Response.Failure unused -> {}
         }
     }
 

@@ -166,7 +166,7 @@ final class LeaderSearch {
     /** An overloaded node refuses before it looks at the range, so its refusal proves nothing. */
     private static boolean provesLease(Response response) {
         return switch (response) {
-            case Response.Done _ -> true;
+            case Response.Done unused -> true;
             case Response.Failure failure -> failure.code() == ErrorCode.RESTORING;
             default -> false;
         };

@@ -24,7 +24,7 @@ final class LeaderSurvey {
 
     void add(LeaderSearch search) {
         for (int node : search.members()) {
-            Question question = questionsByNode.computeIfAbsent(node, _ -> new Question());
+            Question question = questionsByNode.computeIfAbsent(node, unused -> new Question());
             if (question.keyBytes < KEY_BYTES_PER_CALL_MAX) {
                 question.searches.add(search);
                 question.keyBytes += search.key().length();

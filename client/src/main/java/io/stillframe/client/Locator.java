@@ -110,7 +110,7 @@ final class Locator {
         Futures.all(keys.stream()
                         .map(key -> nodes.ask(new Locate(key, limit)).whenComplete(this::take))
                         .toList())
-                .whenComplete((_, failure) -> {
+                .whenComplete((unused, failure) -> {
                     explainWait(failure);
                     if (wereMissing && keys.stream().noneMatch(this::isMissing)) {
                         loop.execute(() -> goOn(Math.min(2 * keys.size(), CALLS_PER_ROUND_MAX)));

@@ -71,7 +71,7 @@ final class Nodes {
     <R> CompletableFuture<R> ask(Call<R> call) {
         int asked = preferred;
         Duration timeout = CALL_TIMEOUT_STEP.multipliedBy(Math.min(failuresInARow + 1, CALL_TIMEOUT_STEPS_MAX));
-        return caller.askAny(candidates(), call, timeout).whenComplete((_, failure) -> {
+        return caller.askAny(candidates(), call, timeout).whenComplete((unused, failure) -> {
             if (failure == null) {
                 failuresInARow = 0;
             } else if (preferred == asked) {

@@ -58,7 +58,8 @@ abstract class Operation<T> implements RpcConnection.Listener {
     private boolean unsettled;
     private boolean finished;
 
-    Operation(Dispatcher dispatcher, Key key, int requestBytes, Function<Response, T> toResult) {
+    /** The size comes first, since the check that finds it refuses a request that has no key. */
+    Operation(Dispatcher dispatcher, int requestBytes, Key key, Function<Response, T> toResult) {
         this.dispatcher = dispatcher;
         this.key = key;
         this.bytes = requestBytes + OVERHEAD_BYTES;

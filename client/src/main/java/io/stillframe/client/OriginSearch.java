@@ -1,10 +1,10 @@
 package io.stillframe.client;
 
+import io.stillframe.net.ClientEnvironment;
 import io.stillframe.protocol.FindOrigin;
 import io.stillframe.protocol.Origin;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
-import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -16,12 +16,12 @@ final class OriginSearch {
     /** Every client asks throughout a restore, and the metadata leader answers them all. */
     private static final Duration PAUSE = Duration.ofSeconds(1);
 
-    private final Environment environment;
+    private final ClientEnvironment environment;
     private final Loop loop;
     private final Consumer<Origin> onFound;
     private boolean busy;
 
-    OriginSearch(Environment environment, Loop loop, Consumer<Origin> onFound) {
+    OriginSearch(ClientEnvironment environment, Loop loop, Consumer<Origin> onFound) {
         this.environment = environment;
         this.loop = loop;
         this.onFound = onFound;

@@ -35,7 +35,7 @@ final class PageScan {
         dispatcher
                 .submit(new RepeatableOperation<>(dispatcher, scan, asOf, Response.Rows.class::cast))
                 .thenAccept(found -> add(span, found))
-                .whenComplete((_, failure) -> {
+                .whenComplete((unused, failure) -> {
                     if (failure != null) {
                         page.completeExceptionally(failure);
                     }

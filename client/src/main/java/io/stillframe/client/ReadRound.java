@@ -71,7 +71,7 @@ final class ReadRound {
         for (Part part : divide(whole, byNode)) {
             parts.add(read(part));
         }
-        return parts.size() == 1 ? parts.getFirst() : Futures.all(parts).thenApply(_ -> this);
+        return parts.size() == 1 ? parts.getFirst() : Futures.all(parts).thenApply(unused -> this);
     }
 
     private Collection<Part> divide(Part whole, boolean byNode) {
@@ -81,7 +81,7 @@ final class ReadRound {
             CachedRange range = dispatcher.routes.find(key);
             Object destination =
                     byNode && range != null && range.leader != RangeDescriptor.NO_NODE ? range.leader : range;
-            Part part = byDestination.computeIfAbsent(destination, _ -> new Part(range));
+            Part part = byDestination.computeIfAbsent(destination, unused -> new Part(range));
             part.spansRanges |= range != part.firstRange;
             part.add(key, whole.places.get(i));
         }

@@ -15,8 +15,7 @@ final class RepeatableOperation<T> extends Operation<T> {
 
     /** {@code usersTimestamp} is the request's read timestamp if it came from outside the cluster, and otherwise 0. */
     RepeatableOperation(Dispatcher dispatcher, Request request, long usersTimestamp, Function<Response, T> toResult) {
-        int requestBytes = Validation.check(request);
-        super(dispatcher, request.routingKey(), requestBytes, toResult);
+        super(dispatcher, Validation.check(request), request.routingKey(), toResult);
         this.request = request;
         this.usersTimestamp = usersTimestamp;
     }

@@ -15,8 +15,7 @@ final class SpanningGet extends Operation<Response> {
     private boolean tried;
 
     SpanningGet(Dispatcher dispatcher, Request.Get get) {
-        int requestBytes = Validation.check(get);
-        super(dispatcher, get.routingKey(), requestBytes, Function.identity());
+        super(dispatcher, Validation.check(get), get.routingKey(), Function.identity());
         this.get = get;
     }
 

@@ -2,7 +2,7 @@ package io.stillframe.client;
 
 import static io.stillframe.runtime.Futures.await;
 
-import io.stillframe.net.NettyEnvironment;
+import io.stillframe.net.Threads;
 import io.stillframe.net.Tls;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * ErrorCode#UNKNOWN} if a write may have happened; every other code means that nothing was written.
  */
 public final class StillframeClient implements AutoCloseable {
-    private final NettyEnvironment environment;
+    private final Threads threads = new Threads(Threads::logFailure);
     private final AsyncClient async;
 
     private StillframeClient(ClientOptions options, @Nullable Tls tls) {
@@ -44,8 +44,7 @@ public final class StillframeClient implements AutoCloseable {
             Json.prepare(Locate.class);
             Json.prepare(Locate.Reply.class);
         });
-        environment = NettyEnvironment.forClient(tls);
-        async = new AsyncClient(environment, environment.newLoop("stillframe-client"), options);
+        async = new AsyncClient(new OwnEnvironment(threads, tls), threads.newLoop("stillframe-client"), options);
         async.prefetchRoutes();
     }
 
@@ -154,6 +153,6 @@ public final class StillframeClient implements AutoCloseable {
     @Override
     public void close() {
         async.close();
-        environment.close();
+        threads.close();
     }
 }

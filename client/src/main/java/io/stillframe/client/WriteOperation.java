@@ -36,8 +36,7 @@ final class WriteOperation<T> extends Operation<T> {
     private boolean retryingAlone;
 
     WriteOperation(Dispatcher dispatcher, Write write, Function<Response, T> toResult) {
-        int requestBytes = Validation.check(write);
-        super(dispatcher, write.routingKey(), requestBytes, toResult);
+        super(dispatcher, Validation.check(write), write.routingKey(), toResult);
         this.write = write;
         this.session = dispatcher.session;
     }

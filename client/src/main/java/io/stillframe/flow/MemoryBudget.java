@@ -35,7 +35,7 @@ public final class MemoryBudget {
     private volatile long limitBytes;
     private volatile boolean hasWaiters;
 
-    /** Makes a budget with no parent. A node's own come from {@link NodeMemory}. */
+    /** Makes a budget with no parent. A node's own come from {@code NodeMemory}. */
     public MemoryBudget(String name, long limitBytes) {
         this(name, limitBytes, null);
     }
@@ -93,7 +93,7 @@ public final class MemoryBudget {
             waiters.add(waiter);
             hasWaiters = true;
         }
-        waiter.granted().exceptionally(_ -> {
+        waiter.granted().exceptionally(unused -> {
             forget(waiter);
             return null;
         });
@@ -181,14 +181,14 @@ public final class MemoryBudget {
             return;
         }
         CompletableFuture<Reservation> above = parent.reserve(waiter.bytes());
-        above.whenComplete((_, cancelled) -> {
+        above.whenComplete((unused, cancelled) -> {
             if (cancelled == null) {
                 grant(waiter);
             } else {
                 releaseHere(waiter.bytes());
             }
         });
-        waiter.granted().whenComplete((_, _) -> above.cancel(false));
+        waiter.granted().whenComplete((unused, unusedFailure) -> above.cancel(false));
     }
 
     private void grant(Waiter waiter) {

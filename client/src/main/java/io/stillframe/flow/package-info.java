@@ -1,4 +1,4 @@
-/** The tree of memory budgets, which keeps all that a node buffers within the memory that it has. */
+/** Memory budgets, which bound all that is buffered. */
 @NullMarked
 package io.stillframe.flow;
 

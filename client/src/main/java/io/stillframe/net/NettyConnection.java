@@ -16,14 +16,17 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** A connection over a Netty channel. Frames flow once the other end's role is known. */
-final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+public final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
     /** A reader that stops would otherwise hold its share of the send buffers for ever. */
     private static final Duration WRITE_STALL_MAX = Duration.ofSeconds(30);
+
+    private static final Duration READ_STALL_MAX = Duration.ofSeconds(10);
 
     /** A queue may fill half of its budget, and this is room for two of the largest frames. */
     private static final long DIALLED_BUDGET_BYTES = 4L * Limits.FRAME_BYTES_MAX;
@@ -62,9 +65,18 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         return new NettyConnection(loop, new MemoryBudget("unsent", DIALLED_BUDGET_BYTES), receiver, null);
     }
 
-    static NettyConnection accepted(
+    public static NettyConnection accepted(
             NettyLoop loop, MemoryBudget unsent, Function<Connection, Network.Receiver> acceptor) {
         return new NettyConnection(loop, unsent, null, acceptor);
+    }
+
+    /** Ends the channel's pipeline with this connection. {@code onFrame} runs before each frame is delivered. */
+    public void attachTo(Channel opened, MemoryBudget halfReceived, Runnable onFrame) {
+        Consumer<byte[]> frames = frame -> {
+            onFrame.run();
+            deliver(frame);
+        };
+        opened.pipeline().addLast(new FrameDecoder(halfReceived, READ_STALL_MAX, frames, this::refuses), this);
     }
 
     @Override
@@ -112,7 +124,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         close(describe(cause));
     }
 
-    void deliver(byte[] frame) {
+    private void deliver(byte[] frame) {
         if (receiver == null || !established || closing) {
             return;
         }
@@ -125,7 +137,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
     }
 
-    boolean refuses(byte[] start) {
+    private boolean refuses(byte[] start) {
         return receiver == null || closing || receiver.refuses(start);
     }
 
@@ -242,12 +254,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private static String describe(Throwable failure) {
         Throwable cause =
                 failure instanceof DecoderException && failure.getCause() != null ? failure.getCause() : failure;
-        return switch (cause) {
-            case NotSslRecordException _, ClosedChannelException _ ->
-                "the TLS handshake was cut short; does it use TLS?";
-            case SSLException _ -> "TLS failed; both ends need certificates from one CA: " + cause.getMessage();
-            case ConnectException _, DecoderException _ -> String.valueOf(cause.getMessage());
-            default -> cause.toString();
-        };
+        if (cause instanceof NotSslRecordException || cause instanceof ClosedChannelException) {
+            return "the TLS handshake was cut short; does it use TLS?";
+        }
+        if (cause instanceof SSLException) {
+            return "TLS failed; both ends need certificates from one CA: " + cause.getMessage();
+        }
+        boolean explainsItself = cause instanceof ConnectException || cause instanceof DecoderException;
+        return explainsItself ? String.valueOf(cause.getMessage()) : cause.toString();
     }
 }

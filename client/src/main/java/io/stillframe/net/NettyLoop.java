@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A Netty event loop. Once it has been shut down, tasks are dropped, as they would be if the process had ended. */
-record NettyLoop(EventLoop eventLoop, Consumer<Throwable> onFailure) implements Loop {
+public record NettyLoop(EventLoop eventLoop, Consumer<Throwable> onFailure) implements Loop {
     @Override
     public void execute(Runnable task) {
         try {

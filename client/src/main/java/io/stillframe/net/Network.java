@@ -1,15 +1,11 @@
 package io.stillframe.net;
 
 import io.stillframe.runtime.Loop;
-import java.util.function.Function;
 
-/** Opens and accepts connections. Addresses are {@code host:port}. */
+/** Opens connections. Addresses are {@code host:port}. */
 public interface Network {
     /** Returns at once; frames sent meanwhile wait. The receiver runs on the loop, and hears of a failure to connect. */
     Connection connect(String address, Loop loop, Receiver receiver);
-
-    /** Accepts connections until closed. Each receiver runs on one of the network's loops, until it prefers another. */
-    AutoCloseable listen(String address, Function<Connection, Receiver> acceptor);
 
     /** Gets one connection's frames, in order. */
     interface Receiver {

@@ -169,7 +169,7 @@ public final class Tls {
             case NONE -> {}
         }
         Future<Channel> handshake = handler.handshakeFuture();
-        handshake.addListener(_ -> {
+        handshake.addListener(unused -> {
             if (handshake.isSuccess()) {
                 noteClient(engine.getSession(), handshake.getNow());
             }
@@ -194,7 +194,8 @@ public final class Tls {
         if (client.role() != Role.NODE) {
             clients.merge(client, 1, Integer::sum);
             channel.closeFuture()
-                    .addListener(_ -> clients.computeIfPresent(client, (_, open) -> open > 1 ? open - 1 : null));
+                    .addListener(
+                            closed -> clients.computeIfPresent(client, (same, open) -> open > 1 ? open - 1 : null));
         }
     }
 

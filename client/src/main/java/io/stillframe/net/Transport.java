@@ -22,10 +22,10 @@ import io.stillframe.runtime.LoopThread;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** Netty's loops and channels: epoll where it is available, and NIO elsewhere. */
-final class Transport {
+public final class Transport {
     private static final boolean EPOLL = Epoll.isAvailable();
 
     /** Netty's default lets a busy task queue keep timers and sockets waiting for a second, as long as a lease. */
@@ -33,8 +33,7 @@ final class Transport {
 
     private Transport() {}
 
-    /** While {@code crowded} holds, the loops look for work only every so often; see {@link Crowd}. */
-    static EventLoopGroup newLoops(String name, int threads, BooleanSupplier crowded) {
+    static EventLoopGroup newLoops(String name, int threads, LongSupplier pollGapNanos) {
         ThreadFactory factory = new DefaultThreadFactory(name, true) {
             @Override
             protected Thread newThread(Runnable task, String threadName) {
@@ -45,7 +44,7 @@ final class Transport {
         return new MultiThreadIoEventLoopGroup(threads, factory, io) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... unused) {
-                return new RestingLoop(this, executor, handlers, crowded);
+                return new RestingLoop(this, executor, handlers, pollGapNanos);
             }
         };
     }
@@ -54,17 +53,15 @@ final class Transport {
         return EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
     }
 
-    static ServerChannel newServerChannel() {
+    public static ServerChannel newServerChannel() {
         return EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     }
 
     private static final class RestingLoop extends SingleThreadIoEventLoop {
-        private static final long POLL_GAP_NANOS = Crowd.POLL_GAP.toNanos();
-
-        private final BooleanSupplier crowded;
+        private final LongSupplier pollGapNanos;
         private long polledNanos = System.nanoTime();
 
-        RestingLoop(IoEventLoopGroup group, Executor executor, IoHandlerFactory handlers, BooleanSupplier crowded) {
+        RestingLoop(IoEventLoopGroup group, Executor executor, IoHandlerFactory handlers, LongSupplier pollGapNanos) {
             super(
                     group,
                     executor,
@@ -72,7 +69,7 @@ final class Transport {
                     Integer.MAX_VALUE,
                     RejectedExecutionHandlers.reject(),
                     TASK_QUANTUM_MILLIS);
-            this.crowded = crowded;
+            this.pollGapNanos = pollGapNanos;
         }
 
         @Override
@@ -84,8 +81,9 @@ final class Transport {
         /** The gap counts from the start of the last turn, so a loop whose turns are longer never rests. */
         @Override
         protected int runIo() {
-            if (crowded.getAsBoolean() && !hasTasks()) {
-                LockSupport.parkNanos(POLL_GAP_NANOS - (System.nanoTime() - polledNanos));
+            long gapNanos = pollGapNanos.getAsLong();
+            if (gapNanos > 0 && !hasTasks()) {
+                LockSupport.parkNanos(gapNanos - (System.nanoTime() - polledNanos));
                 polledNanos = System.nanoTime();
             }
             return super.runIo();

@@ -38,8 +38,8 @@ public final class Json {
 
     /** Does the slow part of a type's first use: tens of milliseconds, which a loop could not spare. */
     public static void prepare(Class<?> type) {
-        var _ = MAPPER.readerFor(type);
-        var _ = MAPPER.writerFor(type);
+        var unusedReader = MAPPER.readerFor(type);
+        var unusedWriter = MAPPER.writerFor(type);
     }
 
     public static byte[] toBytes(Object value) {

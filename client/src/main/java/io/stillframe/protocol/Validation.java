@@ -54,7 +54,11 @@ public final class Validation {
             case Request.Attempt attempt ->
                 attempt.write().conditions().size() + attempt.write().steps().size();
             case Request.Load load -> load.rows().size();
-            case Request.Scan _, Request.Time _, Request.Fence _, Request.Discard _, Request.Unfence _ -> 1;
+            case Request.Scan unused -> 1;
+            case Request.Time unused -> 1;
+            case Request.Fence unused -> 1;
+            case Request.Discard unused -> 1;
+            case Request.Unfence unused -> 1;
         };
     }
 

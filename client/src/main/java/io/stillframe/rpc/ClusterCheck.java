@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A caller's say in which cluster's nodes it talks to. It is asked on the caller's loop, before anything is sent. */
 public interface ClusterCheck {
-    ClusterCheck ANY = (_, _) -> null;
+    ClusterCheck ANY = (address, clusterId) -> null;
 
     /** Why the caller will not use the node, or null if it will. The id may be {@link Self#NO_CLUSTER}. */
     @Nullable

@@ -4,7 +4,7 @@ import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
 
 /** A frame's first byte. The order is part of the protocol: add new kinds last. */
-enum FrameKind {
+public enum FrameKind {
     /** See {@link Hello}. */
     HELLO,
     /** A reason, in place of a hello. The connection then closes. */
@@ -20,11 +20,11 @@ enum FrameKind {
 
     private static final FrameKind[] ALL = values();
 
-    static FrameKind read(ByteReader in) {
+    public static FrameKind read(ByteReader in) {
         return in.readEnum(ALL);
     }
 
-    ByteWriter start(int expectedBytes) {
+    public ByteWriter start(int expectedBytes) {
         return new ByteWriter(expectedBytes).writeByte(ordinal());
     }
 }

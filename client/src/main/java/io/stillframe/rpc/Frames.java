@@ -13,29 +13,29 @@ import io.stillframe.protocol.Version;
 import java.util.List;
 
 /** Builds the frames that {@link FrameKind} lists. */
-final class Frames {
+public final class Frames {
     /** An empty frame, which a node echoes. Having no kind, it also fits among a link's opaque frames. */
-    static final byte[] PING = {};
+    public static final byte[] PING = {};
 
     private static final int HEADER_BYTES = 96;
     private static final int VERSION_HEADER_BYTES = 16;
 
     private Frames() {}
 
-    static byte[] refusal(String reason) {
+    public static byte[] refusal(String reason) {
         return FrameKind.REFUSAL.start(HEADER_BYTES).writeString(reason).toBytes();
     }
 
-    static StillframeException readRefusal(ByteReader in) {
+    public static StillframeException readRefusal(ByteReader in) {
         return new StillframeException(ErrorCode.UNAVAILABLE, "refused: " + in.readString());
     }
 
-    static byte[] request(long id, Request request) {
+    public static byte[] request(long id, Request request) {
         return Codec.writeRequest(FrameKind.REQUEST.start(HEADER_BYTES).writeVarint(id), request)
                 .toBytes();
     }
 
-    static byte[] response(long id, long clock, Response response) {
+    public static byte[] response(long id, long clock, Response response) {
         ByteWriter out = FrameKind.RESPONSE.start(expectedBytes(response));
         return Codec.writeResponse(out.writeVarint(id).writeLong(clock), response)
                 .toBytes();
@@ -56,7 +56,7 @@ final class Frames {
     }
 
     /** Without its cargo, which follows in the same frame. */
-    static byte[] call(long id, Call<?> call) {
+    public static byte[] call(long id, Call<?> call) {
         return FrameKind.CALL
                 .start(HEADER_BYTES)
                 .writeVarint(id)
@@ -65,7 +65,7 @@ final class Frames {
                 .toBytes();
     }
 
-    static byte[] reply(long id, long clock, Object reply) {
+    public static byte[] reply(long id, long clock, Object reply) {
         return FrameKind.REPLY
                 .start(HEADER_BYTES)
                 .writeVarint(id)

@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param format the version of what nodes replicate to each other: log entries and replica data
  * @param linkTo the node that a peer link is meant for, or {@link RangeDescriptor#NO_NODE} on other connections
  */
-record Hello(Support protocol, Support format, String clusterId, int nodeId, int linkTo, long clock) {
-    static final Support PROTOCOL = new Support(1, 1);
-    static final Support FORMAT = new Support(2, 1);
+public record Hello(Support protocol, Support format, String clusterId, int nodeId, int linkTo, long clock) {
+    public static final Support PROTOCOL = new Support(1, 1);
+    public static final Support FORMAT = new Support(2, 1);
 
     /** The version that a build uses, and the oldest that it can still work with. */
-    record Support(int version, int oldest) {
+    public record Support(int version, int oldest) {
         boolean worksWith(Support other) {
             return other.version >= oldest && version >= other.oldest;
         }
@@ -27,12 +27,12 @@ record Hello(Support protocol, Support format, String clusterId, int nodeId, int
         }
     }
 
-    static Hello of(Self self, int linkTo) {
+    public static Hello of(Self self, int linkTo) {
         return new Hello(PROTOCOL, FORMAT, self.clusterId(), self.nodeId(), linkTo, self.now());
     }
 
     /** Reads the other end's first frame. Throws, with that end's reason, if it is a refusal. */
-    static Hello read(byte[] frame) {
+    public static Hello read(byte[] frame) {
         ByteReader in = new ByteReader(frame);
         return switch (FrameKind.read(in)) {
             case HELLO ->
@@ -42,7 +42,7 @@ record Hello(Support protocol, Support format, String clusterId, int nodeId, int
         };
     }
 
-    byte[] toFrame() {
+    public byte[] toFrame() {
         return FrameKind.HELLO
                 .start(64)
                 .writeVarint(protocol.version)
@@ -56,13 +56,12 @@ record Hello(Support protocol, Support format, String clusterId, int nodeId, int
                 .toBytes();
     }
 
-    boolean opensLink() {
+    public boolean opensLink() {
         return linkTo != RangeDescriptor.NO_NODE;
     }
 
     /** Why the node that says this hello will not talk to the caller, or null if it will. */
-    @Nullable
-    String objectionTo(Hello caller) {
+    public @Nullable String objectionTo(Hello caller) {
         if (!protocol.worksWith(caller.protocol)) {
             return mismatch("protocol", protocol, caller.protocol);
         }

@@ -47,7 +47,7 @@ final class PendingCall<R> {
 
     void start(Duration timeout) {
         Loop.Timer timer = loop.schedule(timeout, () -> expire(timeout));
-        result.whenComplete((_, _) -> timer.cancel());
+        result.whenComplete((unused, unusedFailure) -> timer.cancel());
         dialNext();
     }
 
@@ -58,7 +58,7 @@ final class PendingCall<R> {
                 fail(ErrorCode.UNKNOWN, sentOn.problem());
             }
         });
-        result.whenComplete((_, _) -> timer.cancel());
+        result.whenComplete((unused, unusedFailure) -> timer.cancel());
     }
 
     private boolean isLooking() {

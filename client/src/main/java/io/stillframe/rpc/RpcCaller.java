@@ -1,8 +1,8 @@
 package io.stillframe.rpc;
 
+import io.stillframe.net.ClientEnvironment;
 import io.stillframe.net.Network;
 import io.stillframe.protocol.Call;
-import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -26,12 +26,12 @@ public final class RpcCaller implements AutoCloseable {
     private final Map<String, RpcConnection> connections = new LinkedHashMap<>();
     private boolean closed;
 
-    public RpcCaller(Environment environment, Loop loop, Self self) {
+    public RpcCaller(ClientEnvironment environment, Loop loop, Self self) {
         this(environment, loop, self, ClusterCheck.ANY);
     }
 
     /** A node that fails the check counts as one that cannot be reached. */
-    public RpcCaller(Environment environment, Loop loop, Self self, ClusterCheck check) {
+    public RpcCaller(ClientEnvironment environment, Loop loop, Self self, ClusterCheck check) {
         this(environment.network(), loop, self, check, new HeardClock(loop));
     }
 

@@ -6,8 +6,8 @@ import java.time.Duration;
  * Measures how long the other end of a connection has left us waiting. It counts its owner's ticks, not time, so that
  * a pause of this process is not blamed on the other.
  */
-final class Silence {
-    static final Duration TICK = Duration.ofMillis(100);
+public final class Silence {
+    public static final Duration TICK = Duration.ofMillis(100);
 
     /** A ping queues behind what was sent before it, which is assumed to move at 1 MB/s or more. */
     private static final long BYTES_PER_TICK_MIN = 100_000;
@@ -15,28 +15,28 @@ final class Silence {
     private int ticks;
     private long bytesAhead;
 
-    void onSent(int bytes) {
+    public void onSent(int bytes) {
         if (ticks < 2) {
             bytesAhead += bytes;
         }
     }
 
-    void onHeard() {
+    public void onHeard() {
         ticks = 0;
         bytesAhead = 0;
     }
 
     /** Returns true once in each silence, when it has lasted a whole tick: the time to send a ping. */
-    boolean tick() {
+    public boolean tick() {
         return ++ticks == 2;
     }
 
-    boolean lasted(int limitTicks) {
+    public boolean lasted(int limitTicks) {
         return ticks >= limitTicks;
     }
 
     /** Whether it is over the limit even after allowing for a slow network. */
-    boolean isHopeless(int limitTicks) {
+    public boolean isHopeless(int limitTicks) {
         return ticks >= limitTicks + bytesAhead / BYTES_PER_TICK_MIN;
     }
 }

@@ -69,7 +69,7 @@ public final class Futures {
                 timeout,
                 () -> limited.completeExceptionally(new StillframeException(
                         ErrorCode.UNKNOWN, what + " did not finish within " + timeout.toMillis() + " ms")));
-        limited.whenComplete((_, _) -> timer.cancel());
+        limited.whenComplete((unused, unusedFailure) -> timer.cancel());
         return limited;
     }
 
@@ -112,8 +112,8 @@ public final class Futures {
     /** All the results in order, once every future has finished; or one of the failures. */
     public static <T extends @Nullable Object> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
         return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
-                .thenApply(
-                        _ -> futures.stream().map(CompletableFuture::resultNow).toList());
+                .thenApply(unused ->
+                        futures.stream().map(CompletableFuture::resultNow).toList());
     }
 
     /** A {@code whenComplete} action that passes the outcome on. */

@@ -28,7 +28,7 @@ public final class Invariants {
         return failure;
     }
 
-    /** An {@link Environment} says how to stop the process whose tasks this thread runs, or that it runs none. */
+    /** An environment says how to stop the process whose tasks this thread runs, or that it runs none. */
     public static void haltThisThreadWith(@Nullable Consumer<Throwable> halt) {
         HALT.set(halt);
     }

@@ -1,4 +1,4 @@
-/** Time and threads as arguments, so that the same code runs in production and in the simulator. */
+/** Event loops, their timers and futures. The simulator supplies loops of its own. */
 @NullMarked
 package io.stillframe.runtime;
 

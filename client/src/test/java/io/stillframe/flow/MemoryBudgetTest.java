@@ -2,13 +2,11 @@ package io.stillframe.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.flow.NodeMemory.Share;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MemoryBudgetTest {
@@ -102,15 +100,5 @@ class MemoryBudgetTest {
 
         assertThat(greedy).extracting(Account::heldBytes).containsOnly(25L);
         assertThat(new Account(node).tryTake(1)).isTrue();
-    }
-
-    @Test
-    void aNodesSharesLeaveRoomForTheCollector() {
-        NodeMemory memory = new NodeMemory(1000);
-        assertThat(Stream.of(Share.values())
-                        .filter(Share::isOnHeap)
-                        .mapToLong(share -> memory.budget(share).limitBytes())
-                        .sum())
-                .isLessThanOrEqualTo(850);
     }
 }

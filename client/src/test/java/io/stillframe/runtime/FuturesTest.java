@@ -3,7 +3,7 @@ package io.stillframe.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.net.NettyEnvironment;
+import io.stillframe.net.Threads;
 import io.stillframe.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.List;
@@ -19,9 +19,9 @@ class FuturesTest {
     private static final Duration MOMENT = Duration.ofMillis(1);
 
     @AutoClose
-    private final NettyEnvironment environment = NettyEnvironment.forClient(null);
+    private final Threads threads = new Threads(Threads::logFailure);
 
-    private final Loop loop = environment.newLoop("test");
+    private final Loop loop = threads.newLoop("test");
 
     @Test
     void retriesStopAtTheFirstFailureThatIsNotWorthIt() {

@@ -1,6 +1,8 @@
 package io.stillframe.audit;
 
 import io.stillframe.archive.format.Fingerprint;
+import io.stillframe.environment.Courtesy;
+import io.stillframe.environment.Environment;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Page;
 import io.stillframe.mvcc.PageLimits;
@@ -11,8 +13,6 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.SealedData;
-import io.stillframe.runtime.Courtesy;
-import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.util.concurrent.CompletableFuture;

@@ -1,9 +1,9 @@
 package io.stillframe.console;
 
 import io.netty.channel.Channel;
+import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.meta.Admin.Description;
 import io.stillframe.meta.Cluster;
-import io.stillframe.net.NettyEnvironment;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.range.WriteTrace;

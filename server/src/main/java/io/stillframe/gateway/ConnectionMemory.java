@@ -1,8 +1,8 @@
 package io.stillframe.gateway;
 
+import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.Account;
 import io.stillframe.flow.MemoryBudget;
-import io.stillframe.flow.NodeMemory;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package io.stillframe.gateway;
 
-import io.stillframe.flow.NodeMemory;
+import io.stillframe.environment.NodeMemory;
 import java.time.Duration;
 
 /**

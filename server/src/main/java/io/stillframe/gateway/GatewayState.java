@@ -1,7 +1,7 @@
 package io.stillframe.gateway;
 
+import io.stillframe.environment.NodeMemory.Share;
 import io.stillframe.flow.MemoryBudget;
-import io.stillframe.flow.NodeMemory.Share;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 

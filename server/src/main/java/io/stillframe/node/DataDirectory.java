@@ -2,13 +2,13 @@ package io.stillframe.node;
 
 import io.stillframe.disk.DurableFiles;
 import io.stillframe.disk.Folders;
-import io.stillframe.flow.NodeMemory;
+import io.stillframe.environment.Environment;
+import io.stillframe.environment.NodeMemory;
 import io.stillframe.meta.DiskUse;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.olddisk.DiskAge;
 import io.stillframe.range.olddisk.Ownership;
-import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Loop;
 import io.stillframe.storage.Store;
 import io.stillframe.storage.Stores;

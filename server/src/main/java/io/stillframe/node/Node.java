@@ -1,5 +1,6 @@
 package io.stillframe.node;
 
+import io.stillframe.environment.Environment;
 import io.stillframe.governor.Governor;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
@@ -16,9 +17,8 @@ import io.stillframe.range.Ranges;
 import io.stillframe.range.WriteTrace;
 import io.stillframe.range.olddisk.DiskAge;
 import io.stillframe.rpc.RpcCaller;
-import io.stillframe.rpc.RpcServer;
 import io.stillframe.rpc.Self;
-import io.stillframe.runtime.Environment;
+import io.stillframe.rpc.server.RpcServer;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;

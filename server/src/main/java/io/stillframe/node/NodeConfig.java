@@ -1,7 +1,7 @@
 package io.stillframe.node;
 
 import io.stillframe.archive.destination.Destination;
-import io.stillframe.runtime.Environment;
+import io.stillframe.environment.Environment;
 import java.util.List;
 import java.util.function.Function;
 

@@ -1,8 +1,8 @@
 package io.stillframe.node;
 
+import io.stillframe.environment.Environment;
 import io.stillframe.meta.DiskUse;
 import io.stillframe.range.olddisk.DiskAge;
-import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Loop;
 import io.stillframe.storage.Store;
 import io.stillframe.wal.Wal;

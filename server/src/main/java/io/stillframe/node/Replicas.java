@@ -1,14 +1,14 @@
 package io.stillframe.node;
 
+import io.stillframe.environment.Environment;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.Roster;
 import io.stillframe.range.Peers;
 import io.stillframe.range.RangeHost;
 import io.stillframe.range.RangeHostConfig;
 import io.stillframe.range.olddisk.DiskAge;
-import io.stillframe.rpc.PeerLinks;
 import io.stillframe.rpc.Self;
-import io.stillframe.runtime.Environment;
+import io.stillframe.rpc.server.PeerLinks;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import io.stillframe.storage.Store;

@@ -1,7 +1,7 @@
 package io.stillframe.range;
 
+import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
-import io.stillframe.flow.NodeMemory;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import io.stillframe.raft.Entry;

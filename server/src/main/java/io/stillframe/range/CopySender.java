@@ -3,8 +3,8 @@ package io.stillframe.range;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.disk.DamagedStoreException;
+import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
-import io.stillframe.flow.NodeMemory;
 import io.stillframe.flow.Reservation;
 import io.stillframe.raft.Leadership;
 import io.stillframe.raft.Promises;

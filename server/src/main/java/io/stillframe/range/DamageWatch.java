@@ -1,8 +1,8 @@
 package io.stillframe.range;
 
 import io.stillframe.disk.DamagedStoreException;
+import io.stillframe.environment.Environment;
 import io.stillframe.protocol.StillframeException;
-import io.stillframe.runtime.Environment;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

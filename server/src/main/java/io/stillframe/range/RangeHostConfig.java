@@ -1,6 +1,6 @@
 package io.stillframe.range;
 
-import io.stillframe.runtime.Environment;
+import io.stillframe.environment.Environment;
 import io.stillframe.runtime.Loop;
 import io.stillframe.storage.Store;
 import io.stillframe.wal.Wal;

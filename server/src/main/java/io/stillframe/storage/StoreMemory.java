@@ -1,7 +1,7 @@
 package io.stillframe.storage;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.stillframe.flow.NodeMemory;
+import io.stillframe.environment.NodeMemory;
 import io.stillframe.storage.run.StoreSizes;
 import java.lang.management.ManagementFactory;
 

@@ -1,6 +1,6 @@
 package io.stillframe.storage;
 
-import io.stillframe.runtime.Environment;
+import io.stillframe.environment.Environment;
 import io.stillframe.runtime.Loop;
 import io.stillframe.storage.base.Engine;
 import io.stillframe.storage.base.RocksEngine;

@@ -1,6 +1,6 @@
 package io.stillframe.wal;
 
-import io.stillframe.runtime.Environment;
+import io.stillframe.environment.Environment;
 import io.stillframe.runtime.Loop;
 import java.io.IOException;
 import java.util.concurrent.Executor;

@@ -1,7 +1,7 @@
 package io.stillframe.wal;
 
+import io.stillframe.environment.Environment;
 import io.stillframe.raft.RaftLog;
-import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Loop;
 import java.io.IOException;
 import java.util.Set;

@@ -1,14 +1,14 @@
 package io.stillframe.backup;
 
 import io.stillframe.archive.destination.Destination;
-import io.stillframe.flow.NodeMemory;
-import io.stillframe.flow.NodeMemory.Share;
+import io.stillframe.environment.Environment;
+import io.stillframe.environment.NodeMemory;
+import io.stillframe.environment.NodeMemory.Share;
+import io.stillframe.environment.ServerNetwork;
 import io.stillframe.governor.Governor;
-import io.stillframe.net.Network;
 import io.stillframe.node.Node;
 import io.stillframe.node.NodeConfig;
 import io.stillframe.range.Ranges;
-import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Loop;
 import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.SimMachine;
@@ -156,7 +156,7 @@ final class TestNode implements NodeConfig.Listener, Environment {
     }
 
     @Override
-    public Network network() {
+    public ServerNetwork network() {
         return process.network();
     }
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.stillframe.archive.BackupFuzzTarget;
 import io.stillframe.gateway.RedisFuzzTarget;
 import io.stillframe.range.peer.PeerFuzzTarget;
-import io.stillframe.rpc.NativeFuzzTarget;
+import io.stillframe.rpc.server.NativeFuzzTarget;
 import io.stillframe.wal.LogFuzzTarget;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,8 +2,8 @@ package io.stillframe.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.flow.NodeMemory;
-import io.stillframe.flow.NodeMemory.Share;
+import io.stillframe.environment.NodeMemory;
+import io.stillframe.environment.NodeMemory.Share;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Response;

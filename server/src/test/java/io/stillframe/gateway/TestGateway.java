@@ -2,7 +2,7 @@ package io.stillframe.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.net.NettyEnvironment;
+import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.net.Tls;
 import java.io.IOException;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.stillframe.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.runtime.Loop;
 import io.stillframe.security.Certificates;

@@ -2,7 +2,7 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.net.NettyEnvironment;
+import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.runtime.Invariants;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

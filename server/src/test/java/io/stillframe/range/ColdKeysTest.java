@@ -3,8 +3,8 @@ package io.stillframe.range;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
-import io.stillframe.flow.NodeMemory;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Step;

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.client.ClientOptions;
 import io.stillframe.client.StillframeClient;
+import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.net.Connection.Role;
-import io.stillframe.net.NettyEnvironment;
 import io.stillframe.net.Tls;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
-import io.stillframe.rpc.RpcServer;
 import io.stillframe.rpc.Self;
+import io.stillframe.rpc.server.RpcServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

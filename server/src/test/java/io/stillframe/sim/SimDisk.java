@@ -1,9 +1,9 @@
 package io.stillframe.sim;
 
+import io.stillframe.environment.Environment;
 import io.stillframe.meta.DiskUse;
 import io.stillframe.node.NodeDisk;
 import io.stillframe.range.olddisk.DiskAge;
-import io.stillframe.runtime.Environment;
 import io.stillframe.runtime.Loop;
 import io.stillframe.storage.MemoryDisk;
 import io.stillframe.storage.Store;

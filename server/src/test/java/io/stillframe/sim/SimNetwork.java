@@ -1,5 +1,6 @@
 package io.stillframe.sim;
 
+import io.stillframe.environment.ServerNetwork;
 import io.stillframe.net.Connection;
 import io.stillframe.net.Network;
 import io.stillframe.runtime.Invariants;
@@ -66,9 +67,9 @@ public final class SimNetwork {
         }
     }
 
-    Network attach(SimProcess process) {
+    ServerNetwork attach(SimProcess process) {
         process.whenEnded(powerLost -> detach(process, powerLost));
-        return new Network() {
+        return new ServerNetwork() {
             @Override
             public Connection connect(String address, Loop loop, Receiver receiver) {
                 SimConnection connection = newConnection(process, loop);

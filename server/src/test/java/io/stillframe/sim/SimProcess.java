@@ -1,8 +1,8 @@
 package io.stillframe.sim;
 
-import io.stillframe.flow.NodeMemory;
-import io.stillframe.net.Network;
-import io.stillframe.runtime.Environment;
+import io.stillframe.environment.Environment;
+import io.stillframe.environment.NodeMemory;
+import io.stillframe.environment.ServerNetwork;
 import io.stillframe.runtime.Loop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,7 +19,7 @@ public final class SimProcess implements Environment {
     private final long clockOriginNanos;
     private final List<Consumer<Boolean>> whenEnded = new ArrayList<>();
     private final Map<String, Long> stalledUntilNanos = new LinkedHashMap<>();
-    private final Network network;
+    private final ServerNetwork network;
     private NodeMemory memory = new NodeMemory(1L << 30);
     private Consumer<Throwable> haltHandler = this::failSimulation;
     private long pausedUntilNanos;
@@ -67,7 +67,7 @@ public final class SimProcess implements Environment {
     }
 
     @Override
-    public Network network() {
+    public ServerNetwork network() {
         return network;
     }
 

@@ -1,10 +1,10 @@
 package io.stillframe.storage;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Page;
 import io.stillframe.mvcc.Selection;
-import io.stillframe.net.NettyEnvironment;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import java.io.IOException;

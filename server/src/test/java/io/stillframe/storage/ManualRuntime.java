@@ -1,8 +1,8 @@
 package io.stillframe.storage;
 
-import io.stillframe.flow.NodeMemory;
-import io.stillframe.net.Network;
-import io.stillframe.runtime.Environment;
+import io.stillframe.environment.Environment;
+import io.stillframe.environment.NodeMemory;
+import io.stillframe.environment.ServerNetwork;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.Comparator;
@@ -100,7 +100,7 @@ final class ManualRuntime implements Environment, Loop {
     }
 
     @Override
-    public Network network() {
+    public ServerNetwork network() {
         throw unused();
     }
 

@@ -1,6 +1,6 @@
 package io.stillframe.peers;
 
-import io.stillframe.net.NettyEnvironment;
+import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Futures;

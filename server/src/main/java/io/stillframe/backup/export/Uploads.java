@@ -6,7 +6,7 @@ import io.stillframe.backup.work.Assignment;
 import io.stillframe.backup.work.Blocking;
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Trouble;
-import io.stillframe.flow.Backoff;
+import io.stillframe.environment.Backoff;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

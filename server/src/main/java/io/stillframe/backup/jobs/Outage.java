@@ -1,6 +1,6 @@
 package io.stillframe.backup.jobs;
 
-import io.stillframe.flow.Backoff;
+import io.stillframe.environment.Backoff;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;

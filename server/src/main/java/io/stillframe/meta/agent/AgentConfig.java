@@ -7,7 +7,7 @@ import io.stillframe.meta.Roster;
 import io.stillframe.meta.time.SavedTimelines;
 import io.stillframe.range.Ranges;
 import io.stillframe.rpc.RpcCaller;
-import io.stillframe.rpc.RpcServer;
+import io.stillframe.rpc.server.RpcServer;
 import io.stillframe.runtime.Loop;
 import io.stillframe.storage.Store;
 import java.util.List;

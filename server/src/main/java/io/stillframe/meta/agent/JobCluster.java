@@ -9,7 +9,7 @@ import io.stillframe.meta.leader.JobHost;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.rpc.RpcCaller;
-import io.stillframe.rpc.RpcServer;
+import io.stillframe.rpc.server.RpcServer;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.stillframe.range.clock;
 
-import io.stillframe.runtime.Environment;
+import io.stillframe.environment.Environment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,5 +1,6 @@
 package io.stillframe.range.peer;
 
+import io.stillframe.environment.Environment;
 import io.stillframe.raft.Promises;
 import io.stillframe.range.Peers.Lane;
 import io.stillframe.range.clock.ClusterClock;
@@ -7,7 +8,6 @@ import io.stillframe.range.olddisk.DiskCheck;
 import io.stillframe.range.olddisk.Heartbeats;
 import io.stillframe.range.peer.PeerMessage.Heartbeat;
 import io.stillframe.range.peer.PeerMessage.Promise;
-import io.stillframe.runtime.Environment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

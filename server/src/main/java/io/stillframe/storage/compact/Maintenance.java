@@ -1,8 +1,8 @@
 package io.stillframe.storage.compact;
 
+import io.stillframe.environment.Courtesy;
 import io.stillframe.governor.ByteRate;
 import io.stillframe.governor.Flow;
-import io.stillframe.runtime.Courtesy;
 import io.stillframe.storage.cache.LatestCache;
 import io.stillframe.storage.memtable.FreezePolicy;
 import io.stillframe.storage.memtable.MemtableView;

@@ -1,6 +1,6 @@
 package io.stillframe.storage.compact;
 
-import io.stillframe.runtime.Environment;
+import io.stillframe.environment.Environment;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.Executor;

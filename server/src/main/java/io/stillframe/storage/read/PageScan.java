@@ -1,12 +1,12 @@
 package io.stillframe.storage.read;
 
+import io.stillframe.environment.Courtesy;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Page;
 import io.stillframe.mvcc.PageLimits;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
-import io.stillframe.runtime.Courtesy;
 import io.stillframe.storage.row.Bytes;
 import io.stillframe.storage.row.Interval;
 import io.stillframe.storage.row.MergedRows;

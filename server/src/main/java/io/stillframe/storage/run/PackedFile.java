@@ -1,6 +1,6 @@
 package io.stillframe.storage.run;
 
-import io.stillframe.runtime.Courtesy;
+import io.stillframe.environment.Courtesy;
 import io.stillframe.storage.row.Row;
 import io.stillframe.storage.row.RowSource;
 import java.nio.ByteBuffer;

@@ -1,6 +1,6 @@
 package io.stillframe.storage.run;
 
-import io.stillframe.runtime.Courtesy;
+import io.stillframe.environment.Courtesy;
 
 /**
  * A segment's file as it is, in parts that end with an index page. Every checksum is checked on the way, so that a copy

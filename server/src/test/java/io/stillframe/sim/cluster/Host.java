@@ -1,6 +1,6 @@
 package io.stillframe.sim.cluster;
 
-import io.stillframe.flow.NodeMemory;
+import io.stillframe.environment.NodeMemory;
 import io.stillframe.node.Node;
 import io.stillframe.node.NodeConfig;
 import io.stillframe.protocol.Route;

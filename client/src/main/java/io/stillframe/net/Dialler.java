@@ -1,0 +1,71 @@
+package io.stillframe.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.stillframe.flow.MemoryBudget;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Loop;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Connects over TCP, with mutual TLS if there are certificates. A frame is a four-byte length and then its bytes. */
+public final class Dialler implements Network {
+    private static final int CONNECT_MILLIS_MAX = 2_000;
+    private static final int RESOLVER_THREADS = 4;
+
+    private final Executor resolver;
+    private final @Nullable Tls tls;
+    private final MemoryBudget halfReceived;
+
+    /** Large frames of which only a part has arrived are counted in {@code halfReceived}. */
+    public Dialler(Threads threads, @Nullable Tls tls, MemoryBudget halfReceived) {
+        this.resolver = threads.newWorkers("resolver", RESOLVER_THREADS);
+        this.tls = tls;
+        this.halfReceived = halfReceived;
+    }
+
+    @Override
+    public Connection connect(String address, Loop loop, Receiver receiver) {
+        NettyLoop nettyLoop = (NettyLoop) loop;
+        NettyConnection connection = NettyConnection.dialled(nettyLoop, receiver);
+        resolver.execute(() -> {
+            try {
+                InetSocketAddress resolved = Addresses.resolve(address);
+                loop.execute(() -> dial(resolved, nettyLoop, connection));
+            } catch (StillframeException e) {
+                connection.close(e.getMessage());
+            }
+        });
+        return connection;
+    }
+
+    public static Bootstrap bootstrap(NettyLoop loop) {
+        ChannelFactory<Channel> factory = Transport::newChannel;
+        return new Bootstrap().group(loop.eventLoop()).channelFactory(factory);
+    }
+
+    private void dial(InetSocketAddress address, NettyLoop loop, NettyConnection connection) {
+        bootstrap(loop)
+                .disableResolver()
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS_MAX)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (tls != null) {
+                            channel.pipeline().addLast(tls.newClientHandler(channel.alloc()));
+                        }
+                        connection.attachTo(channel, halfReceived, () -> {});
+                    }
+                })
+                .connect(address)
+                .addListener(connected -> {
+                    if (!connected.isSuccess()) {
+                        connection.fail(connected.cause());
+                    }
+                });
+    }
+}

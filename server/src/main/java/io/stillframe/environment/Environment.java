@@ -1,0 +1,41 @@
+package io.stillframe.environment;
+
+import io.stillframe.net.ClientEnvironment;
+import io.stillframe.runtime.Loop;
+import java.util.concurrent.Executor;
+
+/** Everything that protocol code may take from the machine. The simulator supplies its own. */
+public interface Environment extends ClientEnvironment {
+    Loop newLoop(String name);
+
+    /** A loop that clients' requests pass through. Under many clients it may gather its tasks for under a millisecond. */
+    default Loop newServingLoop(String name) {
+        return newLoop(name);
+    }
+
+    /** Threads for work that may block. With one thread, tasks run in order. Callers bound what they queue. */
+    Executor newWorkers(String name, int threads);
+
+    /** Like {@link #newWorkers}, for long work that should give the processor up to clients' requests. */
+    default Executor newBackgroundWorkers(String name, int threads) {
+        return newWorkers(name, threads);
+    }
+
+    /** Nanoseconds since 1970 by this machine's clock, which may be wrong by any amount. */
+    long wallNanos();
+
+    /**
+     * The clock for leases and cluster time. Unlike a loop's, it goes on while the machine is suspended, and nothing
+     * that sets the wall clock changes its rate. Only differences mean anything.
+     */
+    long steadyNanos();
+
+    @Override
+    ServerNetwork network();
+
+    /** The budgets from which everything that buffers must draw. */
+    NodeMemory memory();
+
+    /** Stops the process at once: an invariant is broken, or the disk has failed. */
+    void halt(Throwable cause);
+}

@@ -1,0 +1,107 @@
+package io.stillframe.environment;
+
+import io.stillframe.flow.MemoryBudget;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The root of a node's tree of budgets: its heap, cut into shares that add up to less than all of it.
+ *
+ * <p>No share borrows from another. Memory that a hung upload had borrowed could not be called back when requests
+ * needed it, and the rule is that a backup holds nothing that traffic needs. What is left over is for the replicas' own
+ * state, for the one request of very many keys that each stage works on at a time, and for the collector, which must
+ * have room to work while the node allocates. Sockets' buffers are in direct memory, which gets a fifth as much again.
+ * See journal/memory-budgets.md.
+ */
+public final class NodeMemory {
+    /** What a node spends its memory on, in hundredths of its heap. */
+    public enum Share {
+        /** The store's caches and memtables on the heap. The store sizes them to fit. */
+        STORE(34),
+        /** The log's recent entries. The log sizes its cache to fit. */
+        LOG(5),
+        /** Requests to this node's ranges, until they are answered. */
+        REQUESTS(9),
+        /** Redis commands, from their first byte until they are answered. */
+        COMMANDS(11),
+        /** Answers that have not reached a socket's buffer yet. */
+        REPLIES(4),
+        /** Stored values that conditional writes are about to be tested against. */
+        CONDITIONS(1),
+        /** Operators' and nodes' calls, apart from requests so that an overloaded cluster can still be run. */
+        CALLS(2),
+        /** Backups' pages and files, from being read until the destination has them. */
+        UPLOADS(7),
+        /** Restores' downloads, rows and parcels, sent or received. */
+        RESTORES(7),
+        /** Copies of replicas, sent or received. */
+        COPIES(3),
+        /** Restored rows that other nodes have sent, until they are stored. Senders' buffers cannot crowd them out. */
+        CARGO(2),
+        /** Direct memory for large frames of which only a part has arrived. */
+        SOCKET_INPUT(5),
+        /** Direct memory for Redis replies that clients have not read yet, and the input that waits behind them. */
+        SOCKET_OUTPUT(15);
+
+        private final int percent;
+
+        Share(int percent) {
+            this.percent = percent;
+        }
+
+        public boolean isOnHeap() {
+            return this != SOCKET_INPUT && this != SOCKET_OUTPUT;
+        }
+    }
+
+    /** A request is never divided, and its gateway, its leader and a replica can all be this node. */
+    private static final int HEAP_BYTES_PER_REQUEST_BYTE = 24;
+
+    private static final int HEAP_BYTES_PER_REQUEST_KEY = 2048;
+
+    private final long heapBytes;
+    private final Map<Share, MemoryBudget> budgets = new EnumMap<>(Share.class);
+
+    public NodeMemory(long heapBytes) {
+        this.heapBytes = heapBytes;
+        for (Share share : Share.values()) {
+            String name = share.name().toLowerCase(Locale.ROOT);
+            budgets.put(share, new MemoryBudget(name, heapBytes / 100 * share.percent));
+        }
+    }
+
+    public static NodeMemory ofThisProcess() {
+        return new NodeMemory(Runtime.getRuntime().maxMemory());
+    }
+
+    public long heapBytes() {
+        return heapBytes;
+    }
+
+    /** The most keys in one request that this heap can take. From 2 GiB on, that is any legal request. */
+    public int requestKeysMax() {
+        return (int) Math.min(heapBytes / HEAP_BYTES_PER_REQUEST_KEY, Integer.MAX_VALUE);
+    }
+
+    /** The largest request that this heap can take. From 384 MiB on, that is any legal request. */
+    public long requestBytesMax() {
+        return heapBytes / HEAP_BYTES_PER_REQUEST_BYTE;
+    }
+
+    /** Why a request over one of these limits is refused. */
+    public String tooLarge() {
+        return "a node with a heap of %d MiB takes at most %d keys and %d KiB in one request; send fewer at once, or raise STILLFRAME_HEAP"
+                .formatted(heapBytes >> 20, requestKeysMax(), requestBytesMax() >> 10);
+    }
+
+    public MemoryBudget budget(Share share) {
+        return Objects.requireNonNull(budgets.get(share));
+    }
+
+    public List<MemoryBudget> budgets() {
+        return List.copyOf(budgets.values());
+    }
+}

@@ -1,0 +1,110 @@
+package io.stillframe.machine;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.stillframe.environment.NodeMemory;
+import io.stillframe.environment.NodeMemory.Share;
+import io.stillframe.environment.ServerNetwork;
+import io.stillframe.flow.MemoryBudget;
+import io.stillframe.net.Connection;
+import io.stillframe.net.Dialler;
+import io.stillframe.net.NettyConnection;
+import io.stillframe.net.NettyLoop;
+import io.stillframe.net.Threads;
+import io.stillframe.net.Tls;
+import io.stillframe.net.Transport;
+import io.stillframe.runtime.Loop;
+import io.stillframe.runtime.LoopThread;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts the kind of connections that a {@link Dialler} opens, and opens them through one. */
+final class NettyNetwork implements ServerNetwork {
+    private static final Duration CLOSE_MAX = Duration.ofSeconds(10);
+
+    private final EventLoopGroup serverLoops;
+    private final Dialler dialler;
+    private final @Nullable Tls tls;
+    private final Consumer<Throwable> onFailure;
+    private final Crowd crowd;
+    private final MemoryBudget unsent;
+    private final MemoryBudget halfReceived;
+
+    NettyNetwork(
+            EventLoopGroup serverLoops,
+            Threads threads,
+            @Nullable Tls tls,
+            NodeMemory memory,
+            Crowd crowd,
+            Consumer<Throwable> onFailure) {
+        unsent = memory.budget(Share.REPLIES);
+        halfReceived = memory.budget(Share.SOCKET_INPUT);
+        this.serverLoops = serverLoops;
+        this.dialler = new Dialler(threads, tls, halfReceived);
+        this.tls = tls;
+        this.crowd = crowd;
+        this.onFailure = onFailure;
+    }
+
+    @Override
+    public Connection connect(String address, Loop loop, Receiver receiver) {
+        return dialler.connect(address, loop, receiver);
+    }
+
+    @Override
+    public AutoCloseable listen(String address, Function<Connection, Receiver> acceptor) {
+        ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
+        ServerBootstrap bootstrap = serverBootstrap().childHandler(initializer(channel -> {
+            channels.add(channel);
+            if (tls != null) {
+                channel.pipeline().addLast(tls.newServerHandler(channel.alloc(), ClientAuth.REQUIRE));
+            }
+            NettyLoop loop = new NettyLoop(channel.eventLoop(), onFailure);
+            NettyConnection.accepted(loop, unsent, acceptor).attachTo(channel, halfReceived, crowd.newCounter());
+        }));
+        Channel listener = Ports.listen(bootstrap, address, "the native protocol");
+        Loop.Timer reviews = new NettyLoop(listener.eventLoop(), onFailure).repeat(Crowd.REVIEW_PERIOD, crowd::review);
+        return () -> {
+            reviews.cancel();
+            ChannelFuture closed = listener.close();
+            channels.close();
+            if (!LoopThread.isCurrent()) {
+                closed.awaitUninterruptibly(CLOSE_MAX.toMillis());
+            }
+        };
+    }
+
+    ServerBootstrap serverBootstrap() {
+        return serverBootstrap(serverLoops);
+    }
+
+    static ServerBootstrap serverBootstrap(EventLoopGroup loops) {
+        ChannelFactory<ServerChannel> factory = Transport::newServerChannel;
+        return new ServerBootstrap()
+                .group(loops)
+                .channelFactory(factory)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true);
+    }
+
+    private static ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                setUp.accept(channel);
+            }
+        };
+    }
+}

@@ -1,0 +1,78 @@
+package io.stillframe.rpc.server;
+
+import io.stillframe.environment.NodeMemory;
+import io.stillframe.environment.NodeMemory.Share;
+import io.stillframe.flow.MemoryBudget;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Validation;
+
+/**
+ * The one place where a node admits what arrives on its native port. A request is charged here, once, for all that it
+ * will occupy until it is answered. Each kind has memory of its own, so that a flood of one refuses no other. See
+ * journal/memory-budgets.md.
+ */
+final class Backlogs {
+    /** Its frame, its callbacks, and its places in the queues on its way. */
+    private static final int BYTES_PER_REQUEST = 512;
+
+    /** A decoded key with its step and its result. References take eight bytes with the default collector. */
+    private static final int BYTES_PER_KEY = 128;
+
+    /** A write is in its log entry, in the log's next batch, and in a frame for each follower. */
+    private static final int COPIES_OF_A_WRITE = 4;
+
+    private final Backlog reads;
+    private final Backlog smallWrites;
+    private final Backlog largeRequests;
+    private final Backlog calls;
+    private final Backlog cargo;
+
+    /** One connection's part of each backlog. */
+    final class Parts {
+        final Backlog.Part reads = Backlogs.this.reads.new Part();
+        final Backlog.Part smallWrites = Backlogs.this.smallWrites.new Part();
+        final Backlog.Part largeRequests = Backlogs.this.largeRequests.new Part();
+        final Backlog.Part calls = Backlogs.this.calls.new Part();
+        final Backlog.Part cargo = Backlogs.this.cargo.new Part();
+
+        /** The size is the one that {@link Validation} gives. */
+        Backlog.Part of(Request request, int size) {
+            if (request instanceof Request.Load) {
+                return cargo;
+            }
+            if (size > Limits.SMALL_REQUEST_BYTES_MAX) {
+                return largeRequests;
+            }
+            return isRead(request) ? reads : smallWrites;
+        }
+    }
+
+    Backlogs(NodeMemory memory) {
+        MemoryBudget requests = memory.budget(Share.REQUESTS);
+        long fifth = Math.ceilDiv(requests.limitBytes(), 5);
+        reads = new Backlog(requests.branch("reads", fifth));
+        smallWrites = new Backlog(requests.branch("writes", 2 * fifth));
+        largeRequests = new Backlog(requests.branch("large requests", 2 * fifth));
+        calls = new Backlog(memory.budget(Share.CALLS));
+        cargo = new Backlog(memory.budget(Share.CARGO).branch("restored rows", Long.MAX_VALUE));
+    }
+
+    static long footprint(Request request, int size) {
+        long copies = isRead(request) ? 1 : COPIES_OF_A_WRITE;
+        return BYTES_PER_REQUEST + copies * size + (long) BYTES_PER_KEY * Validation.keyCount(request);
+    }
+
+    static long footprint(byte[] undecodedFrame) {
+        return (long) BYTES_PER_REQUEST + undecodedFrame.length;
+    }
+
+    void review() {
+        smallWrites.review();
+        largeRequests.review();
+    }
+
+    private static boolean isRead(Request request) {
+        return request instanceof Request.Get || request instanceof Request.Scan || request instanceof Request.Time;
+    }
+}

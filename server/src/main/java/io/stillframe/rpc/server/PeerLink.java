@@ -1,0 +1,95 @@
+package io.stillframe.rpc.server;
+
+import io.stillframe.net.Connection;
+import io.stillframe.net.Network;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.rpc.Frames;
+import io.stillframe.rpc.Hello;
+import io.stillframe.rpc.Silence;
+import io.stillframe.runtime.Loop;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One connection of {@link PeerLinks}. While in use it is pinged, and given up when silent: after a partition a new
+ * connection works at once, whereas TCP may wait many seconds before it next tries the old one.
+ */
+final class PeerLink {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
+    private static final int DEAD_TICKS = 20;
+    private static final int HELLO_TICKS = 100;
+    private static final int IDLE_TICKS = 600;
+    private static final int REFUSED_TICKS = 10;
+
+    private final String address;
+    private final Connection connection;
+    private final AtomicInteger bytesSinceTick = new AtomicInteger();
+
+    // The rest belongs to the loop.
+    private final Silence silence = new Silence();
+    private boolean greeted;
+    private boolean unconfirmed;
+    private boolean closed;
+    private int idleTicks;
+    private int ticksBeforeRetry;
+
+    PeerLink(Network network, Loop loop, String address, Hello hello) {
+        this.address = address;
+        connection = network.connect(address, loop, new Inbound());
+        connection.send(hello.toFrame());
+    }
+
+    void send(byte[] frame) {
+        if (connection.send(frame)) {
+            bytesSinceTick.addAndGet(frame.length);
+        }
+    }
+
+    /** Returns false once the link has ended and a new one may be opened. */
+    boolean tick() {
+        if (closed) {
+            return ticksBeforeRetry-- > 0;
+        }
+        int bytes = bytesSinceTick.getAndSet(0);
+        silence.onSent(bytes);
+        idleTicks = bytes == 0 ? idleTicks + 1 : 0;
+        unconfirmed |= bytes > 0;
+        if (unconfirmed && silence.tick()) {
+            connection.send(Frames.PING);
+        }
+        if (silence.isHopeless(greeted ? DEAD_TICKS : HELLO_TICKS) || idleTicks >= IDLE_TICKS) {
+            close();
+            return false;
+        }
+        return true;
+    }
+
+    void close() {
+        connection.close();
+    }
+
+    private final class Inbound implements Network.Receiver {
+        @Override
+        public void onFrame(byte[] frame) {
+            silence.onHeard();
+            unconfirmed = false;
+            try {
+                if (frame.length > 0) {
+                    Hello.read(frame);
+                    greeted = true;
+                }
+            } catch (StillframeException e) {
+                LOG.warn("No link to {}: {}", address, e.getMessage());
+                ticksBeforeRetry = REFUSED_TICKS;
+                close();
+            }
+        }
+
+        @Override
+        public void onClosed(String reason) {
+            LOG.debug("The link to {} closed: {}", address, reason);
+            closed = true;
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package io.stillframe.rpc.server;
+
+import io.stillframe.environment.Environment;
+import io.stillframe.net.Network;
+import io.stillframe.rpc.Hello;
+import io.stillframe.rpc.Self;
+import io.stillframe.rpc.Silence;
+import io.stillframe.runtime.Loop;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One-way, lossy links to other nodes: a connection for each node and lane, opened when first used and again after a
+ * failure. A frame arrives at that node's {@link RpcServer#onPeerFrame} handler at most once. Any thread may send.
+ */
+public final class PeerLinks implements AutoCloseable {
+    private final Network network;
+    private final Loop loop;
+    private final Self self;
+    private final IntFunction<@Nullable String> addressOf;
+    private final Map<Target, PeerLink> links = new ConcurrentHashMap<>();
+    private final Loop.Timer ticker;
+    private volatile boolean closed;
+
+    private record Target(int node, int lane) {}
+
+    /** {@code addressOf} is asked, on the sender's thread, each time that a connection is opened. */
+    public PeerLinks(Environment environment, Loop loop, Self self, IntFunction<@Nullable String> addressOf) {
+        this.network = environment.network();
+        this.loop = loop;
+        this.self = self;
+        this.addressOf = addressOf;
+        ticker = loop.repeat(Silence.TICK, () -> links.values().removeIf(link -> !link.tick()));
+    }
+
+    /** Sends a frame, which must not be empty, or drops it. It never blocks. */
+    public void send(int node, int lane, byte[] frame) {
+        PeerLink link = closed ? null : links.computeIfAbsent(new Target(node, lane), this::open);
+        if (link != null) {
+            link.send(frame);
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        ticker.cancel();
+        links.values().forEach(PeerLink::close);
+    }
+
+    private @Nullable PeerLink open(Target target) {
+        String address = addressOf.apply(target.node);
+        return address == null ? null : new PeerLink(network, loop, address, Hello.of(self, target.node));
+    }
+}

@@ -1,0 +1,167 @@
+package io.stillframe.rpc.server;
+
+import io.stillframe.environment.Environment;
+import io.stillframe.environment.NodeMemory;
+import io.stillframe.environment.ServerNetwork;
+import io.stillframe.net.Connection;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.net.Network;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Json;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.rpc.Self;
+import io.stillframe.runtime.Loop;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's native port. Handlers may be set or replaced at any time. They run on the network's loops, so they must not
+ * block, and they may answer from any thread.
+ */
+public final class RpcServer implements AutoCloseable {
+    public static final Duration REVIEW_PERIOD = Duration.ofSeconds(1);
+
+    final Self self;
+    final NodeMemory memory;
+    final Backlogs backlogs;
+
+    /** Decodes large requests, and encodes their answers. */
+    final Executor largeRequests;
+
+    private final ServerNetwork network;
+    private final Map<String, CallHandler> callHandlers = new ConcurrentHashMap<>();
+    private volatile BiConsumer<Request, Consumer<Response>> requestHandler =
+            (_, reply) -> reply.accept(new Response.Failure(ErrorCode.UNAVAILABLE, "the node is not serving data yet"));
+    private volatile Consumer<byte[]> peerHandler = _ -> {};
+    private volatile @Nullable Loop peerLoop;
+    private volatile @Nullable AutoCloseable listener;
+
+    private record CallHandler(
+            Class<?> type, Role least, BiFunction<byte[], ByteBuffer, CompletableFuture<?>> answer) {}
+
+    public RpcServer(Environment environment, Self self) {
+        this.network = environment.network();
+        this.self = self;
+        memory = environment.memory();
+        backlogs = new Backlogs(memory);
+        largeRequests = environment.newWorkers("large-request", 1);
+    }
+
+    /** The handler gets only valid requests that the caller's role allows, and answers each exactly once. */
+    public RpcServer onRequest(BiConsumer<Request, Consumer<Response>> handler) {
+        requestHandler = handler;
+        return this;
+    }
+
+    /**
+     * The handler gets only frames that a node of this cluster meant for this node. Most arrive on the given loop, so
+     * that they do not wait behind clients' requests.
+     */
+    public RpcServer onPeerFrame(Loop loop, Consumer<byte[]> handler) {
+        peerLoop = loop;
+        peerHandler = handler;
+        return this;
+    }
+
+    /** A {@link StillframeException} from the handler, thrown or in its future, reaches the caller as it is. */
+    public <R, C extends Call<R>> RpcServer onCall(
+            Class<C> type, Role least, Function<C, CompletableFuture<R>> handler) {
+        return onCall(type, least, Runnable::run, handler);
+    }
+
+    /**
+     * The same, but the call is decoded and handled on the executor. Decoding the first call of a type takes tens of
+     * milliseconds, for which a network loop would serve nobody.
+     */
+    public <R, C extends Call<R>> RpcServer onCall(
+            Class<C> type, Role least, Executor executor, Function<C, CompletableFuture<R>> handler) {
+        CallHandler added = new CallHandler(
+                type,
+                least,
+                (json, cargo) -> CompletableFuture.completedFuture(json)
+                        .thenComposeAsync(_ -> handler.apply(decode(type, json, cargo)), executor));
+        callHandlers.merge(type.getSimpleName(), added, (old, _) -> {
+            if (old.type != type) {
+                throw new IllegalArgumentException(type + " has the same name on the wire as " + old.type);
+            }
+            return added;
+        });
+        return this;
+    }
+
+    /** For one thread to call every {@link #REVIEW_PERIOD}. While the node stays behind, it then admits fewer writes. */
+    public void reviewBacklogs() {
+        backlogs.review();
+    }
+
+    public RpcServer listen(String address) {
+        listener = network.listen(address, this::accept);
+        return this;
+    }
+
+    /** Serves one connection, for an owner that does its own listening. */
+    public Network.Receiver accept(Connection connection) {
+        return new ServerConnection(this, connection);
+    }
+
+    @Override
+    public void close() {
+        AutoCloseable open = listener;
+        try {
+            if (open != null) {
+                open.close();
+            }
+        } catch (Exception e) {
+            throw new IllegalStateException("Could not stop listening", e);
+        }
+    }
+
+    void serve(Request request, Consumer<Response> reply) {
+        requestHandler.accept(request, reply);
+    }
+
+    void receive(Connection link, byte[] peerFrame) {
+        Loop loop = peerLoop;
+        if (loop != null) {
+            link.preferLoop(loop);
+        }
+        peerHandler.accept(peerFrame);
+    }
+
+    CompletableFuture<?> answer(Role caller, String name, byte[] json, ByteBuffer cargo) {
+        CallHandler handler = callHandlers.get(name);
+        if (handler == null) {
+            throw new StillframeException(
+                    ErrorCode.UNAVAILABLE,
+                    "the node does not serve " + name + ": it is starting, or of an older version");
+        }
+        requireRole(caller, handler.least);
+        return handler.answer.apply(json, cargo);
+    }
+
+    private static <C> C decode(Class<C> type, byte[] json, ByteBuffer cargo) {
+        C call = Json.fromBytes(json, type);
+        return call instanceof Call.WithCargo<?> laden ? type.cast(laden.withCargo(cargo)) : call;
+    }
+
+    static void requireRole(Role caller, Role least) {
+        if (caller.compareTo(least) < 0) {
+            String reason =
+                    "this needs the %s role, and the certificate in use has the %s role".formatted(least, caller);
+            throw new StillframeException(ErrorCode.NOPERM, reason.toLowerCase(Locale.ROOT));
+        }
+    }
+}

@@ -1,0 +1,241 @@
+package io.stillframe.rpc.server;
+
+import io.stillframe.net.Connection;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.net.Network;
+import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.Codec;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Validation;
+import io.stillframe.rpc.FrameKind;
+import io.stillframe.rpc.Frames;
+import io.stillframe.rpc.Hello;
+import io.stillframe.runtime.Futures;
+import java.nio.ByteBuffer;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's end of one connection. */
+final class ServerConnection implements Network.Receiver {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
+    private static final Response NO_ROOM_TO_RECEIVE = new Response.Failure(
+            ErrorCode.OVERLOADED, "too many large requests are arriving at this node; retry after a pause");
+
+    private enum Phase {
+        GREETING,
+        REQUESTS,
+        PEER_FRAMES,
+        CLOSED
+    }
+
+    private final RpcServer server;
+    private final Connection connection;
+    private final Backlogs.Parts backlogs;
+    private volatile Phase phase = Phase.GREETING;
+
+    ServerConnection(RpcServer server, Connection connection) {
+        this.server = server;
+        this.connection = connection;
+        backlogs = server.backlogs.new Parts();
+    }
+
+    @Override
+    public void onFrame(byte[] frame) {
+        if (frame.length == 0 && phase != Phase.GREETING) {
+            connection.send(Frames.PING);
+            return;
+        }
+        try {
+            switch (phase) {
+                case GREETING -> greet(Hello.read(frame));
+                case REQUESTS -> onRequestOrCall(frame);
+                case PEER_FRAMES -> server.receive(connection, frame);
+                case CLOSED -> {}
+            }
+        } catch (StillframeException e) {
+            refuse(e.getMessage());
+        }
+    }
+
+    /** A peer's frame is never refused: its sender bounds what it has on the way, and replication must go on. */
+    @Override
+    public boolean refuses(byte[] start) {
+        try {
+            switch (phase) {
+                case GREETING -> throw ByteReader.malformed("the first frame is not a hello");
+                case REQUESTS -> {
+                    ByteReader in = new ByteReader(start);
+                    FrameKind.read(in);
+                    respondOrClose(in.readVarint(), NO_ROOM_TO_RECEIVE);
+                }
+                case PEER_FRAMES, CLOSED -> {}
+            }
+        } catch (StillframeException e) {
+            refuse(e.getMessage());
+        }
+        return phase != Phase.PEER_FRAMES;
+    }
+
+    @Override
+    public void onClosed(String reason) {
+        phase = Phase.CLOSED;
+    }
+
+    private void greet(Hello caller) {
+        if (caller.opensLink()) {
+            RpcServer.requireRole(connection.peerRole(), Role.NODE);
+        }
+        Hello own = Hello.of(server.self, RangeDescriptor.NO_NODE);
+        String objection = own.objectionTo(caller);
+        if (objection != null) {
+            refuse(objection);
+            return;
+        }
+        phase = caller.opensLink() ? Phase.PEER_FRAMES : Phase.REQUESTS;
+        connection.send(own.toFrame());
+    }
+
+    private void refuse(String reason) {
+        LOG.debug("Closing a connection: {}", reason);
+        phase = Phase.CLOSED;
+        connection.send(Frames.refusal(reason));
+        connection.close();
+    }
+
+    private void onRequestOrCall(byte[] frame) {
+        ByteReader in = new ByteReader(frame);
+        long cost = Backlogs.footprint(frame);
+        switch (FrameKind.read(in)) {
+            case REQUEST -> {
+                long id = in.readVarint();
+                if (frame.length > Limits.ORDINARY_KEYS_MAX && Codec.isLargeRequest(in.copy())) {
+                    onLargeRequest(id, in, cost);
+                } else {
+                    onRequest(id, Codec.readRequest(in), Runnable::run);
+                }
+            }
+            case CALL -> onCall(in.readVarint(), in.readString(), in.readBytes(), in.readRest(), cost);
+            default -> throw ByteReader.malformed("a frame is neither a request nor a call");
+        }
+    }
+
+    /** Later requests may overtake it. A write that had to follow it is refused for that, and its client retries. */
+    private void onLargeRequest(long id, ByteReader in, long cost) {
+        if (!admit(id, backlogs.largeRequests, cost)) {
+            return;
+        }
+        server.largeRequests.execute(() -> {
+            backlogs.largeRequests.withdraw(cost);
+            try {
+                onRequest(id, Codec.readRequest(in.limitLists(server.memory.requestKeysMax())), server.largeRequests);
+            } catch (StillframeException e) {
+                if (e.code() == ErrorCode.TOOLARGE) {
+                    respondOrClose(id, new Response.Failure(e.code(), server.memory.tooLarge()));
+                } else {
+                    refuse(e.getMessage());
+                }
+            }
+        });
+    }
+
+    private void onRequest(long id, Request request, Executor responder) {
+        int size;
+        try {
+            size = check(request);
+        } catch (StillframeException e) {
+            respondOrClose(id, new Response.Failure(e.code(), e.getMessage()));
+            return;
+        }
+        Backlog.Part backlog = backlogs.of(request, size);
+        long cost = Backlogs.footprint(request, size);
+        if (admit(id, backlog, cost)) {
+            server.serve(
+                    request,
+                    response -> responder.execute(() -> {
+                        backlog.finish(cost);
+                        respond(id, response);
+                    }));
+        }
+    }
+
+    /** Returns the request's size. */
+    private int check(Request request) {
+        RpcServer.requireRole(connection.peerRole(), leastRole(request));
+        int size = Validation.check(request);
+        if (size > server.memory.requestBytesMax() || Validation.keyCount(request) > server.memory.requestKeysMax()) {
+            throw new StillframeException(ErrorCode.TOOLARGE, server.memory.tooLarge());
+        }
+        return size;
+    }
+
+    private void onCall(long id, String name, byte[] json, ByteBuffer cargo, long cost) {
+        Backlog.Part backlog = cargo.hasRemaining() ? backlogs.cargo : backlogs.calls;
+        if (!admit(id, backlog, cost)) {
+            return;
+        }
+        Futures.attempt(() -> server.answer(connection.peerRole(), name, json, cargo)
+                        .thenApply(reply -> Frames.reply(id, server.self.now(), reply)))
+                .whenComplete((frame, failure) -> {
+                    backlog.finish(cost);
+                    if (failure != null) {
+                        fail(id, name, Futures.unwrap(failure));
+                    } else if (!connection.send(frame)) {
+                        respondOrClose(id, undelivered(frame, true));
+                    }
+                });
+    }
+
+    private void fail(long id, String name, Throwable failure) {
+        if (!(failure instanceof StillframeException)) {
+            LOG.error("The handler of {} failed", name, failure);
+        }
+        respondOrClose(id, new Response.Failure(Futures.codeOf(failure), Futures.messageOf(failure)));
+    }
+
+    private void respond(long id, Response response) {
+        byte[] frame = Frames.response(id, server.self.now(), response);
+        if (!connection.send(frame)) {
+            boolean read = response instanceof Response.Values || response instanceof Response.Rows;
+            respondOrClose(id, undelivered(frame, !read));
+        }
+    }
+
+    /** A caller that cannot be told anything must at least learn that its requests are lost. */
+    private void respondOrClose(long id, Response small) {
+        if (!connection.send(Frames.response(id, server.self.now(), small))) {
+            connection.close();
+        }
+    }
+
+    private static Response undelivered(byte[] frame, boolean mayHaveWritten) {
+        boolean tooLarge = frame.length > Limits.FRAME_BYTES_MAX;
+        String reason = tooLarge
+                ? "the reply of " + frame.length + " bytes is too large; ask for less at once"
+                : "the caller is not reading its replies fast enough";
+        ErrorCode refusal = tooLarge ? ErrorCode.TOOLARGE : ErrorCode.OVERLOADED;
+        return new Response.Failure(mayHaveWritten ? ErrorCode.UNKNOWN : refusal, reason);
+    }
+
+    private boolean admit(long id, Backlog.Part backlog, long cost) {
+        boolean admitted = backlog.tryAdmit(cost);
+        if (!admitted) {
+            respondOrClose(id, backlog.refusal());
+        }
+        return admitted;
+    }
+
+    private static Role leastRole(Request request) {
+        return switch (request) {
+            case Request.Get _, Request.Time _ -> Role.READ;
+            case Request.Attempt _ -> Role.WRITE;
+            case Request.Scan scan -> scan.restoreJob() == Request.NO_JOB ? Role.READ : Role.NODE;
+            case Request.Fence _, Request.Load _, Request.Discard _, Request.Unfence _ -> Role.NODE;
+        };
+    }
+}

@@ -1,0 +1,121 @@
+package io.stillframe.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.machine.NettyEnvironment;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.net.Loopback;
+import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.FindNodes;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Locate;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import io.stillframe.rpc.Self;
+import io.stillframe.rpc.server.RpcServer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The blocking client over real sockets, against a node that holds one key. */
+@Timeout(60)
+class StillframeClientTest {
+    private record Identity(String clusterId, int nodeId, long now) implements Self {}
+
+    private static final Key KEY = Key.of("key");
+
+    private final String address = Loopback.freeAddress();
+    private Version stored = Version.absent(KEY);
+
+    @AutoClose
+    private final NettyEnvironment node = NettyEnvironment.forClient(null);
+
+    @AutoClose
+    private final StillframeClient client = StillframeClient.connect(address);
+
+    /** Its route names no leader and no address, so the client must find both. */
+    @BeforeEach
+    void startNode() {
+        Route route = new Route(new RangeDescriptor(2, 1, Span.ALL, List.of(1), List.of(), false), 0, 1);
+        new RpcServer(node, new Identity("blue", 1, 0))
+                .onCall(
+                        Locate.class,
+                        Role.READ,
+                        _ -> CompletableFuture.completedFuture(new Locate.Reply(List.of(route), Map.of())))
+                .onCall(
+                        FindNodes.class,
+                        Role.READ,
+                        _ -> CompletableFuture.completedFuture(new FindNodes.Reply(Map.of(1, address))))
+                .onRequest((request, reply) -> reply.accept(answer(request)))
+                .listen(address);
+    }
+
+    @Test
+    void theLargestValueComesBack() {
+        byte[] value = new byte[Limits.VALUE_BYTES_MAX];
+        node.newRandom().nextBytes(value);
+        long timestamp = client.put(KEY, value);
+
+        assertThat(client.get(KEY)).isEqualTo(new Version(KEY, timestamp, value));
+        assertThat(client.now()).isEqualTo(timestamp);
+    }
+
+    @Test
+    void aFailedConditionGivesNoTimestamp() {
+        long first = client.putIfVersion(KEY, new byte[1], 0).orElseThrow();
+
+        assertThat(client.putIfVersion(KEY, new byte[1], 0)).isEmpty();
+        assertThat(client.deleteIfVersion(KEY, first)).isPresent();
+        assertThat(client.get(KEY).isLive()).isFalse();
+    }
+
+    @Test
+    void aWrongAddressIsNamedInTheError() {
+        String nowhere = Loopback.freeAddress();
+        try (StillframeClient lost =
+                StillframeClient.connect(ClientOptions.of(nowhere).withTimeout(Duration.ofSeconds(2)))) {
+            assertThatThrownBy(() -> lost.get(KEY))
+                    .isInstanceOf(StillframeException.class)
+                    .hasMessageContaining(nowhere);
+        }
+    }
+
+    @Test
+    void aClosedClientFailsAtOnce() {
+        client.close();
+
+        assertThatThrownBy(() -> client.get(KEY)).hasMessageContaining("closed");
+        assertThatThrownBy(() -> client.scan(Span.ALL, 1)).hasMessageContaining("closed");
+    }
+
+    private Response answer(Request request) {
+        return switch (request) {
+            case Request.Get _ -> new Response.Values(List.of(stored));
+            case Request.Attempt attempt -> apply(attempt.write());
+            default -> new Response.Done(stored.timestamp(), Span.ALL);
+        };
+    }
+
+    private Response apply(Write write) {
+        boolean holds = write.conditions().stream().allMatch(new Condition.HasVersion(KEY, stored.timestamp())::equals);
+        if (holds) {
+            stored = new Version(
+                    KEY, stored.timestamp() + 1, ((Step.Set) write.steps().getFirst()).value());
+        }
+        return new Response.Written(stored.timestamp(), holds, List.of());
+    }
+}
