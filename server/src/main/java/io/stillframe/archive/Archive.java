@@ -7,6 +7,7 @@ import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Destinations;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupReader;
+import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Catalog;
 import io.stillframe.archive.format.CatalogWriter;
@@ -162,7 +163,6 @@ public final class Archive implements AutoCloseable {
     public Manifest publish(BackupSpec spec, List<Section> lists, List<Piece> unlisted, RandomGenerator random) {
         Manifest published = manifests.find(spec.id());
         if (published == null) {
-            ownership().requireNoPlainAfterEncryption();
             Manifest manifest = storeCatalog(spec, lists, unlisted, random);
             ownership().requireMayPublish(spec.clusterId());
             published = manifests.publish(manifest);

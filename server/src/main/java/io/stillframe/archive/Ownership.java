@@ -1,6 +1,7 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Identities;
 import io.stillframe.archive.format.Identity;
@@ -81,20 +82,9 @@ public final class Ownership {
         if (!identity.owner().equals(clusterId)) {
             throw new BackupRejected("cluster " + identity.owner() + " took the collection over during the backup");
         }
-        requireKeyStillOpens(identity);
-    }
 
-    /** Throws {@link BackupRejected} if files would be written plain, although encryption has begun. */
-    public void requireNoPlainAfterEncryption() {
-        Identity identity = keys.given() == null ? identities.newest().identity() : null;
-        if (identity != null) {
-            requireKeyStillOpens(identity);
-        }
-    }
-
-    private void requireKeyStillOpens(Identity identity) {
         if (!Objects.equals(identity.keyId(), keys.givenId()) && !identity.hadKey(keys.givenId())) {
-            throw new BackupRejected("the collection's key changed during the backup. Run it again with the new key");
+            throw BackupRejected.keyChanged();
         }
     }
 

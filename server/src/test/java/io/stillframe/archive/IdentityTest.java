@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.protocol.Span;
 import java.util.Random;

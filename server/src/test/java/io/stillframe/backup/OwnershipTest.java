@@ -5,6 +5,7 @@ import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.backup.api.JobCalls;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -154,6 +156,24 @@ class OwnershipTest extends ClusterFixture {
 
         assertThat(cluster.ended(plain).error()).contains("key changed during the backup");
         assertThat(seen).isEqualTo(before);
+    }
+
+    @Test
+    void aPlainExportThatIsRunningWhenEncryptionBeginsUploadsNoMore() throws IOException {
+        Path key = Files.writeString(folder.resolve("key"), "a".repeat(64));
+        JobInfo plain = startSlowFull();
+        cluster.call(new ScheduleCalls.ChangeKey(URI, null, key.toString()));
+        List<String> written = new ArrayList<>();
+        destination.beforeEachCall((operation, name) -> {
+            if (operation == MemoryDestination.Operation.PUT) {
+                written.add(name);
+            }
+        });
+
+        cluster.set("export.rate", "unlimited");
+
+        assertThat(cluster.ended(plain).error()).contains("key changed during the backup");
+        assertThat(written).isEmpty();
     }
 
     private JobInfo startSlowFull() {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * writer leaves nothing behind. Only {@link #upload} touches the destination. One thread at a time may use it.
  */
 public final class DataFileWriter {
-    private final Destination destination;
+    private final FileStorer storer;
     private final String name;
     private final @Nullable EncryptionKey key;
     private final List<byte[]> parts = new ArrayList<>();
@@ -28,7 +28,7 @@ public final class DataFileWriter {
     private boolean uploading;
 
     DataFileWriter(Destination destination, String name, @Nullable EncryptionKey key) {
-        this.destination = destination;
+        this.storer = new FileStorer(destination, key == null);
         this.name = name;
         this.key = key;
     }
@@ -75,7 +75,7 @@ public final class DataFileWriter {
         check(section == null, "every version belongs to a piece");
         uploading = true;
         if (storedBytes > 0) {
-            destination.putInExistingFolder(name, parts, limits);
+            storer.store(name, parts, limits);
         }
         return pieces.stream().map(this::withFileSize).toList();
     }

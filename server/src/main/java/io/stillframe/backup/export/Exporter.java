@@ -136,10 +136,7 @@ public final class Exporter {
 
     private CompletableFuture<Supplier<Sink>> sinksFor(Work.Export export, CompletableFuture<Archive> opened) {
         return opened.thenCompose(archive -> archives.blocking(export.location())
-                .run(() -> {
-                    DestinationCheck.requireMark(archive, export.backupId());
-                    archive.ownership().requireNoPlainAfterEncryption();
-                })
+                .run(() -> DestinationCheck.requireMark(archive, export.backupId()))
                 .thenApply(_ -> () -> new Sink.ToFile(archive.newFile(export.backupId(), random))));
     }
 

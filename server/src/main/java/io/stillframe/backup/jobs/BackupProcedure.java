@@ -1,7 +1,7 @@
 package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.BackupRejected;
+import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;

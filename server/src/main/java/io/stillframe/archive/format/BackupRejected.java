@@ -1,4 +1,4 @@
-package io.stillframe.archive;
+package io.stillframe.archive.format;
 
 import io.stillframe.archive.destination.ArchiveException;
 
@@ -6,7 +6,11 @@ import io.stillframe.archive.destination.ArchiveException;
 public final class BackupRejected extends ArchiveException {
     private static final long serialVersionUID = 1;
 
-    BackupRejected(String message) {
+    public BackupRejected(String message) {
         super(message, false, null);
+    }
+
+    public static BackupRejected keyChanged() {
+        return new BackupRejected("the collection's key changed during the backup. Run it again with the new key");
     }
 }
