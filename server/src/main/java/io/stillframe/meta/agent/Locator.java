@@ -3,6 +3,7 @@ package io.stillframe.meta.agent;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Roster;
 import io.stillframe.meta.calls.Internal;
+import io.stillframe.meta.calls.RouteChain;
 import io.stillframe.meta.placement.RangeMap;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FindLeaders;
@@ -13,20 +14,16 @@ import io.stillframe.protocol.Route;
 import io.stillframe.range.Ranges;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tells clients where ranges are: from this node's own replicas, a recent answer, or the directory. With the metadata
  * group down it asks the other nodes about their replicas instead.
  */
 public final class Locator {
-    private static final int ROUTES_MAX = 256;
     private static final int CACHED_MAX = 200_000;
     private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -55,20 +52,8 @@ public final class Locator {
         this.link = link;
     }
 
-    /** The key's route and those that follow it, for as long as the lookup knows them. */
-    public static List<Route> chain(Key key, int limit, Function<Key, @Nullable Route> lookup) {
-        List<Route> routes = new ArrayList<>();
-        Route route = lookup.apply(key);
-        while (route != null && routes.size() < Math.clamp(limit, 1, ROUTES_MAX)) {
-            routes.add(route);
-            Key end = route.range().span().end();
-            route = end.isEmpty() ? null : lookup.apply(end);
-        }
-        return routes;
-    }
-
     List<Route> own(Key key, int limit) {
-        return chain(key, limit, ranges::route);
+        return RouteChain.from(key, limit, ranges::route);
     }
 
     FindLeaders.Reply ownLeaders(FindLeaders call) {
@@ -160,7 +145,7 @@ public final class Locator {
     }
 
     private List<Route> cached(Key key, int limit) {
-        return chain(key, limit, at -> {
+        return RouteChain.from(key, limit, at -> {
             Cached cached = cache.at(at);
             return cached == null ? null : cached.route();
         });

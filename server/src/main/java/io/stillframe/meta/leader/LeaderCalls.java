@@ -7,8 +7,8 @@ import io.stillframe.meta.Founding;
 import io.stillframe.meta.Join;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Setting;
-import io.stillframe.meta.agent.Locator;
 import io.stillframe.meta.calls.Internal;
+import io.stillframe.meta.calls.RouteChain;
 import io.stillframe.meta.placement.Directory;
 import io.stillframe.meta.placement.Holdings;
 import io.stillframe.net.Connection.Role;
@@ -140,7 +140,7 @@ public final class LeaderCalls {
     }
 
     private Locate.Reply locate(Locate call) {
-        List<Route> routes = Locator.chain(call.key(), call.limit(), directory::route);
+        List<Route> routes = RouteChain.from(call.key(), call.limit(), directory::route);
         return new Locate.Reply(routes, Map.of());
     }
 
