@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param from the start of the history that a backup holds; 0 if it holds none
  * @param chain the backups that a restore reads
  * @param expectedBytes about how much a restore will load
- * @param fencedAfter a restore's fences are all stamped above this
+ * @param fencedAfter a restore writes nothing at or below this, and every backup that is later knows of it
  * @param emptyAt when the fenced span was found empty; a restore's rows are all stamped above this. Until then it is
  *     {@link #NOT_LOADING}. It is always {@link #HOLDS_UP_BACKUPS} if no backup may be taken beside the restore
  * @param visibleAt a timestamp after every write of a restore, once there will be no more; until then 0

@@ -44,34 +44,58 @@ record RestoreFences(Term term, ReadTimes times, Job job, Run run) {
     }
 
     /**
-     * Gives a time after every write so far and every running backup, and before every later write of the job. Unless
-     * the job is to replace them, it fails if the span has live keys at that time.
+     * Gives a time after every write so far. Unless the job is to replace them, it fails if the span has live keys at
+     * that time. It passes every deleted key, and so may take minutes.
      */
     CompletableFuture<Long> check() {
         run.waitFor("the check that no key is in use");
+        if (job.order().mode() == RestoreMode.REPLACE) {
+            return term.cluster().now();
+        }
         Fence fence = current();
-        boolean replaces = job.order().mode() == RestoreMode.REPLACE;
-        return term.cluster().now().thenCompose(now -> {
-            long asOf = Math.max(now, times.highestInUse());
-            return walk(span -> replaces ? fence.seal(span, asOf) : fence.requireEmpty(span, asOf))
-                    .exceptionallyCompose(RestoreFences::retryIfTooOld)
-                    .thenApply(_ -> requireAboveBackups(asOf));
-        });
+        return term.cluster()
+                .now()
+                .thenCompose(now -> walk(span -> fence.requireEmpty(span, now))
+                        .exceptionallyCompose(RestoreFences::retryIfTooOld)
+                        .thenApply(_ -> now));
     }
 
-    /** Call it once the fence stands. */
+    /** Call it once the fence stands, and commit it in the same turn of the loop. */
     CompletableFuture<Baseline> baseline() {
-        return check().thenCompose(at -> {
-            if (job.order().mode() == RestoreMode.REPLACE) {
-                return at < term.leader().gcThreshold()
-                        ? Futures.failed(ErrorCode.UNAVAILABLE, TOO_SLOW)
-                        : completedFuture(new Baseline(at, false));
+        return check().thenCompose(at -> isPristine(at).thenApply(pristine -> {
+            long later = afterBackups(Math.max(at, job.plan().fencedAfter()));
+            if (job.order().mode() == RestoreMode.REPLACE && later < term.leader().gcThreshold()) {
+                throw new StillframeException(ErrorCode.UNAVAILABLE, TOO_SLOW);
             }
-            // A node of version 0.3.0 can neither scan history nor discard rows.
-            return term.cluster().isUpgraded()
-                    ? hasHistory(at).thenApply(found -> new Baseline(at, !found))
-                    : completedFuture(new Baseline(at, false));
-        });
+            return new Baseline(later, pristine);
+        }));
+    }
+
+    /**
+     * The time, or that of a backup which has chosen a later one without knowing of the restore. Checking again instead
+     * would never end beside continuous backup, whose rounds overtake any check of over three seconds.
+     */
+    long afterBackups(long timestamp) {
+        return Math.max(timestamp, times.highestInUse());
+    }
+
+    /** Has every later write of the job stamped above its baseline, and so above the backups that know nothing of it. */
+    CompletableFuture<Void> seal() {
+        Fence fence = current();
+        Baseline baseline = job.plan().baseline();
+        // A coordinator of version 0.3.0 keeps no baseline, and has sealed the span itself.
+        long least = baseline == null ? 0 : baseline.at();
+        return term.cluster()
+                .now()
+                .thenCompose(now -> walk(span -> fence.seal(span, Math.max(now, least))))
+                .exceptionallyCompose(RestoreFences::retryIfTooOld);
+    }
+
+    /** A node of version 0.3.0 can neither scan history nor discard rows. */
+    private CompletableFuture<Boolean> isPristine(long asOf) {
+        return job.order().mode() != RestoreMode.REPLACE && term.cluster().isUpgraded()
+                ? hasHistory(asOf).thenApply(found -> !found)
+                : completedFuture(false);
     }
 
     /** Whether any version up to this time is retained, a delete included. */
@@ -98,15 +122,6 @@ record RestoreFences(Term term, ReadTimes times, Job job, Run run) {
 
     private Fence withToken(long token) {
         return new Fence(term.sender(), token);
-    }
-
-    /** A backup may have chosen its time during the check. */
-    private long requireAboveBackups(long checkedAt) {
-        if (times.highestInUse() > checkedAt) {
-            throw new StillframeException(
-                    ErrorCode.UNAVAILABLE, "a backup started during the check that no key is in use");
-        }
-        return checkedAt;
     }
 
     /** The check protects no history, so an outage can outlast its timestamp. It is then made again, at a new one. */

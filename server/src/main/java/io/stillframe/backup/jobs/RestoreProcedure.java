@@ -55,7 +55,7 @@ final class RestoreProcedure implements Procedure {
         return switch (job.phase()) {
             case PREPARING -> prepare(job, run, fences);
             case FENCING -> splitAndFence(job, run, fences);
-            case WORKING -> load(job, run, fences.current());
+            case WORKING -> fences.seal().thenCompose(_ -> load(job, run, fences.current()));
             case FOLLOWING ->
                 standby.step(job, run)
                         .thenCompose(next ->
@@ -98,6 +98,7 @@ final class RestoreProcedure implements Procedure {
                 .call(job.order().collection(), archive -> RestoreSource.choose(archive, job.order(), space))
                 .thenCompose(source -> inherit(job, run, source)
                         .thenCompose(_ -> fences.check())
+                        .thenApply(fences::afterBackups)
                         .thenApply(checkedAt ->
                                 job.plan().toRestore(source.chain(), checkedAt, allowsBackups(job.order()))))
                 .thenApply(plan -> job.with(plan).in(Phase.FENCING));
