@@ -257,13 +257,9 @@ public final class Archive implements AutoCloseable {
         return chain == null ? null : readable(chain);
     }
 
-    /** The time of the cluster's newest backup, or 0. Like {@link #following}, it reads only new manifests. */
-    public long newestAsOf(String clusterId) {
-        return manifests.readNew().stream()
-                .filter(backup -> backup.clusterId().equals(clusterId))
-                .mapToLong(Manifest::asOf)
-                .max()
-                .orElse(0);
+    /** Like {@link #contents}, for a caller who asks every second: as in {@link #following}, only new manifests are read. */
+    public Contents latestContents() {
+        return manifests.readNewContents();
     }
 
     /** Opens a chain that was chosen earlier, whatever has been added to the collection since. */
@@ -275,7 +271,8 @@ public final class Archive implements AutoCloseable {
     public Chain incrementals(List<String> ids) {
         List<Manifest> backups = manifests.reopen(ids);
         RoundId last = RoundId.parse(ids.getLast());
-        Chain chain = new Chain(backups, last == null ? backups.getLast().asOf() : last.asOf());
+        // Not the time of the newest of them, which may have replaced a round and reach further.
+        Chain chain = new Chain(backups, last == null ? timeOf(ids.getLast(), backups) : last.asOf());
         // Unlike the round that it replaced, a wider backup has the half-loaded keys of a restore at the round's end.
         if (backups.stream()
                 .anyMatch(backup -> backup.asOf() > chain.asOf()
@@ -416,6 +413,14 @@ public final class Archive implements AutoCloseable {
         Manifest manifest = catalog.finish(keys.given());
         requireStored(stored, manifest.catalog());
         return manifest;
+    }
+
+    private static long timeOf(String id, List<Manifest> backups) {
+        return backups.stream()
+                .filter(backup -> backup.id().equals(id))
+                .findFirst()
+                .orElseThrow()
+                .asOf();
     }
 
     private static void requireStored(FileCheck stored, @Nullable Section section) {

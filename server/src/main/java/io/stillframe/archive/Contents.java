@@ -5,6 +5,7 @@ import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.Manifest;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +15,31 @@ import org.jspecify.annotations.Nullable;
  * @param damaged what is wrong with each manifest that cannot be read, by its backup's id
  */
 public record Contents(List<Manifest> backups, NavigableMap<String, String> damaged) {
+    private static final String MAY_BE_DAMAGED = "the newest backup may be one that cannot be read. ";
+
     /** The periods, with both ends, in which every moment can be restored. */
     public List<Period> restorable() {
         return new Timeline(backups).restorable();
+    }
+
+    /** The time of the cluster's newest backup, or 0. */
+    public long newestAsOf(String clusterId) {
+        List<Manifest> own = new Timeline(backups).backupsOf(clusterId);
+        return own.isEmpty() ? 0 : own.getLast().asOf();
+    }
+
+    /** Why one who has the cluster's state at this time, and finds no later backup of it, may still lack saved writes. */
+    public Optional<String> doubtAboutNewest(String clusterId, long reached) {
+        if (newestAsOf(clusterId) < reached) {
+            return Optional.of("the collection no longer has the backups up to " + Timeline.describe(reached)
+                    + ". Check that its share is mounted");
+        }
+        Manifest newest = backups.getLast();
+        if (!newest.clusterId().equals(clusterId)) {
+            return Optional.of(
+                    "cluster " + newest.clusterId() + " has taken the collection over, and has later backups");
+        }
+        return damagedAfter(newest).map(id -> MAY_BE_DAMAGED + damaged.get(id));
     }
 
     /** The backups that give the state at a time or, given none, the newest state; of any cluster, given none. */
@@ -29,13 +52,19 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
         } catch (ArchiveException refusal) {
             throw damaged.isEmpty() ? refusal : besides(refusal.getMessage() + ". ", damaged.lastKey());
         }
-        for (String id : damaged.keySet()) {
-            if (asOf == null
-                    && !Layout.startedBefore(id, chain.backups().getLast().id())) {
-                throw besides("the newest backup may be one that cannot be read. Choose a time with --as-of. ", id);
-            }
+        if (asOf == null) {
+            damagedAfter(chain.backups().getLast()).ifPresent(id -> {
+                throw besides(MAY_BE_DAMAGED + "Choose a time with --as-of. ", id);
+            });
         }
         return chain;
+    }
+
+    /** A damaged manifest that may be newer than the backup. */
+    private Optional<String> damagedAfter(Manifest backup) {
+        return damaged.keySet().stream()
+                .filter(id -> !Layout.startedBefore(id, backup.id()))
+                .findFirst();
     }
 
     private ArchiveException besides(String refusal, String damagedId) {

@@ -72,12 +72,16 @@ final class Manifests {
 
     /** Like {@link #readAll}, for a caller who looks every few seconds: a manifest that was read before is not read again. */
     List<Manifest> readNew() {
+        return readNewContents().backups();
+    }
+
+    Contents readNewContents() {
         List<String> ids = ids();
         remembered.keySet().retainAll(Set.copyOf(ids));
-        read(ids.stream().filter(id -> !remembered.containsKey(id)).toList(), DamagedRecord.class::isInstance)
-                .backups()
-                .forEach(backup -> remembered.put(backup.id(), backup));
-        return List.copyOf(remembered.values());
+        Contents added =
+                read(ids.stream().filter(id -> !remembered.containsKey(id)).toList(), DamagedRecord.class::isInstance);
+        added.backups().forEach(backup -> remembered.put(backup.id(), backup));
+        return new Contents(remembered.values().stream().sorted(OLDEST_FIRST).toList(), added.damaged());
     }
 
     /** The backups with these ids and, in place of each round that has been deleted since, those that replaced it. Oldest first. */

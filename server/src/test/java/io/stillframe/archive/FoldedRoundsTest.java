@@ -86,6 +86,19 @@ class FoldedRoundsTest {
     }
 
     @Test
+    void aFollowerStopsAtItsLastIncrementalThoughAWiderOneReplacesARoundBeforeIt() {
+        history.backUp(archive, History.incremental(200, 230));
+        List<String> ids =
+                List.of(round(0, 150, 200).id(), History.incremental(200, 230).id());
+        List<Version> changes = History.drain(archive.changes(archive.incrementals(ids), 150, Span.ALL));
+        history.backUp(archive, History.incremental(100, 300));
+        archive.deleteFoldedRounds(History.CLUSTER, 300);
+
+        assertThat(History.drain(archive.changes(archive.incrementals(ids), 150, Span.ALL)))
+                .isEqualTo(changes);
+    }
+
+    @Test
     void aRoundThatLostAFileIsDamagedAndOneThatIsFoldedDuringVerificationIsNot() {
         String lost = round(0, 200, 250).id();
         destination.files().keySet().removeIf(name -> name.startsWith("data/" + lost) && name.endsWith(".data"));

@@ -40,7 +40,9 @@ class SlowCheckTest extends ClusterFixture {
             cluster.nodes.forEach(TestNode::release);
         }
 
-        assertThat(cluster.show(restore).state()).as("%s", cluster.show(restore)).isEqualTo(JobState.COMPLETE);
+        assertThat(cluster.show(restore).state())
+                .as("%s", cluster.show(restore))
+                .isEqualTo(JobState.COMPLETE);
         assertThat(cluster.contents()).isEqualTo(whole);
         pass(10);
         List<Version> saved = new ArrayList<>();

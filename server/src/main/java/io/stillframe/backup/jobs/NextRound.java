@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
+import io.stillframe.archive.Contents;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.backup.jobs.Following.Promotion;
 import io.stillframe.backup.jobs.Following.Round;
@@ -19,25 +20,30 @@ record NextRound(Round round, @Nullable Configuration configuration) {
     /** Bounds the work that a new coordinator repeats, and the files that a lane has open. */
     private static final int BACKUPS_MAX = 32;
 
-    /** Runs on a worker. It finds none only if the keys are exact, and the collection has nothing newer. */
+    /** Runs on a worker. It finds none only if the keys are exact, and the collection surely has nothing newer. */
     static Optional<NextRound> find(Archive archive, Plan plan) {
         Following following = plan.standby();
         String source = requireNonNull(plan.source());
-        boolean promoted = following.promotion() != Promotion.NONE;
         // Some keys may be at an unfinished round's time already, and only a round that gets as far covers them all.
         long least =
                 following.round() == null ? plan.asOf() + 1 : following.round().asOf();
-        long newest = archive.newestAsOf(source);
+        Contents contents = archive.latestContents();
+        long newest = contents.newestAsOf(source);
+        Optional<String> doubt = contents.doubtAboutNewest(source, plan.asOf());
+        if (newest < least && doubt.isPresent()) {
+            throw new StillframeException(ErrorCode.UNAVAILABLE, doubt.get());
+        }
         if (newest < least && following.round() == null) {
             return Optional.empty();
         }
+        boolean mayOpen = following.promotion() != Promotion.NONE && doubt.isEmpty();
         Chain changes = archive.following(source, plan.asOf());
         boolean changesSuffice = changes != null && changes.asOf() >= least;
         // Another try at the incrementals costs far less, so only a second failure turns to a newer full backup.
         if (!changesSuffice || following.failures() > 1) {
             Chain chain = archive.chain(null, source);
             if (chain.asOf() >= least && chain.backups().getFirst().asOf() > plan.asOf()) {
-                return Optional.of(of(archive, Way.COMPARISON, chain, promoted));
+                return Optional.of(of(archive, Way.COMPARISON, chain, mayOpen));
             }
         }
         if (changes == null || !changesSuffice) {
@@ -46,7 +52,7 @@ record NextRound(Round round, @Nullable Configuration configuration) {
                     "the collection's backups do not lead on to " + Timestamps.format(Math.max(least, newest)));
         }
         Chain part = changes.start(BACKUPS_MAX, least);
-        return Optional.of(of(archive, Way.CHANGES, part, promoted && part.asOf() >= newest));
+        return Optional.of(of(archive, Way.CHANGES, part, mayOpen && part.asOf() >= newest));
     }
 
     private static NextRound of(Archive archive, Way way, Chain chain, boolean last) {

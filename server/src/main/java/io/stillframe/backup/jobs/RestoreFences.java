@@ -64,7 +64,8 @@ record RestoreFences(Term term, ReadTimes times, Job job, Run run) {
     CompletableFuture<Baseline> baseline() {
         return check().thenCompose(at -> isPristine(at).thenApply(pristine -> {
             long later = afterBackups(Math.max(at, job.plan().fencedAfter()));
-            if (job.order().mode() == RestoreMode.REPLACE && later < term.leader().gcThreshold()) {
+            if (job.order().mode() == RestoreMode.REPLACE
+                    && later < term.leader().gcThreshold()) {
                 throw new StillframeException(ErrorCode.UNAVAILABLE, TOO_SLOW);
             }
             return new Baseline(later, pristine);
