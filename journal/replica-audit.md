@@ -41,6 +41,25 @@ first bad block there stopped a second holder.
 Until its turn the node serves on, and a leader whose copy meets damage hands that range's lease to another replica. A
 range with fewer than three voters never gives its node a turn, since that would be a loss and not a repair.
 
+## Reads that the disk refuses
+
+A bad sector gives `EIO`, not a wrong checksum. In 0.4.0 that halted the node and left no note, so it halted again at the next read
+of that place, or at each start if the file was the log or one of RocksDB's.
+
+| Option (reasoned) | Why not, or why |
+|---|---|
+| Call every failed read damage | A shared volume that is away for a moment fails reads on all of a range's nodes, and all would set their data aside |
+| Tell the cases apart by `errno` | Both give `EIO`, and Java and RocksDB pass on only its text |
+| Read again at once, and then leave the note | If each call blocks until a timeout, an outage can fail both reads and end in time for the note |
+| Note the file, and read all of it at the next start | Chosen. It is damage if the disk took a write, refused the read, and took another write. A file that does not open proves nothing |
+
+Background work reads the file again at once and does not halt. It can be fooled by an outage, but the node is then rebuilt only
+in its turn, which loses nothing.
+
+The tests get a real `EIO` from a link to `/proc/self/mem`. With a preloaded library that failed reads of one node's log, and then of
+its RocksDB tables, a real three-node cluster halted that node once, rebuilt it at the next start, and kept its fingerprint. The
+library could not reach segments, whose reads call libc directly; `LatentDamageTest` covers those.
+
 ## Broken invariants
 
 About sixty handlers of futures took any exception for a failure to retry. Teaching each of them the difference would

@@ -137,8 +137,11 @@ public final class RandomReader {
             sectorBytes = LARGE_SECTOR_BYTES;
             return 0;
         }
+        if (count < 0) {
+            throw new FailedReadException(path, failure(path, scratch.errno()));
+        }
         if (count <= skipped) {
-            throw count < 0 ? failure(path, scratch.errno()) : new EOFException(path.toString());
+            throw new EOFException(path.toString());
         }
         int taken = (int) Math.min(length, count - skipped);
         MemorySegment.copy(buffer, JAVA_BYTE, skipped, into, at, taken);

@@ -1,6 +1,8 @@
 package io.stillframe.node;
 
 import io.stillframe.disk.DurableFiles;
+import io.stillframe.disk.FailedReadException;
+import io.stillframe.disk.FileReads;
 import io.stillframe.disk.Folders;
 import io.stillframe.environment.Environment;
 import io.stillframe.environment.NodeMemory;
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class DataDirectory implements NodeDisk, AutoCloseable {
     private static final String OWNER = "owner";
     private static final String DAMAGED = "damaged";
+    private static final String FAILED_READ = "failed-read";
 
     private static final int DISK_PER_LOG_MIN = 4;
 
@@ -75,7 +78,7 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
     public byte @Nullable [] read(Item item) throws IOException {
         Path path = pathOf(item);
         if (Files.exists(path)) {
-            return Files.readAllBytes(path);
+            return FileReads.readAll(path);
         }
         if (item == Item.IDENTITY && Files.exists(data.resolve("store"))) {
             throw new NodeFiles.DamagedIdentityException(new NoSuchFileException(path.toString()));
@@ -130,14 +133,36 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
         return measure();
     }
 
-    /** Leaves a note for the next start, since the process is about to end. */
-    void noteDamage(String evidence) throws IOException {
-        DurableFiles.replace(data.resolve(DAMAGED), _ -> evidence.getBytes(StandardCharsets.UTF_8));
+    /** Leaves a note for the next start if the failure, which ends the process, puts the data in question. */
+    void noteFailure(Throwable failure) throws IOException {
+        Path unread = FailedReadException.fileBehind(failure);
+        if (Damage.explains(failure)) {
+            note(DAMAGED, String.valueOf(failure.getMessage()));
+        } else if (unread != null && unread.startsWith(data)) {
+            note(FAILED_READ, data.relativize(unread).toString());
+        }
     }
 
+    /** Why the data cannot be used, if the last run found that, or failed on a file that still cannot be read. */
     @Nullable
     String notedDamage() throws IOException {
-        Path note = data.resolve(DAMAGED);
+        String unread = readNote(FAILED_READ);
+        if (unread != null) {
+            // The disk took one note after the first failure. If it takes this one too, it is not merely away.
+            if (FileReads.isUnreadable(data.resolve(unread))) {
+                note(DAMAGED, "the disk cannot read " + data.resolve(unread));
+            }
+            Files.delete(data.resolve(FAILED_READ));
+        }
+        return readNote(DAMAGED);
+    }
+
+    private void note(String name, String text) throws IOException {
+        DurableFiles.replace(data.resolve(name), _ -> text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private @Nullable String readNote(String name) throws IOException {
+        Path note = data.resolve(name);
         return Files.exists(note) ? Files.readString(note) : null;
     }
 

@@ -118,9 +118,7 @@ final class Incarnation {
     private static void halt(DataDirectory directory, Throwable cause) {
         try {
             LOG.error("Stopping the node at once", cause);
-            if (Damage.explains(cause)) {
-                directory.noteDamage(String.valueOf(cause.getMessage()));
-            }
+            directory.noteFailure(cause);
         } catch (IOException failure) {
             LOG.error("Could not note the damage for the next start", failure);
         } finally {

@@ -1,5 +1,6 @@
 package io.stillframe.node;
 
+import io.stillframe.disk.FailedReadException;
 import io.stillframe.environment.Environment;
 import io.stillframe.governor.Governor;
 import io.stillframe.meta.Admin;
@@ -261,6 +262,9 @@ public final class Node implements Self {
         }
         if (Damage.explains(cause)) {
             config.listener().onUnusableDisk(String.valueOf(cause.getMessage()));
+        } else if (FailedReadException.fileBehind(cause) != null) {
+            // As under a request: the next start reads that file again, and sets the data aside if it still cannot.
+            config.environment().halt(cause);
         } else if (cause instanceof StillframeException refusal) {
             config.listener().onCannotRun(refusal.getMessage());
         } else {

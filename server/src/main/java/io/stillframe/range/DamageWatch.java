@@ -1,8 +1,11 @@
 package io.stillframe.range;
 
 import io.stillframe.disk.DamagedStoreException;
+import io.stillframe.disk.FailedReadException;
+import io.stillframe.disk.FileReads;
 import io.stillframe.environment.Environment;
 import io.stillframe.protocol.StillframeException;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +30,22 @@ public final class DamageWatch {
         try {
             return reading.get();
         } catch (DamagedStoreException damage) {
-            found.complete(String.valueOf(damage.getMessage()));
-            throw damage;
+            throw noted(damage);
         } catch (StillframeException refusal) {
             throw refusal;
         } catch (RuntimeException failure) {
+            Path unread = FailedReadException.fileBehind(failure);
+            if (unread != null && FileReads.isUnreadable(unread)) {
+                throw noted(new DamagedStoreException("the disk cannot read " + unread, failure));
+            }
             environment.halt(failure);
             throw failure;
         }
+    }
+
+    private DamagedStoreException noted(DamagedStoreException damage) {
+        found.complete(String.valueOf(damage.getMessage()));
+        return damage;
     }
 
     /** Completes with the first damage that was met. */

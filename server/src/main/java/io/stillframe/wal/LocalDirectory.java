@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.stillframe.disk.FailedReadException;
 import io.stillframe.disk.Folders;
 import io.stillframe.disk.PageCache;
 import java.io.IOException;
@@ -46,7 +47,7 @@ final class LocalDirectory implements LogDirectory {
     public synchronized File open(String name) throws IOException {
         FileChannel channel = FileChannel.open(resolve(name), CREATE, READ, WRITE);
         channels.add(channel);
-        return new LocalFile(channel);
+        return new LocalFile(resolve(name), channel);
     }
 
     @Override
@@ -94,9 +95,11 @@ final class LocalDirectory implements LogDirectory {
     }
 
     private final class LocalFile implements File {
+        private final Path file;
         private final FileChannel channel;
 
-        LocalFile(FileChannel channel) {
+        LocalFile(Path file, FileChannel channel) {
+            this.file = file;
             this.channel = channel;
         }
 
@@ -110,11 +113,19 @@ final class LocalDirectory implements LogDirectory {
             ByteBuffer bytes = ByteBuffer.allocate(length);
             while (bytes.position() < length) {
                 bytes.limit(bytes.position() + Math.min(length - bytes.position(), CALL_BYTES_MAX));
-                if (channel.read(bytes, offset + bytes.position()) < 0) {
+                if (readSome(bytes, offset + bytes.position()) < 0) {
                     break;
                 }
             }
             return bytes.flip();
+        }
+
+        private int readSome(ByteBuffer into, long offset) throws FailedReadException {
+            try {
+                return channel.read(into, offset);
+            } catch (IOException failure) {
+                throw new FailedReadException(file, failure);
+            }
         }
 
         @Override

@@ -2,7 +2,10 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.stillframe.disk.BadSector;
+import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.range.olddisk.DiskAge;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +29,40 @@ class DataDirectoryTest {
         try (DataDirectory _ = open(folder)) {
             assertThatThrownBy(() -> open(folder)).hasMessageContaining("another node is running");
         }
+    }
+
+    @Test
+    void aFileThatStillCannotBeReadAtTheNextStartIsDamage() throws IOException {
+        try (DataDirectory directory = open(folder)) {
+            failToReadIdentity(directory);
+
+            assertThat(directory.notedDamage()).contains("cannot read", "identity.json");
+        }
+    }
+
+    @Test
+    void aReadThatFailedOnlyOnceCostsNoData() throws IOException {
+        try (DataDirectory directory = open(folder)) {
+            failToReadIdentity(directory);
+            directory.write(NodeDisk.Item.IDENTITY, CONTENT);
+
+            assertThat(directory.notedDamage()).isNull();
+        }
+    }
+
+    @Test
+    void anUnreadableFileThatWouldOutlastARebuildCausesNone() throws IOException {
+        try (DataDirectory directory = open(folder)) {
+            BadSector.replace(folder.resolve("peers.json"));
+            directory.noteFailure(catchThrowable(() -> directory.read(NodeDisk.Item.PEERS)));
+
+            assertThat(directory.notedDamage()).isNull();
+        }
+    }
+
+    private void failToReadIdentity(DataDirectory directory) throws IOException {
+        BadSector.replace(folder.resolve("data/identity.json"));
+        directory.noteFailure(catchThrowable(() -> directory.read(NodeDisk.Item.IDENTITY)));
     }
 
     @Test
@@ -101,7 +138,7 @@ class DataDirectoryTest {
             directory.write(NodeDisk.Item.IDENTITY, CONTENT);
             directory.write(NodeDisk.Item.PEERS, CONTENT);
             claimAt(directory, 5);
-            directory.noteDamage("a bad block");
+            directory.noteFailure(new DamagedStoreException("a bad block", null));
 
             Path aside = directory.setAside();
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
+import io.stillframe.disk.BadSector;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
@@ -82,6 +83,15 @@ class LatentDamageTest {
         awaitRebuilt(victim);
         cluster.eventually("the job", () -> show(job).state() == JobState.COMPLETE);
         assertThat(show(job).versions()).isEqualTo(KEYS);
+    }
+
+    @Test
+    void aFileThatTheDiskCannotReadHasTheNodeRebuiltInItsTurn() throws IOException {
+        writeAndLetItRest();
+        BadSector.replace(largestFile(1));
+
+        awaitRebuilt(1);
+        assertEveryKeyIsRight();
     }
 
     @Test
@@ -208,17 +218,19 @@ class LatentDamageTest {
 
     /** Flips a byte of the store's largest file. */
     private void damage(int number, double where) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(largestFile(number).toFile(), "rw")) {
+            long position = (long) (file.length() * where);
+            file.seek(position);
+            int old = file.read();
+            file.seek(position);
+            file.write(~old);
+        }
+    }
+
+    private Path largestFile(int number) throws IOException {
         try (Stream<Path> paths = Files.walk(folder.resolve("node-" + number + "/data/store"))) {
-            Path largest = paths.max(
-                            Comparator.comparingLong(path -> path.toFile().length()))
+            return paths.max(Comparator.comparingLong(path -> path.toFile().length()))
                     .orElseThrow();
-            try (RandomAccessFile file = new RandomAccessFile(largest.toFile(), "rw")) {
-                long position = (long) (file.length() * where);
-                file.seek(position);
-                int old = file.read();
-                file.seek(position);
-                file.write(~old);
-            }
         }
     }
 }

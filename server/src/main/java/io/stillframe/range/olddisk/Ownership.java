@@ -1,6 +1,7 @@
 package io.stillframe.range.olddisk;
 
 import io.stillframe.disk.DurableFiles;
+import io.stillframe.disk.FileReads;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -30,7 +31,7 @@ public final class Ownership {
 
     public DiskAge check(long logPosition) throws IOException {
         memo = null;
-        if (!Files.exists(owner) || !Arrays.equals(Files.readAllBytes(owner), fileIdentity(owner))) {
+        if (!Files.exists(owner) || !Arrays.equals(FileReads.readAll(owner), fileIdentity(owner))) {
             return DiskAge.COPIED;
         }
         Path path = memoPath();

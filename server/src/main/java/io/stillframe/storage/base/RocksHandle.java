@@ -2,11 +2,15 @@ package io.stillframe.storage.base;
 
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.disk.DiskFailureException;
+import io.stillframe.disk.FailedReadException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
@@ -17,6 +21,10 @@ import org.rocksdb.Status;
 final class RocksHandle {
     private static final int CLOSED = Integer.MIN_VALUE;
     private static final int CLOSE_WAIT_SECONDS = 10;
+
+    /** RocksDB names the file only in its message. */
+    private static final Pattern FAILED_READ =
+            Pattern.compile("While (?:pread offset|reading file)[^:]*: (.+/(?:\\d+\\.\\w+|[A-Z]+(?:-\\d+)?)): ");
 
     private final RocksDB database;
     private final List<ColumnFamilyHandle> families;
@@ -47,9 +55,11 @@ final class RocksHandle {
     static RuntimeException translate(RocksDBException e) {
         Status status = e.getStatus();
         String what = String.valueOf(e.getMessage());
-        return status != null && status.getCode() == Status.Code.Corruption
-                ? new DamagedStoreException(what, e)
-                : new DiskFailureException(what, e);
+        if (status != null && status.getCode() == Status.Code.Corruption) {
+            return new DamagedStoreException(what, e);
+        }
+        Matcher read = FAILED_READ.matcher(what);
+        return new DiskFailureException(what, read.find() ? new FailedReadException(Path.of(read.group(1)), e) : e);
     }
 
     ColumnFamilyHandle family(Table table) {
