@@ -35,14 +35,24 @@ record Parents(Timeline timeline, Keyring keys) {
      * incremental is to replace the rounds, so it follows one only if the history before that has gone.
      */
     Manifest beforeFirstGap(String clusterId, long oldestRetained) {
-        List<Manifest> lasting = timeline.backupsOf(clusterId).stream()
-                .filter(backup -> !RoundId.isRound(backup.id()))
-                .toList();
-        return Stream.concat(
-                        new Timeline(lasting).endsOfCover(clusterId).stream(), timeline.endsOfCover(clusterId).stream())
+        return Stream.concat(endsWithoutRounds(clusterId), timeline.endsOfCover(clusterId).stream())
                 .sorted(Manifests.OLDEST_FIRST)
                 .filter(backup -> backup.asOf() >= oldestRetained && keys.opens(backup))
                 .findFirst()
                 .orElseGet(() -> newest(clusterId));
+    }
+
+    /** The backups that only rounds lead on from. The way to them may have rounds that were never folded. */
+    private Stream<Manifest> endsWithoutRounds(String clusterId) {
+        List<Manifest> lasting = timeline.backupsOf(clusterId).stream()
+                .filter(backup -> !RoundId.isRound(backup.id()))
+                .toList();
+        return lasting.stream()
+                .filter(backup -> lasting.stream().noneMatch(other -> leadsOnFrom(backup.asOf(), other)))
+                .filter(backup -> timeline.chainTo(backup) != null);
+    }
+
+    private static boolean leadsOnFrom(long timestamp, Manifest backup) {
+        return backup.firstRestorable() <= timestamp && timestamp < backup.asOf();
     }
 }

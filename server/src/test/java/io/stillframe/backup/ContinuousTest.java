@@ -6,6 +6,7 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.RoundId;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every moment up to a few seconds ago can be restored, exactly, at a cost that follows what changed. */
@@ -241,26 +243,47 @@ class ContinuousTest extends ClusterFixture {
         assertThat(Acknowledged.withoutTimestamps(state)).isEqualTo(cluster.acknowledged.contentsAt(between));
     }
 
-    @Test
-    void theGapThatAFullDiskOpensIsFilledWhileItsHistoryIsRetained() {
-        cluster.set("history.retention", "60s");
+    @ParameterizedTest
+    @CsvSource({"60s, 1, 15", "60s, 3, 200", "2s, 1, 700"})
+    void aFullDiskOpensNoGapAndStillGetsItsHistoryCollected(String retention, int fullNodes, int seconds) {
+        cluster.set("history.retention", retention);
+        long first = begin("0 0 1 1 *");
         cluster.load(200, 2_000);
-        cluster.set("export.rate", "20KiB");
-        long first = begin(null);
         pass(80);
-        TestNode node = cluster.nodes.getFirst();
-        DiskUse usual = node.disk.use;
+        long fullAt = now();
 
-        node.disk.use = SimDisk.FULL;
-        pass(15);
-        node.disk.use = usual;
-        pass(40);
+        whileDisksAreFull(fullNodes, seconds, () -> {
+            assertThat(archive.contents().restorable()).singleElement().matches(period -> period.from() <= first);
+            assertRestorable(now() - PROMISE_NANOS);
+        });
 
-        assertThat(archive.list())
-                .filteredOn(backup -> backup.kind() == Kind.FULL)
-                .hasSize(2);
+        assertThat(archive.list()).filteredOn(Manifest::startsChain).hasSize(1);
+        if (seconds > 300) {
+            assertThat(cluster.status().gcThreshold()).isGreaterThan(fullAt);
+        }
+    }
+
+    @Test
+    void anIncrementalThatAFullDiskFailsCostsNoRoundsAndLaterOnesFoldAgain() {
+        cluster.set("history.retention", "2s");
+        long first = begin(EVERY_MINUTE);
+        cluster.set("export.rate", "30KiB");
+        cluster.load(200, 2_000);
+        cluster.until(JobCalls.ListJobs::new, list -> list.jobs().getLast().state() == JobState.RUNNING);
+
+        whileDisksAreFull(
+                1, 200, () -> assertThat(archive.contents().restorable()).hasSize(1));
+        long roomAt = now();
+        pass(300);
+
+        assertThat(cluster.call(new JobCalls.ListJobs()).jobs()).anyMatch(job -> job.state() == JobState.FAILED);
+        assertThat(archive.list()).filteredOn(Manifest::startsChain).hasSize(1);
         assertThat(archive.contents().restorable()).singleElement().matches(period -> period.from() <= first);
-        assertRestorable(now() - PROMISE_NANOS);
+        long minute = Duration.ofMinutes(1).toNanos();
+        assertThat(archive.list())
+                .filteredOn(backup -> backup.from() > roomAt + minute && backup.asOf() < roomAt + 3 * minute)
+                .isNotEmpty()
+                .noneMatch(backup -> RoundId.isRound(backup.id()));
     }
 
     /** The replacements end at ever different points between two rounds, so one ends just before a round is due. */
@@ -326,6 +349,16 @@ class ContinuousTest extends ClusterFixture {
                 .lastSuccess();
         pass(11);
         return first;
+    }
+
+    private void whileDisksAreFull(int nodes, int seconds, Runnable check) {
+        DiskUse usual = cluster.nodes.getFirst().disk.use;
+        cluster.nodes.subList(0, nodes).forEach(node -> node.disk.use = SimDisk.FULL);
+        for (int second = 0; second < seconds; second += 5) {
+            pass(5);
+            check.run();
+        }
+        cluster.nodes.forEach(node -> node.disk.use = usual);
     }
 
     private long logEntries() {

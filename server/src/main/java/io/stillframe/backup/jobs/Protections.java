@@ -11,6 +11,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * with it, so none can be missing, or outlive its purpose.
  */
 public final class Protections {
+    private static final Duration TIME_TO_FIND_START = Duration.ofMinutes(1);
+
     private final Term term;
 
     public Protections(Term term) {
@@ -30,13 +33,18 @@ public final class Protections {
         if (isWithinRetention(timestamp)) {
             return null;
         }
-        return term.leader().nodes().stream()
-                .filter(node -> node.live() && node.disk().nearlyFull())
-                .map(NodeStatus::id)
-                .findFirst()
+        return nearlyFullNode()
                 .map(node -> "it held back history while the disk of node " + node
                         + " was nearly full. Free some space or add nodes")
                 .orElse(null);
+    }
+
+    public boolean isShortOfSpace() {
+        return nearlyFullNode().isPresent();
+    }
+
+    public boolean isWithinRetention(long timestamp) {
+        return timestamp >= term.time() - nanos(Setting.HISTORY_RETENTION);
     }
 
     /** The oldest timestamp that the job needs. */
@@ -99,7 +107,7 @@ public final class Protections {
                     + term.leader().settings().text(Setting.HISTORY_MAX_HOLD) + ")" + remedyForDelay(job, waitingFor)
                     + nextStep(job);
         }
-        String disk = job.phase().isSteerable() ? diskObjection(needed.getAsLong()) : null;
+        String disk = job.phase().isSteerable() && !isFindingItsStart(job) ? diskObjection(needed.getAsLong()) : null;
         return disk == null ? null : disk + nextStep(job);
     }
 
@@ -129,15 +137,26 @@ public final class Protections {
             return ", then run it again";
         }
         if (job.order().schedule() != Order.BY_OPERATOR) {
-            return ". The schedule's next backup will be a full one";
+            return "";
         }
         boolean startIsLost =
                 job.phase() != Phase.PREPARING && !isWithinRetention(job.plan().from());
         return startIsLost ? ", then take a full backup" : ", then run it again";
     }
 
-    private boolean isWithinRetention(long timestamp) {
-        return timestamp >= term.time() - nanos(Setting.HISTORY_RETENTION);
+    private Optional<Integer> nearlyFullNode() {
+        return term.leader().nodes().stream()
+                .filter(node -> node.live() && node.disk().nearlyFull())
+                .map(NodeStatus::id)
+                .findFirst();
+    }
+
+    /** It holds all history that is left, but its start may be within the retention, and its failure breaks a chain. */
+    private boolean isFindingItsStart(Job job) {
+        return job.kind() == JobKind.INCREMENTAL
+                && job.order().schedule() != Order.BY_OPERATOR
+                && job.phase() == Phase.PREPARING
+                && term.time() - job.startedAt() < TIME_TO_FIND_START.toNanos();
     }
 
     private long nanos(Setting<Duration> setting) {

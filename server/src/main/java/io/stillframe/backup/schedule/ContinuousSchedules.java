@@ -29,6 +29,7 @@ final class ContinuousSchedules {
     private final ScheduleStore store;
     private final Map<Long, ContinuousBackup> running = new TreeMap<>();
     private final Set<Long> withGap = new HashSet<>();
+    private final Set<Long> cutOff = new HashSet<>();
     private final Map<Long, Attempt> lastJobs = new HashMap<>();
     private long assignments;
 
@@ -65,7 +66,7 @@ final class ContinuousSchedules {
             return false;
         }
         long backlogNanos = ContinuousBackup.BACKLOG_MAX.toNanos();
-        boolean needed = !schedule.chained() || lagNanos(schedule) > backlogNanos || withGap.contains(schedule.id());
+        boolean needed = !schedule.chained() || !keepsUp(schedule) || withGap.contains(schedule.id());
         long nowNanos = term.cluster().loop().nanoTime();
         Attempt last = lastJobs.get(schedule.id());
         if (!needed || (last != null && last.kind() == kind && nowNanos - last.atNanos() < backlogNanos)) {
@@ -74,6 +75,23 @@ final class ContinuousSchedules {
         withGap.remove(schedule.id());
         lastJobs.put(schedule.id(), new Attempt(kind, nowNanos));
         return true;
+    }
+
+    /** Whether it is continuous, and no round has found its chain broken. */
+    boolean hasChain(Schedule schedule) {
+        return schedule.continuous() && schedule.chained() && !cutOff.contains(schedule.id());
+    }
+
+    /** Whether the next round can make up for all that is unsaved. */
+    boolean keepsUp(Schedule schedule) {
+        return lagNanos(schedule) <= ContinuousBackup.BACKLOG_MAX.toNanos();
+    }
+
+    /** The oldest history that its rounds need: since their last fold, unless that is overdue. */
+    long neededFrom(Schedule schedule) {
+        Reach reach = store.reachOf(schedule);
+        boolean overdue = term.time() - reach.folded() > 2 * ContinuousBackup.BACKLOG_MAX.toNanos();
+        return overdue ? reach.saved() : reach.folded();
     }
 
     /** An incremental is to start soon, while the gap's history may still be retained. */
@@ -130,12 +148,14 @@ final class ContinuousSchedules {
                     public void save(Reach reach) {
                         Schedule schedule = store.find(id);
                         if (schedule != null && schedule.chained()) {
+                            cutOff.remove(id);
                             store.saveReach(id, reach);
                         }
                     }
 
                     @Override
                     public void onGap() {
+                        cutOff.add(id);
                         noteGap(id);
                     }
                 });

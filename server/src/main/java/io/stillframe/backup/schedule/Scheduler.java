@@ -23,6 +23,7 @@ import java.util.Objects;
 public final class Scheduler {
     private static final Duration TICK = Duration.ofMillis(500);
     private static final Duration ROUND_TICK = Duration.ofMillis(100);
+    private static final String NEXT_IS_FULL = ". The schedule's next backup will be a full one";
 
     private final Term term;
     private final MetaLeader leader;
@@ -63,7 +64,7 @@ public final class Scheduler {
         startIfDue(schedule, JobKind.FULL);
         startIfDue(current(schedule), JobKind.INCREMENTAL);
         startIfRoundsCannotGoOn(current(schedule));
-        unchainIfDisksAreFull(current(schedule));
+        letGoIfDisksAreFull(current(schedule));
         pruning.runIfDue(current(schedule));
     }
 
@@ -71,14 +72,37 @@ public final class Scheduler {
         return Objects.requireNonNull(store.find(earlier.id()));
     }
 
-    private void unchainIfDisksAreFull(Schedule schedule) {
+    /** Rounds need only the last few minutes, so a schedule that has them gives up the folding, and not its chain. */
+    private void letGoIfDisksAreFull(Schedule schedule) {
         String objection = schedule.chained() ? protections.diskObjection(schedule.heldFrom()) : null;
-        if (objection != null && schedule.incremental() != null) {
-            String why = "incrementals have stopped, because " + objection
-                    + ". The schedule's next backup will be a full one";
+        if (objection == null || schedule.incremental() == null) {
+            return;
+        }
+        if (!roundsKeepChain(schedule)) {
+            String why = "incrementals have stopped, because " + objection + NEXT_IS_FULL;
             store.unchain(schedule.withMissed(JobKind.INCREMENTAL, why), leader.changes())
                     .commit();
+        } else if (continuous.neededFrom(schedule) > schedule.heldFrom()) {
+            holdOnlyForRounds(schedule, leader.changes()).commit();
         }
+    }
+
+    /** Whether its rounds still have a chain to add to, and the history since the last of them may be kept. */
+    private boolean roundsKeepChain(Schedule schedule) {
+        return continuous.hasChain(schedule)
+                && (continuous.keepsUp(schedule)
+                        || (protections.isShortOfSpace()
+                                && protections.isWithinRetention(
+                                        store.reachOf(schedule).saved())));
+    }
+
+    private Changes holdOnlyForRounds(Schedule schedule, Changes changes) {
+        Schedule moved = schedule.withSuccess(schedule.lastSuccess(), continuous.neededFrom(schedule));
+        // A hold that has outlasted history.max-hold is gone, and its history with it.
+        if (moved.heldFrom() >= leader.gcThreshold()) {
+            store.protect(moved, changes);
+        }
+        return store.put(moved, changes);
     }
 
     private void startIfDue(Schedule schedule, JobKind kind) {
@@ -92,16 +116,16 @@ public final class Scheduler {
     private void startIfRoundsCannotGoOn(Schedule schedule) {
         JobKind kind = kindFor(schedule, JobKind.INCREMENTAL);
         boolean underWay = coordinator.unfinishedOf(schedule.id()).stream().anyMatch(job -> job.kind() == kind);
-        // An incremental that has yet to find its start holds all history, so a full disk would fail it.
-        boolean wouldFail = kind == JobKind.INCREMENTAL && protections.diskObjection(leader.gcThreshold()) != null;
-        if (!underWay && !wouldFail && continuous.takeNeedForJob(schedule, kind)) {
+
+        if (!underWay && continuous.takeNeedForJob(schedule, kind)) {
             start(schedule, JobKind.INCREMENTAL, term.time());
         }
     }
 
     /** An incremental with nothing to follow becomes a full, which also gives a new schedule its first backup. */
     private JobKind kindFor(Schedule schedule, JobKind due) {
-        return schedule.chained() && schedule.lastSuccess() >= leader.gcThreshold() ? due : JobKind.FULL;
+        long reached = Math.max(schedule.lastSuccess(), store.reachOf(schedule).saved());
+        return schedule.chained() && reached >= leader.gcThreshold() ? due : JobKind.FULL;
     }
 
     private void start(Schedule schedule, JobKind due, long dueAt) {
@@ -138,11 +162,13 @@ public final class Scheduler {
         }
         String why = "job " + job.id() + " (" + job.kind() + ") "
                 + (job.error() == null ? "was cancelled" : "failed: " + job.error());
-        // Passing troubles never fail a job, so the next incremental would only fail in the same way.
-        if (job.kind() == JobKind.INCREMENTAL && job.state() == JobState.FAILED) {
-            store.unchain(schedule.withMissed(job.kind(), why), changes);
-        } else {
+        if (job.kind() != JobKind.INCREMENTAL || job.state() != JobState.FAILED) {
             store.put(schedule.withMissed(job.kind(), why), changes);
+        } else if (roundsKeepChain(schedule)) {
+            holdOnlyForRounds(schedule.withMissed(job.kind(), why), changes);
+        } else {
+            // Passing troubles never fail a job, so the next incremental would only fail in the same way.
+            store.unchain(schedule.withMissed(job.kind(), why + NEXT_IS_FULL), changes);
         }
     }
 
