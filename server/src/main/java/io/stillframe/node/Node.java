@@ -13,7 +13,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.MetaLease;
-import io.stillframe.range.RangeHostConfig;
+import io.stillframe.range.RangeListener;
 import io.stillframe.range.Ranges;
 import io.stillframe.range.WriteTrace;
 import io.stillframe.range.olddisk.DiskAge;
@@ -274,7 +274,7 @@ public final class Node implements Self {
     }
 
     /** Takes events from the range loop, which may come before the services have started. */
-    private final class RangeEvents implements RangeHostConfig.Listener {
+    private final class RangeEvents implements RangeListener {
         @Override
         public void onMetaLease(MetaLease lease) {
             // The task is run by the loop itself, so that a failure in it stops the node and is not lost in a future.

@@ -3,10 +3,11 @@ package io.stillframe.node;
 import io.stillframe.environment.Environment;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.Roster;
-import io.stillframe.range.Peers;
-import io.stillframe.range.RangeHost;
-import io.stillframe.range.RangeHostConfig;
+import io.stillframe.range.RangeListener;
+import io.stillframe.range.host.RangeHost;
+import io.stillframe.range.host.RangeHostConfig;
 import io.stillframe.range.olddisk.DiskAge;
+import io.stillframe.range.peer.Peers;
 import io.stillframe.rpc.Self;
 import io.stillframe.rpc.server.PeerLinks;
 import io.stillframe.runtime.Futures;
@@ -31,12 +32,7 @@ record Replicas(
 
     /** Waits for the disk. */
     static Replicas open(
-            NodeConfig config,
-            NodeFiles files,
-            Identity identity,
-            Roster roster,
-            Self self,
-            RangeHostConfig.Listener listener)
+            NodeConfig config, NodeFiles files, Identity identity, Roster roster, Self self, RangeListener listener)
             throws IOException {
         Environment environment = config.environment();
         Loop rangeLoop = environment.newServingLoop("ranges");

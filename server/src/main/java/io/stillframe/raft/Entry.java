@@ -11,6 +11,11 @@ public record Entry(long index, long term, long timestamp, Kind kind, byte[] pay
         /** A command that changes data. */
         DATA,
         /** A command that changes the range itself. That it is committed is saved in the log. */
-        CONTROL
+        CONTROL;
+
+        /** Whether it changes the group itself, and not only its data. */
+        public boolean changesGroup() {
+            return this == MEMBERSHIP || this == CONTROL;
+        }
     }
 }

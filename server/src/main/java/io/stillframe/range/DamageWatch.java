@@ -21,7 +21,7 @@ public final class DamageWatch {
     private final Environment environment;
     private final CompletableFuture<String> found = new CompletableFuture<>();
 
-    DamageWatch(Environment environment) {
+    public DamageWatch(Environment environment) {
         this.environment = environment;
     }
 

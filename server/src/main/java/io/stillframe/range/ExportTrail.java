@@ -37,13 +37,13 @@ public final class ExportTrail {
     private final long startNanos;
     private long forgottenUntil;
 
-    ExportTrail(LongSupplier clock, LongSupplier nanoTime) {
+    public ExportTrail(LongSupplier clock, LongSupplier nanoTime) {
         this.clock = clock;
         this.nanoTime = nanoTime;
         this.startNanos = nanoTime.getAsLong();
     }
 
-    synchronized void note(Span replica) {
+    public synchronized void note(Span replica) {
         long now = clock.getAsLong();
         List<Period> periods = bySpan.getOrDefault(replica, new ArrayList<>());
         bySpan.putLast(replica, periods);

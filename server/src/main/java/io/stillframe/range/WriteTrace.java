@@ -75,7 +75,7 @@ public final class WriteTrace implements Consumer<Response> {
         return totalNanos() - nanos(Stage.ARRIVAL) - nanos(Stage.REPLY);
     }
 
-    boolean hasEnded(Stage stage) {
+    public boolean hasEnded(Stage stage) {
         return stage.ordinal() <= ended;
     }
 

@@ -9,7 +9,7 @@ import io.stillframe.disk.BadSector;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
-import io.stillframe.range.RangeHost;
+import io.stillframe.range.host.RangeHost;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

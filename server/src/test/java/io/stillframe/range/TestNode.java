@@ -1,6 +1,9 @@
 package io.stillframe.range;
 
 import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.range.host.RangeHost;
+import io.stillframe.range.host.RangeHostConfig;
+import io.stillframe.range.peer.Peers;
 import io.stillframe.runtime.Loop;
 import io.stillframe.sim.SimFolder;
 import io.stillframe.sim.SimMachine;
@@ -17,7 +20,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 
 /** The range layer of one simulated node, with nothing above it. */
-final class TestNode implements RangeHostConfig.Listener {
+final class TestNode implements RangeListener {
     final int id;
     final SimMachine machine;
     SimFolder logFolder = new SimFolder();

@@ -2,12 +2,12 @@ package io.stillframe.range.peer;
 
 import io.stillframe.environment.Environment;
 import io.stillframe.raft.Promises;
-import io.stillframe.range.Peers.Lane;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.olddisk.DiskCheck;
 import io.stillframe.range.olddisk.Heartbeats;
 import io.stillframe.range.peer.PeerMessage.Heartbeat;
 import io.stillframe.range.peer.PeerMessage.Promise;
+import io.stillframe.range.peer.Peers.Lane;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

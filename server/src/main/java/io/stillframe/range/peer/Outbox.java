@@ -3,11 +3,10 @@ package io.stillframe.range.peer;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.raft.Entry;
 import io.stillframe.raft.RaftMessage;
-import io.stillframe.range.Peers;
-import io.stillframe.range.Peers.Lane;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.clock.Timelines;
 import io.stillframe.range.olddisk.DiskCheck;
+import io.stillframe.range.peer.Peers.Lane;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,11 +1,11 @@
 package io.stillframe.range.peer;
 
 import io.stillframe.environment.Environment;
-import io.stillframe.range.Peers.Lane;
 import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.Timelines;
 import io.stillframe.range.peer.PeerMessage.TimeAnswer;
 import io.stillframe.range.peer.PeerMessage.TimeQuery;
+import io.stillframe.range.peer.Peers.Lane;
 import java.time.Duration;
 import java.util.List;
 

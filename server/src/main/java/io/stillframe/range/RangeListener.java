@@ -1,0 +1,19 @@
+package io.stillframe.range;
+
+/** Hears of events on the range loop, and must not hold it up. */
+public interface RangeListener {
+    /** This node now leads the metadata group. */
+    void onMetaLease(MetaLease lease);
+
+    /** A range's bounds, members or leader changed, as this node sees it. */
+    void onRangeChanged(long rangeId);
+
+    /** The disk is not older than peers remember, and the replicas have begun to vote and answer. */
+    void onVouchedFor();
+
+    /** The log is on disk up to the position. Nothing that rests on that has been sent yet. */
+    void onLogDurable(long position);
+
+    /** A peer has seen this node further on than its disk is. It must set its data aside and rejoin as new. */
+    void onStaleDisk(String evidence);
+}

@@ -1,0 +1,280 @@
+package io.stillframe.range.apply;
+
+import io.stillframe.raft.Entry;
+import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaQueue;
+import io.stillframe.range.replica.ReplicaScheduler;
+import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.replica.Stopwatch;
+import io.stillframe.range.state.Applied;
+import io.stillframe.range.state.ApplyTask;
+import io.stillframe.range.state.Command;
+import io.stillframe.range.state.LargeWrite;
+import io.stillframe.range.state.RangeState;
+import io.stillframe.storage.Store;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands committed entries to the store's writer in bounded batches, taking the ranges in turn. A range whose next write
+ * needs the disk is parked until {@link ColdKeys} has read for it.
+ */
+public final class Applier {
+    private static final int BATCH_BYTES = 512 << 10;
+    private static final int RANGE_BYTES = 128 << 10;
+    private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+    /** One batch is applied while the next waits, so that the writer never waits for the loop. */
+    private static final int BATCHES_IN_FLIGHT_MAX = 2;
+
+    private static final long FALLEN_BEHIND_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** Hears of results, and of an entry that this node cannot apply. */
+    public interface Listener {
+        void onApplied(Replica replica, ApplyTask task, Applied result);
+
+        void onMergeImpossible(Replica left);
+
+        void onParcelMissing(Replica replica);
+    }
+
+    /** One commit of the store's, with a task for each of some replicas. */
+    private static final class Batch {
+        final List<Replica> replicas = new ArrayList<>();
+        final List<ApplyTask> tasks = new ArrayList<>();
+        final List<ColdKeys.Resumption> resumed = new ArrayList<>(0);
+        long bytes;
+
+        void add(Replica replica, ApplyTask task) {
+            replica.onDispatched(task.entries().getLast().index());
+            bytes += bytesOf(task.entries())
+                    + (long) ENTRY_OVERHEAD_BYTES * task.entries().size();
+            replicas.add(replica);
+            tasks.add(task);
+        }
+    }
+
+    private final LocalNode node;
+    private final ReplicaTable replicas;
+    private final Store store;
+    private final StoreWriter writer;
+    private final ReplicaScheduler scheduler;
+    private final Stopwatch writerBusy;
+    private final Parcels parcels;
+    private final Listener listener;
+    private final ReplicaQueue ready = new ReplicaQueue(ReplicaQueue.Purpose.APPLY);
+    private final Stopwatch backlog;
+    private final Executor largeWrites;
+    private final ColdKeys coldKeys;
+    private final Deque<ColdKeys.Resumption> resumable = new ArrayDeque<>();
+    private int batchesInFlight;
+
+    /** A write of very many keys takes many times its size in memory, so a node works on one at a time. */
+    private boolean largeWriteUnderWay;
+
+    public Applier(
+            LocalNode node,
+            ReplicaTable replicas,
+            Store store,
+            StoreWriter writer,
+            ReplicaScheduler scheduler,
+            Stopwatch writerBusy,
+            ColdKeys coldKeys,
+            Parcels parcels,
+            Listener listener) {
+        this.node = node;
+        this.replicas = replicas;
+        this.store = store;
+        this.writer = writer;
+        this.scheduler = scheduler;
+        this.writerBusy = writerBusy;
+        this.parcels = parcels;
+        this.listener = listener;
+        this.backlog = new Stopwatch(node.loop());
+        this.coldKeys = coldKeys;
+        this.largeWrites = node.environment().newWorkers("large-write", 1);
+    }
+
+    public void enqueue(Replica replica) {
+        if (replica.dispatchedIndex() < replica.raft.commit() && ready.add(replica)) {
+            scheduler.requestRound();
+        }
+    }
+
+    /** Whether committed entries have been piling up for long, so that this node should take no more for now. */
+    public boolean hasFallenBehind() {
+        return backlog.elapsedNanos() > FALLEN_BEHIND_NANOS;
+    }
+
+    public void dispatch() {
+        while (batchesInFlight < BATCHES_IN_FLIGHT_MAX && !(ready.isEmpty() && resumable.isEmpty())) {
+            dispatchBatch();
+            if (ready.isEmpty()) {
+                backlog.stop();
+            } else {
+                backlog.start();
+            }
+        }
+    }
+
+    private void dispatchBatch() {
+        Batch batch = new Batch();
+        while (batch.bytes < BATCH_BYTES && !resumable.isEmpty()) {
+            ColdKeys.Resumption resumption = resumable.remove();
+            batch.add(resumption.replica(), resumption.task());
+            batch.resumed.add(resumption);
+        }
+        while (batch.bytes < BATCH_BYTES && !ready.isEmpty()) {
+            Replica replica = ready.remove();
+            ApplyTask task = nextTask(replica);
+            if (task != null) {
+                batch.add(replica, task);
+            }
+        }
+        // Only now, so that no range has two tasks in the batch.
+        batch.resumed.forEach(resumption -> resumption.replica().letGo());
+        if (!batch.tasks.isEmpty()) {
+            handToWriter(batch);
+        }
+    }
+
+    private void handToWriter(Batch batch) {
+        batchesInFlight++;
+        writerBusy.start();
+        writer.call(stored -> stored.apply(batch.tasks), results -> onApplied(batch, results));
+        batch.replicas.forEach(this::enqueue);
+    }
+
+    private @Nullable ApplyTask nextTask(Replica replica) {
+        long from = replica.dispatchedIndex() + 1;
+        if (replica.isGone() || replica.isHeld() || !replica.hasData() || from > replica.raft.commit()) {
+            return null;
+        }
+        List<Entry> entries = replica.log.entries(from, replica.raft.commit(), RANGE_BYTES, () -> enqueue(replica));
+        if (entries.isEmpty()) {
+            return null;
+        }
+        Entry first = entries.getFirst();
+        if (first.kind() == Entry.Kind.CONTROL && Command.decode(first.payload()) instanceof Command.Merge merge) {
+            RangeState right = claimRight(replica, merge);
+            return right == null ? null : new ApplyTask(replica.state(), List.of(first), right);
+        }
+        if (LargeWrite.isIn(first)) {
+            applyLargeWrite(replica, first);
+            return null;
+        }
+        if (Command.Ingest.isIn(first) && !claimParcel(replica, (Command.Ingest) Command.decode(first.payload()))) {
+            return null;
+        }
+        int count = 1;
+        while (!goesAlone(first) && count < entries.size() && !goesAlone(entries.get(count))) {
+            count++;
+        }
+        return new ApplyTask(replica.state(), entries.subList(0, count), null);
+    }
+
+    /** Only its own range waits while the write is worked out. */
+    private void applyLargeWrite(Replica replica, Entry entry) {
+        if (replica.isApplying() || largeWriteUnderWay) {
+            scheduler.retrySoon(() -> enqueue(replica));
+            return;
+        }
+        largeWriteUnderWay = true;
+        replica.hold();
+        replica.onDispatched(entry.index());
+        node.offLoop(largeWrites, () -> LargeWrite.evaluate(entry, store), large -> {
+            replica.letGo();
+            if (!scheduler.isStopped()) {
+                Batch alone = new Batch();
+                alone.add(replica, new ApplyTask(replica.state(), List.of(entry), null, large, Map.of()));
+                handToWriter(alone);
+            }
+        });
+    }
+
+    /** Whether the entry can be applied now. Only an idle replica's shape tells whether it needs its file. */
+    private boolean claimParcel(Replica replica, Command.Ingest ingest) {
+        if (replica.isApplying()) {
+            scheduler.retrySoon(() -> enqueue(replica));
+            return false;
+        }
+        if (ingest.fits(replica.shape()) && !parcels.take(ingest.parcel())) {
+            listener.onParcelMissing(replica);
+            return false;
+        }
+        replica.countWritten(ingest.parcel().rowBytes());
+        return true;
+    }
+
+    /** The right half's state, once it is frozen and idle. After a restart it may first have entries to replay. */
+    private @Nullable RangeState claimRight(Replica left, Command.Merge merge) {
+        Replica right = replicas.get(merge.rightId());
+        boolean leftIsIdle = !left.isApplying();
+        if (leftIsIdle && (right == null || !right.hasData() || right.raft.commit() < merge.freezeIndex())) {
+            listener.onMergeImpossible(left);
+        } else if (leftIsIdle && right != null && right.isQuiet()) {
+            right.hold();
+            return right.state();
+        } else {
+            scheduler.retrySoon(() -> enqueue(left));
+        }
+        return null;
+    }
+
+    private void onApplied(Batch batch, List<Applied> results) {
+        writerBusy.restartIf(--batchesInFlight > 0);
+        largeWriteUnderWay &= !LargeWrite.isIn(batch.tasks.getFirst().entries().getFirst());
+        batch.resumed.forEach(coldKeys::release);
+        if (scheduler.isStopped()) {
+            return;
+        }
+        for (int i = 0; i < results.size(); i++) {
+            parkIfCold(batch.replicas.get(i), batch.tasks.get(i), results.get(i));
+        }
+        dispatch();
+        for (int i = 0; i < results.size(); i++) {
+            report(batch.replicas.get(i), batch.tasks.get(i), results.get(i));
+        }
+    }
+
+    private void parkIfCold(Replica replica, ApplyTask task, Applied result) {
+        if (result.coldKeys().isEmpty()) {
+            return;
+        }
+        List<Entry> waiting =
+                task.entries().subList(result.outcomes().size(), task.entries().size());
+        replica.hold();
+        coldKeys.fetch(replica, waiting, result.coldKeys(), resumption -> {
+            resumable.add(resumption);
+            scheduler.requestRound();
+        });
+    }
+
+    private void report(Replica replica, ApplyTask task, Applied result) {
+        if (!result.outcomes().isEmpty()) {
+            replica.countWritten(
+                    bytesOf(task.entries().subList(0, result.outcomes().size())));
+            listener.onApplied(replica, task, result);
+        }
+    }
+
+    /** A change to the range does, so that the loop hears of each one. */
+    private static boolean goesAlone(Entry entry) {
+        return entry.kind().changesGroup() || LargeWrite.isIn(entry) || Command.Ingest.isIn(entry);
+    }
+
+    static long bytesOf(List<Entry> entries) {
+        long bytes = 0;
+        for (Entry entry : entries) {
+            bytes += entry.payload().length;
+        }
+        return bytes;
+    }
+}

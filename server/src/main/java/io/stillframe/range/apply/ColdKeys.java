@@ -1,0 +1,127 @@
+package io.stillframe.range.apply;
+
+import io.stillframe.environment.NodeMemory;
+import io.stillframe.flow.MemoryBudget;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
+import io.stillframe.raft.Entry;
+import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.state.ApplyTask;
+import io.stillframe.range.state.LargeWrite;
+import io.stillframe.range.state.RangeState;
+import io.stillframe.storage.Store;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * Reads from the disk what conditional writes need, so that the store's one writer never has to.
+ *
+ * <p>The writer stops a range at the first write whose keys are not in memory, and names the keys that it and the writes
+ * behind it lack. That range then applies nothing until they have been read here, side by side. Since nothing else
+ * changes a range's keys, what was read is still the newest when the range goes on, so no cache has to keep it and no
+ * write has to invalidate it. Writes to hot keys never come here, and a replay after a crash takes the same way as
+ * live traffic. The designs that lost are in journal/cold-conditional-writes.md.
+ */
+public final class ColdKeys {
+    /** A range with a long backlog leaves threads for the others. */
+    private static final int THREADS_PER_RANGE_MAX = 8;
+
+    private static final int VERSION_OVERHEAD_BYTES = 128;
+
+    private final LocalNode node;
+    private final Store store;
+    private final Executor lookups;
+    private final MemoryBudget budget;
+
+    /** A task with which a parked replica can go on, and the memory that it holds until it has been applied. */
+    record Resumption(Replica replica, ApplyTask task, long heldBytes) {}
+
+    public ColdKeys(LocalNode node, Store store, Executor lookups) {
+        this.node = node;
+        this.store = store;
+        this.lookups = lookups;
+        this.budget = node.environment().memory().budget(NodeMemory.Share.CONDITIONS);
+    }
+
+    /** Answers on the range loop, with a task that has at least the first of the entries. */
+    void fetch(Replica replica, List<Entry> waiting, List<Key> keys, Consumer<Resumption> then) {
+        Fetch fetch = new Fetch(replica, waiting, keys, then);
+        for (int lane = 0; lane < fetch.lanes; lane++) {
+            fetch.startLane(lane);
+        }
+    }
+
+    void release(Resumption resumption) {
+        budget.release(resumption.heldBytes());
+    }
+
+    private final class Fetch {
+        private final Replica replica;
+        private final RangeState state;
+        private final List<Key> keys;
+        private final Consumer<Resumption> then;
+        private final int lanes;
+        private final AtomicInteger lanesDone = new AtomicInteger();
+        private final AtomicLong heldBytes = new AtomicLong();
+        private final Map<Key, Version> versions = new ConcurrentHashMap<>();
+        private final List<Entry> entries;
+        private volatile boolean outOfRoom;
+
+        Fetch(Replica replica, List<Entry> waiting, List<Key> keys, Consumer<Resumption> then) {
+            this.replica = replica;
+            this.state = replica.state();
+            this.keys = keys;
+            this.then = then;
+            this.lanes = Math.min(keys.size(), THREADS_PER_RANGE_MAX);
+            this.entries = hold(Applier.bytesOf(waiting)) ? List.copyOf(waiting) : List.of(waiting.getFirst());
+        }
+
+        void startLane(int position) {
+            lookups.execute(() -> runLane(position));
+        }
+
+        /** It reads one key and queues again, so that gets take turns with a long backlog. */
+        private void runLane(int position) {
+            if (!outOfRoom) {
+                read(keys.get(position));
+            }
+            if (position + lanes < keys.size() && !outOfRoom) {
+                startLane(position + lanes);
+            } else if (lanesDone.incrementAndGet() == lanes) {
+                Resumption resumption = new Resumption(replica, task(), heldBytes.get());
+                node.loop().execute(() -> then.accept(resumption));
+            }
+        }
+
+        private void read(Key key) {
+            Version version = store.latest(key);
+            if (hold((long) version.logicalBytes() + VERSION_OVERHEAD_BYTES)) {
+                versions.put(key, version);
+            }
+        }
+
+        private boolean hold(long bytes) {
+            if (!budget.tryTake(bytes)) {
+                outOfRoom = true;
+                return false;
+            }
+            heldBytes.addAndGet(bytes);
+            return true;
+        }
+
+        /** Without room for the values, the first write is worked out here, where they need not be kept. */
+        private ApplyTask task() {
+            if (!outOfRoom) {
+                return new ApplyTask(state, entries, null, null, versions);
+            }
+            Entry first = entries.getFirst();
+            return new ApplyTask(state, List.of(first), null, LargeWrite.evaluate(first, store), Map.of());
+        }
+    }
+}

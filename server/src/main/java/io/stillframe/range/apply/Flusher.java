@@ -1,0 +1,101 @@
+package io.stillframe.range.apply;
+
+import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaScheduler;
+import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.state.RangeState;
+import io.stillframe.storage.Store;
+import io.stillframe.wal.Wal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/** Flushes the store, and then lets the log drop the entries whose effects are on disk. */
+public final class Flusher {
+    public static final Duration TICK = Duration.ofMillis(200);
+
+    /** About how much log a restart replays. */
+    private static final long UNFLUSHED_BYTES_MAX = 192 << 20;
+
+    private static final long UNFLUSHED_NANOS_MAX = Duration.ofMinutes(1).toNanos();
+
+    private record Mark(Replica replica, RangeState state, long appliedIndex) {}
+
+    private final LocalNode node;
+    private final ReplicaTable replicas;
+    private final Store store;
+    private final Wal wal;
+    private final ReplicaScheduler scheduler;
+    private final LogRoom room;
+    private final LogHolds logHolds;
+    private final Executor worker;
+    private List<Runnable> waiting = new ArrayList<>();
+    private boolean flushing;
+    private long flushedBytes;
+    private long flushedNanos;
+
+    public Flusher(
+            LocalNode node,
+            ReplicaTable replicas,
+            Store store,
+            Wal wal,
+            ReplicaScheduler scheduler,
+            LogRoom room,
+            LogHolds logHolds) {
+        this.node = node;
+        this.replicas = replicas;
+        this.store = store;
+        this.wal = wal;
+        this.scheduler = scheduler;
+        this.room = room;
+        this.logHolds = logHolds;
+        this.worker = node.environment().newBackgroundWorkers("flush", 1);
+        this.flushedNanos = node.loop().nanoTime();
+    }
+
+    /** Runs the task once every batch that the writer has finished is on disk. Callers share a flush. */
+    public void whenFlushed(Runnable task) {
+        waiting.add(task);
+    }
+
+    public void tick() {
+        long unflushedBytes = wal.writtenBytes() - flushedBytes;
+        boolean old = unflushedBytes > 0 && node.loop().nanoTime() - flushedNanos > UNFLUSHED_NANOS_MAX;
+        boolean large = unflushedBytes > Math.min(UNFLUSHED_BYTES_MAX, room.flushAfterBytes());
+        if (!flushing && (old || large || !waiting.isEmpty())) {
+            flush();
+        }
+    }
+
+    private void flush() {
+        flushing = true;
+        flushedBytes = wal.writtenBytes();
+        flushedNanos = node.loop().nanoTime();
+        List<Runnable> tasks = waiting;
+        waiting = new ArrayList<>();
+        List<Mark> marks = replicas.all().stream()
+                .map(replica -> new Mark(replica, replica.state(), replica.appliedIndex()))
+                .toList();
+        worker.execute(() -> {
+            store.flush();
+            node.loop().execute(() -> onFlushed(marks, tasks));
+        });
+    }
+
+    private void onFlushed(List<Mark> marks, List<Runnable> tasks) {
+        flushing = false;
+        room.onFlushed(flushedBytes);
+        if (scheduler.isStopped()) {
+            return;
+        }
+        for (Mark mark : marks) {
+            Replica replica = mark.replica();
+            if (!replica.isGone() && replica.state() == mark.state()) {
+                replica.releaseLogThrough(Math.min(mark.appliedIndex(), logHolds.droppableThrough(replica)));
+            }
+        }
+        tasks.forEach(Runnable::run);
+    }
+}

@@ -1,0 +1,257 @@
+package io.stillframe.range.apply;
+
+import static java.util.Objects.requireNonNull;
+
+import io.stillframe.protocol.ByteWriter;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Route;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.raft.Promises;
+import io.stillframe.range.ParcelPost;
+import io.stillframe.range.peer.Liveness;
+import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.replica.Waiter;
+import io.stillframe.range.state.Command;
+import io.stillframe.runtime.Futures;
+import io.stillframe.storage.Store;
+import io.stillframe.storage.run.Parcel;
+import io.stillframe.storage.run.ParcelFiles;
+import io.stillframe.storage.run.ParcelWriter;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parcels on this node that have not been ingested. A file stays, through restarts too, for as long as an entry
+ * could ask for it: until the replica that has its key has durably seen its restore's fence end, or is gone.
+ */
+public final class Parcels implements ParcelPost {
+    public static final Duration TICK = Duration.ofSeconds(1);
+
+    /** They mostly wait for the disk. */
+    private static final int THREADS = 8;
+
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    /** The sender of an incomplete parcel has given up if it is silent for this long. */
+    private static final long SILENCE_NANOS = Duration.ofMinutes(1).toNanos();
+
+    private enum Stage {
+        /** Ready for its next part. */
+        OPEN,
+        WRITING,
+        /** Complete, and not yet proposed by this node. */
+        READY,
+        /** Proposed, or found after a restart. This node will not propose it, but the log may ask for it. */
+        KEPT,
+        FAILED
+    }
+
+    private static final class Held {
+        final long job;
+        final Key key;
+        Stage stage;
+        long bytes;
+        long writtenNanos;
+
+        Held(long job, Key key, Stage stage, long bytes) {
+            this.job = job;
+            this.key = key;
+            this.stage = stage;
+            this.bytes = bytes;
+        }
+    }
+
+    private final LocalNode node;
+    private final ReplicaTable replicas;
+    private final Liveness liveness;
+    private final Flusher flusher;
+    private final ParcelFiles files;
+    private final Executor disk;
+    private final Map<Long, Held> held = new TreeMap<>();
+
+    public Parcels(LocalNode node, ReplicaTable replicas, Store store, Liveness liveness, Flusher flusher) {
+        this.node = node;
+        this.replicas = replicas;
+        this.liveness = liveness;
+        this.flusher = flusher;
+        this.files = store.parcels();
+        this.disk = node.environment().newWorkers("parcel", THREADS);
+        for (ParcelFiles.Found file : files.takeFound()) {
+            held.put(file.id(), new Held(file.label().readLong(), file.label().readKey(), Stage.KEPT, file.bytes()));
+        }
+    }
+
+    @Override
+    public ParcelWriter newWriter(Waybill waybill) {
+        ByteWriter label = new ByteWriter(64).writeLong(waybill.job()).writeKey(waybill.key());
+        return files.newWriter(waybill.parcelId(), label.toBytes());
+    }
+
+    @Override
+    public @Nullable Route routeIfWhole(Key key) {
+        Replica replica = replicas.floor(key);
+        Route route = replica == null ? null : replica.view().route();
+        boolean whole = route != null
+                && route.range().span().contains(key)
+                && route.range().learners().isEmpty()
+                && route.range().voters().stream().allMatch(this::isUp);
+        return whole ? route : null;
+    }
+
+    @Override
+    public CompletableFuture<Void> receive(Waybill waybill, int offset, ByteBuffer part, boolean last) {
+        return onLoop(() -> {
+            Held parcel = offset == 0 ? open(waybill) : held.get(waybill.parcelId());
+            if (parcel == null || parcel.stage != Stage.OPEN || parcel.bytes != offset) {
+                throw refusal("does not expect this part of a parcel");
+            }
+            parcel.stage = Stage.WRITING;
+            parcel.bytes += part.remaining();
+            return CompletableFuture.runAsync(() -> files.write(waybill.parcelId(), offset, part, last), disk)
+                    .handleAsync((_, failure) -> onWritten(parcel, last, failure), node.loop());
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> ingest(Waybill waybill, Parcel parcel) {
+        return onLoop(() -> {
+            Proposal proposal = new Proposal(new Command.Ingest(waybill.job(), waybill.generation(), parcel));
+            Replica replica = replicaAt(waybill.key());
+            if (replica == null) {
+                throw refusal("has no replica for the parcel");
+            }
+            replica.await(proposal, PATIENCE);
+            return proposal.applied;
+        });
+    }
+
+    /** Hands the parcel's file over to the store. False if it is not here whole. */
+    boolean take(Parcel parcel) {
+        Held file = held.get(parcel.id());
+        return file != null && file.bytes == parcel.fileBytes() && held.remove(parcel.id(), file);
+    }
+
+    /** Deletes the files that no entry can ask for, once the reason for that would survive a crash. */
+    public void tick() {
+        List<Long> useless = held.keySet().stream()
+                .filter(id -> isUseless(requireNonNull(held.get(id))))
+                .toList();
+        if (!useless.isEmpty()) {
+            useless.forEach(held::remove);
+            flusher.whenFlushed(() -> disk.execute(() -> useless.forEach(files::delete)));
+        }
+    }
+
+    private boolean isUseless(Held parcel) {
+        Replica replica = replicaAt(parcel.key);
+        boolean ended = replica == null || replica.shape().fences().haveEnded(parcel.job, parcel.key);
+        return switch (parcel.stage) {
+            case WRITING -> false;
+            case OPEN -> ended || node.loop().nanoTime() - parcel.writtenNanos > SILENCE_NANOS;
+            case READY, KEPT -> ended;
+            case FAILED -> true;
+        };
+    }
+
+    /** The replica may lag, and know of neither the fence nor the parcel's generation yet. */
+    private Held open(Waybill waybill) {
+        if (!Parcel.isId(waybill.parcelId())) {
+            throw refusal("keeps that number for its own files");
+        }
+        Replica replica = replicaAt(waybill.key());
+        if (replica == null
+                || !replica.hasData()
+                || replica.shape().generation() > waybill.generation()
+                || replica.shape().fences().haveEnded(waybill.job(), waybill.key())) {
+            throw refusal("has no replica that could use the parcel");
+        }
+        return held.computeIfAbsent(waybill.parcelId(), _ -> new Held(waybill.job(), waybill.key(), Stage.OPEN, 0));
+    }
+
+    private @Nullable Void onWritten(Held parcel, boolean last, @Nullable Throwable failure) {
+        if (failure != null) {
+            parcel.stage = Stage.FAILED;
+            throw refusal("cannot store a parcel: " + Futures.messageOf(failure));
+        }
+        parcel.stage = last ? Stage.READY : Stage.OPEN;
+        parcel.writtenNanos = node.loop().nanoTime();
+        return null;
+    }
+
+    private @Nullable Replica replicaAt(Key key) {
+        Replica replica = replicas.floor(key);
+        return replica != null && replica.shape().span().contains(key) ? replica : null;
+    }
+
+    private boolean isUp(int member) {
+        return member == node.id() || liveness.heldFrom(member) != Promises.NO_EPOCH;
+    }
+
+    private CompletableFuture<Void> onLoop(Supplier<CompletableFuture<Void>> action) {
+        return CompletableFuture.supplyAsync(action, node.loop()).thenCompose(Function.identity());
+    }
+
+    private StillframeException refusal(String reason) {
+        return new StillframeException(ErrorCode.UNAVAILABLE, "node " + node.id() + " " + reason);
+    }
+
+    /**
+     * A leader proposes only once it has applied all earlier leaders' entries, and applying takes the parcel. So one
+     * that is still ready here is in no entry that can commit.
+     */
+    private final class Proposal implements Waiter {
+        final CompletableFuture<Void> applied = new CompletableFuture<>();
+        private final Command.Ingest command;
+
+        Proposal(Command.Ingest command) {
+            this.command = command;
+        }
+
+        @Override
+        public boolean advance(Replica replica) {
+            // Not behind a change of members, or the entry could reach a node of a release that cannot read it.
+            if (replica.changer() == null) {
+                boolean follows = replica.raft.leadership() == null && replica.raft.leader() != RangeDescriptor.NO_NODE;
+                if (follows) {
+                    abandon();
+                }
+                return follows;
+            }
+            Held parcel = held.get(command.parcel().id());
+            if (parcel == null || parcel.stage != Stage.READY || !command.fits(replica.shape())) {
+                applied.completeExceptionally(refusal("cannot use the parcel"));
+            } else {
+                parcel.stage = Stage.KEPT;
+                replica.propose(command.encode(), this::onOutcome);
+            }
+            return true;
+        }
+
+        @Override
+        public void abandon() {
+            applied.completeExceptionally(
+                    new StillframeException(ErrorCode.NOT_HERE, "node " + node.id() + " does not lead the range"));
+        }
+
+        private void onOutcome(Response outcome) {
+            if (outcome instanceof Response.Done) {
+                applied.complete(null);
+            } else {
+                applied.completeExceptionally(refusal("cannot confirm the parcel: " + outcome));
+            }
+        }
+    }
+}

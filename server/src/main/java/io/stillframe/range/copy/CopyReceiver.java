@@ -1,0 +1,325 @@
+package io.stillframe.range.copy;
+
+import io.stillframe.environment.NodeMemory;
+import io.stillframe.flow.MemoryBudget;
+import io.stillframe.flow.Reservation;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.raft.Promises;
+import io.stillframe.raft.RaftLog;
+import io.stillframe.range.apply.Flusher;
+import io.stillframe.range.apply.LogRoom;
+import io.stillframe.range.apply.StoreWriter;
+import io.stillframe.range.olddisk.Vouching;
+import io.stillframe.range.peer.Liveness;
+import io.stillframe.range.peer.PeerMessage;
+import io.stillframe.range.peer.PeerMessage.CopyFile;
+import io.stillframe.range.peer.PeerMessage.CopyOffer;
+import io.stillframe.range.peer.PeerMessage.CopyPart;
+import io.stillframe.range.peer.PeerMessage.CopyReply;
+import io.stillframe.range.peer.PeerMessage.CopyStep;
+import io.stillframe.range.peer.PeerMessage.Verdict;
+import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.Messenger;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaServices;
+import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.reshape.Lifecycle;
+import io.stillframe.range.state.LogPosition;
+import io.stillframe.range.state.RangeState;
+import io.stillframe.range.state.RangeStore;
+import io.stillframe.range.state.Tombstone;
+import io.stillframe.storage.Store;
+import io.stillframe.storage.run.CopiedSlice;
+import io.stillframe.wal.Wal;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds replicas from copies. The replica is hollow until the whole copy is on disk: it claims its span and keeps its
+ * log, so it still votes, but it serves and exports nothing. Files go into the store one by one, and
+ * rows as small ordinary batches.
+ */
+public final class CopyReceiver {
+    private static final int RECEIVING_MAX = 8;
+
+    /** A part, and the frame in which it came. */
+    private static final long COPY_BYTES = 2L * CopySource.PART.scannedBytes();
+
+    private static final long SILENCE_NANOS = Duration.ofSeconds(30).toNanos();
+    private static final long SILENCE_OF_DEAD_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private static final class Copy {
+        final int sender;
+        final CopyOffer offer;
+        final RangeState state;
+        final Replica replica;
+        final RangeState hollow;
+        final Reservation memory;
+
+        @Nullable
+        IncomingFile file;
+
+        long number;
+        boolean writing;
+        boolean hasAllParts;
+        long heardNanos;
+
+        Copy(int sender, CopyOffer offer, RangeState state, Replica replica, Reservation memory) {
+            this.memory = memory;
+            this.sender = sender;
+            this.offer = offer;
+            this.state = state;
+            this.replica = replica;
+            this.hollow = replica.state();
+        }
+
+        boolean isCurrent() {
+            return !replica.isGone() && replica.state() == hollow;
+        }
+    }
+
+    public final CopyPace pace;
+    private final LocalNode node;
+    private final ReplicaTable replicas;
+    private final Store store;
+    private final Wal wal;
+    private final StoreWriter writer;
+    private final Messenger messenger;
+    private final Liveness liveness;
+    private final Vouching vouching;
+    private final LogRoom room;
+    private final Flusher flusher;
+    private final Executor background;
+    private final Lifecycle lifecycle;
+    private final MemoryBudget budget;
+    private final Map<Long, Copy> copies = new LinkedHashMap<>();
+
+    public CopyReceiver(
+            ReplicaServices services,
+            ReplicaTable replicas,
+            Store store,
+            StoreWriter writer,
+            LogRoom room,
+            Flusher flusher,
+            Executor background,
+            Lifecycle lifecycle) {
+        this.node = services.node();
+        this.replicas = replicas;
+        this.store = store;
+        this.wal = services.wal();
+        this.writer = writer;
+        this.messenger = services.messenger();
+        this.liveness = services.liveness();
+        this.vouching = services.vouching();
+        this.room = room;
+        this.flusher = flusher;
+        this.background = background;
+        this.lifecycle = lifecycle;
+        this.pace = new CopyPace(node.loop(), CopySender.LEAST_BYTES_PER_SECOND);
+        MemoryBudget all = node.environment().memory().budget(NodeMemory.Share.COPIES);
+        this.budget = all.branch("received", all.limitBytes() / 3);
+    }
+
+    /** The tombstone matters only if the range has no replica here. */
+    public void onOffer(int from, CopyOffer offer, Tombstone tombstone) {
+        Copy current = copies.get(offer.rangeId());
+        Verdict verdict;
+        if (current != null) {
+            verdict = current.offer.copyId() == offer.copyId() ? Verdict.SEND_NEXT : Verdict.REFUSED;
+        } else {
+            RangeState state = RangeState.decode(offer.state());
+            verdict = judge(state, tombstone);
+            Reservation memory = verdict == Verdict.SEND_NEXT ? budget.tryReserve(COPY_BYTES) : null;
+            if (memory != null) {
+                tombstone.restoreVoteTo(wal.log(offer.rangeId()));
+                begin(from, offer, state, memory);
+            } else if (verdict != Verdict.UP_TO_DATE) {
+                verdict = Verdict.REFUSED;
+                tellWhatIsNewer(from, state.shape().descriptor());
+            }
+        }
+        reply(from, new CopyReply(offer.rangeId(), offer.copyId(), 0, verdict));
+    }
+
+    private Verdict judge(RangeState offered, Tombstone tombstone) {
+        RangeDescriptor range = offered.shape().descriptor();
+        Replica existing = replicas.get(range.id());
+        if (existing != null && existing.hasData() && leadsTo(existing.log, offered.applied())) {
+            return Verdict.UP_TO_DATE;
+        }
+        boolean acceptable = range.hasMember(node.id())
+                && hasRoomFor(range)
+                && range.generation() > tombstone.generation()
+                && (existing == null ? vouching.mayTakeNewReplicas() : mayReplace(existing, offered))
+                && copies.values().stream().filter(copy -> !copy.hasAllParts).count() < RECEIVING_MAX;
+        return acceptable && mayClear(range) ? Verdict.SEND_NEXT : Verdict.REFUSED;
+    }
+
+    private boolean hasRoomFor(RangeDescriptor range) {
+        return !range.holdsKeys() || !room.isFull();
+    }
+
+    /** A leader that cannot commit without this node would otherwise offer the same old state for ever. */
+    private void tellWhatIsNewer(int leader, RangeDescriptor offered) {
+        Replica existing = replicas.get(offered.id());
+        if (existing != null && existing.probation.isOver() && !existing.hasData()) {
+            existing.raft.reportCommit();
+        }
+        if (existing != null) {
+            tellIfNewer(leader, offered, existing.descriptor());
+        }
+        replicas.overlapping(offered).forEach(other -> tellIfNewer(leader, offered, other.descriptor()));
+    }
+
+    private void tellIfNewer(int leader, RangeDescriptor offered, RangeDescriptor known) {
+        if (known.generation() > offered.generation()) {
+            messenger.send(leader, new PeerMessage.Obsolete(offered.id(), known));
+        }
+    }
+
+    private static boolean leadsTo(RaftLog log, LogPosition position) {
+        long index = position.index();
+        return index <= log.baseIndex() || (index <= log.lastIndex() && log.termAt(index) == position.term());
+    }
+
+    private static boolean mayReplace(Replica existing, RangeState offered) {
+        return existing.isQuiet()
+                && existing.probation.isOver()
+                && offered.shape().generation() >= existing.shape().generation()
+                && offered.applied().index() >= Math.max(existing.releasedIndex(), existing.log.baseIndex());
+    }
+
+    /** Whether every other replica in the way has been merged away, and is not needed here for that merge. */
+    private boolean mayClear(RangeDescriptor range) {
+        boolean clear = true;
+        for (Replica other : replicas.overlapping(range)) {
+            boolean awaited = lifecycle.isAwaitedByLeft(other)
+                    && other.start.equals(range.span().start());
+            if (!lifecycle.hasTakenIn(range, other) || !other.isQuiet() || awaited) {
+                // If it has been removed from its range, asking its leader is how it finds out.
+                other.raft.doubtLeader();
+                clear = false;
+            }
+        }
+        return clear;
+    }
+
+    private void begin(int from, CopyOffer offer, RangeState state, Reservation memory) {
+        RangeDescriptor range = state.shape().descriptor();
+        for (Replica other : replicas.overlapping(range)) {
+            lifecycle.destroy(other, Tombstone.MERGED_AWAY);
+        }
+        Copy copy = new Copy(from, offer, state, lifecycle.hollow(range), memory);
+        copy.heardNanos = node.loop().nanoTime();
+        copies.put(range.id(), copy);
+    }
+
+    public void onPart(int from, CopyStep part) {
+        Copy copy = find(part);
+        if (copy == null || (!copy.hasAllParts && !hasRoomFor(copy.state.shape().descriptor()))) {
+            reply(from, new CopyReply(part.rangeId(), part.copyId(), part.number(), Verdict.REFUSED));
+        } else if (!copy.writing && part.number() == copy.number) {
+            reply(copy, Verdict.SEND_NEXT);
+        } else if (!copy.writing && part.number() == copy.number + 1) {
+            copy.number = part.number();
+            copy.writing = true;
+            switch (part) {
+                case CopyPart rows -> write(copy, rows);
+                case CopyFile file -> write(copy, file);
+            }
+        }
+    }
+
+    private @Nullable Copy find(CopyStep part) {
+        Copy copy = copies.get(part.rangeId());
+        return copy != null && copy.offer.copyId() == part.copyId() && copy.isCurrent() ? copy : null;
+    }
+
+    private void write(Copy copy, CopyFile part) {
+        IncomingFile file = copy.file != null ? copy.file : new IncomingFile(node, store, background);
+        copy.file = file;
+        file.write(part, written -> {
+            CopiedSlice finished = part.finished();
+            if (!written || !copy.isCurrent()) {
+                forget(copy);
+                reply(copy, Verdict.REFUSED);
+            } else if (finished == null) {
+                askForNext(copy, part);
+            } else {
+                copy.file = null;
+                writer.run(
+                        stored -> stored.fill(finished, file.id, copy.offer.gcThreshold()),
+                        () -> askForNext(copy, part));
+            }
+        });
+    }
+
+    private void write(Copy copy, CopyPart part) {
+        copy.hasAllParts = part.last();
+        // From its last part until it is installed, the copy and not the hollow state is what the store holds.
+        if (part.last()) {
+            copy.replica.hold();
+        }
+        Consumer<RangeStore> work = stored -> {
+            stored.fill(copy.state.shape().descriptor(), part.versions(), copy.offer.gcThreshold());
+            if (part.last()) {
+                stored.complete(copy.state);
+            }
+        };
+        writer.run(work, () -> {
+            if (part.last()) {
+                copy.memory.close();
+                flusher.whenFlushed(() -> install(copy));
+            } else {
+                askForNext(copy, part);
+            }
+        });
+    }
+
+    private void askForNext(Copy copy, CopyStep written) {
+        pace.inTurn(written.wireBytes(), () -> {
+            copy.writing = false;
+            copy.heardNanos = node.loop().nanoTime();
+            reply(copy, Verdict.SEND_NEXT);
+        });
+    }
+
+    private void forget(Copy copy) {
+        copies.remove(copy.replica.id);
+        copy.memory.close();
+        if (copy.file != null) {
+            copy.file.delete();
+        }
+    }
+
+    private void install(Copy copy) {
+        copies.remove(copy.replica.id);
+        lifecycle.install(copy.replica, copy.state);
+        reply(copy, Verdict.UP_TO_DATE);
+    }
+
+    /** Forgets copies whose sender has fallen silent, so that another may begin. */
+    public void tick() {
+        for (Copy copy : List.copyOf(copies.values())) {
+            boolean alive = liveness.heldFrom(copy.sender) != Promises.NO_EPOCH;
+            long silence = node.loop().nanoTime() - copy.heardNanos;
+            boolean silent = silence > (alive ? SILENCE_NANOS : SILENCE_OF_DEAD_NANOS);
+            if (!copy.writing && (silent || !copy.isCurrent())) {
+                forget(copy);
+            }
+        }
+    }
+
+    private void reply(Copy copy, Verdict verdict) {
+        reply(copy.sender, new CopyReply(copy.replica.id, copy.offer.copyId(), copy.number, verdict));
+    }
+
+    private void reply(int sender, CopyReply reply) {
+        messenger.sendBulk(sender, reply);
+    }
+}

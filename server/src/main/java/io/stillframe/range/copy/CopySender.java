@@ -1,0 +1,263 @@
+package io.stillframe.range.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import io.stillframe.disk.DamagedStoreException;
+import io.stillframe.environment.NodeMemory;
+import io.stillframe.flow.MemoryBudget;
+import io.stillframe.flow.Reservation;
+import io.stillframe.raft.Leadership;
+import io.stillframe.raft.Promises;
+import io.stillframe.range.DamageWatch;
+import io.stillframe.range.apply.LogHolds;
+import io.stillframe.range.apply.StoreWriter;
+import io.stillframe.range.peer.Liveness;
+import io.stillframe.range.peer.PeerMessage;
+import io.stillframe.range.peer.PeerMessage.CopyReply;
+import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.Messenger;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaScheduler;
+import io.stillframe.range.replica.ReplicaServices;
+import io.stillframe.range.reshape.LeaseShedder;
+import io.stillframe.range.state.RangeState;
+import io.stillframe.storage.Store;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies replicas to members that have no data, or are behind the start of the log. It has its own queue, rate and
+ * connections, so healing never waits for an export. A part that goes unanswered is sent again, so a copy goes on
+ * from where it was after a broken connection, and it outlasts a change of leader.
+ */
+public final class CopySender {
+    /** Copies that are reading and sending. Many more may wait for their receiver's flush. */
+    private static final int SENDING_MAX = 4;
+
+    private static final int OPEN_MAX = 64;
+
+    /** A part, its frame, and what is read ahead or being packed. */
+    private static final long COPY_BYTES = 8L * CopySource.PART.scannedBytes();
+
+    static final long LEAST_BYTES_PER_SECOND = 64 << 20;
+
+    private static final long RESEND_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long GIVE_UP_NANOS = Duration.ofSeconds(20).toNanos();
+    private static final Duration AFTER_FAILURE = Duration.ofMillis(300);
+
+    private record Wish(Replica replica, Leadership leadership, int target) {}
+
+    public final CopyPace pace;
+    private final LocalNode node;
+    private final Store store;
+    private final StoreWriter writer;
+    private final ReplicaScheduler scheduler;
+    private final Messenger messenger;
+    private final Liveness liveness;
+    private final LogHolds logHolds;
+    private final DamageWatch damage;
+    private final Executor background;
+    private final BooleanSupplier isUpgraded;
+    private final LeaseShedder leaseShedder;
+    private final MemoryBudget budget;
+    private final Deque<Wish> queue = new ArrayDeque<>();
+    private final Map<Long, Copy> open = new LinkedHashMap<>();
+
+    public CopySender(
+            ReplicaServices services,
+            Store store,
+            StoreWriter writer,
+            LogHolds logHolds,
+            DamageWatch damage,
+            Executor background,
+            BooleanSupplier isUpgraded,
+            LeaseShedder leaseShedder) {
+        this.node = services.node();
+        this.store = store;
+        this.writer = writer;
+        this.scheduler = services.scheduler();
+        this.messenger = services.messenger();
+        this.liveness = services.liveness();
+        this.logHolds = logHolds;
+        this.damage = damage;
+        this.background = background;
+        this.isUpgraded = isUpgraded;
+        this.leaseShedder = leaseShedder;
+        MemoryBudget all = node.environment().memory().budget(NodeMemory.Share.COPIES);
+        this.budget = all.branch("sent", all.limitBytes() * 2 / 3);
+        this.pace = new CopyPace(node.loop(), LEAST_BYTES_PER_SECOND);
+    }
+
+    public void enqueue(Replica replica, int target) {
+        queue.add(new Wish(replica, requireNonNull(replica.raft.leadership()), target));
+        node.loop().execute(this::startCopies);
+    }
+
+    public void onReply(CopyReply reply) {
+        Copy copy = open.get(reply.copyId());
+        if (copy != null && copy.unanswered != null && copy.number == reply.number()) {
+            copy.onVerdict(reply.verdict());
+        }
+    }
+
+    public void tick() {
+        List.copyOf(open.values()).forEach(Copy::tick);
+        logHolds.tick();
+        startCopies();
+    }
+
+    /** Lets go of the snapshots, without which the store could not close. */
+    public void stop() {
+        for (Copy copy : open.values()) {
+            if (copy.source != null) {
+                copy.source.close();
+            }
+        }
+    }
+
+    private void startCopies() {
+        while (!queue.isEmpty() && open.size() < OPEN_MAX && sending() < SENDING_MAX && !scheduler.isStopped()) {
+            Reservation memory = budget.tryReserve(COPY_BYTES);
+            if (memory == null) {
+                return;
+            }
+            Wish wish = queue.remove();
+            if (wish.replica().raft.leadership() == wish.leadership()
+                    && isWanted(wish)
+                    && !wish.replica().isHeld()) {
+                new Copy(wish, memory).start();
+            } else {
+                memory.close();
+                report(wish, 0);
+            }
+        }
+    }
+
+    private long sending() {
+        return open.values().stream().filter(copy -> !copy.sentLast).count();
+    }
+
+    private boolean isWanted(Wish wish) {
+        return !wish.replica().isGone() && wish.replica().descriptor().hasMember(wish.target());
+    }
+
+    private void report(Wish wish, long index) {
+        Runnable tell = () -> wish.leadership().onCopyEnded(wish.target(), index);
+        node.loop().schedule(index > 0 ? Duration.ZERO : AFTER_FAILURE, tell);
+    }
+
+    private final class Copy {
+        private final Wish wish;
+        private final Reservation memory;
+        private final long id = node.random().nextLong();
+        private final LogHolds.Hold hold;
+        private @Nullable CopySource source;
+
+        /** Null while a part is being read, or waits for the rate. Only then is the source in another's hands. */
+        private @Nullable PeerMessage unanswered;
+
+        private long number;
+        private boolean sentLast;
+        private long firstSentNanos;
+        private long lastSentNanos;
+
+        Copy(Wish wish, Reservation memory) {
+            this.memory = memory;
+            this.wish = wish;
+            this.hold = logHolds.add(wish.replica(), wish.leadership(), wish.target());
+        }
+
+        void start() {
+            open.put(id, this);
+            RangeState state = wish.replica().state();
+            boolean asFiles = isUpgraded.getAsBoolean();
+            writer.call(_ -> new CopySource(id, state, store, asFiles), opened -> {
+                source = opened;
+                if (scheduler.isStopped()) {
+                    opened.close();
+                } else {
+                    send(opened.offer);
+                }
+            });
+        }
+
+        void onVerdict(PeerMessage.Verdict verdict) {
+            CopySource from = requireNonNull(source);
+            unanswered = null;
+            switch (verdict) {
+                case SEND_NEXT -> background.execute(() -> read(from));
+                case UP_TO_DATE -> end(from.index);
+                case REFUSED -> end(0);
+            }
+        }
+
+        /** Runs off the loop. */
+        private void read(CopySource from) {
+            try {
+                CopySource.Part part = damage.<CopySource.@Nullable Part>read(from::nextPart);
+                if (part != null) {
+                    node.loop().execute(() -> sendInTurn(part));
+                }
+            } catch (DamagedStoreException _) {
+                node.loop().execute(this::leaveToSoundReplica);
+            }
+        }
+
+        /** Only a leader sends copies. */
+        private void leaveToSoundReplica() {
+            end(0);
+            if (wish.replica().raft.leadership() == wish.leadership()) {
+                leaseShedder.handOver(wish.replica(), wish.leadership());
+            }
+        }
+
+        private void sendInTurn(CopySource.Part part) {
+            pace.inTurn(part.rowBytes(), () -> {
+                number = part.message().number();
+                sentLast = part.isLast();
+                if (sentLast) {
+                    memory.resize(part.rowBytes());
+                }
+                send(part.message());
+                startCopies();
+            });
+        }
+
+        private void send(PeerMessage message) {
+            unanswered = message;
+            firstSentNanos = node.loop().nanoTime();
+            lastSentNanos = firstSentNanos;
+            messenger.sendBulk(wish.target(), message);
+        }
+
+        void tick() {
+            long now = node.loop().nanoTime();
+            if (unanswered == null || now - lastSentNanos < RESEND_NANOS) {
+                return;
+            }
+            boolean alive = liveness.heldFrom(wish.target()) != Promises.NO_EPOCH;
+            if (!isWanted(wish) || now - firstSentNanos > (alive ? GIVE_UP_NANOS : GIVE_UP_NANOS / 4)) {
+                end(0);
+            } else {
+                lastSentNanos = now;
+                messenger.sendBulk(wish.target(), unanswered);
+            }
+        }
+
+        private void end(long index) {
+            open.remove(id);
+            memory.close();
+            hold.onCopyEnded(index > 0);
+            requireNonNull(source).close();
+            report(wish, index);
+            startCopies();
+        }
+    }
+}

@@ -1,0 +1,186 @@
+package io.stillframe.range.host;
+
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.raft.Leadership;
+import io.stillframe.raft.RaftMessage;
+import io.stillframe.range.apply.Applier;
+import io.stillframe.range.apply.LogRoom;
+import io.stillframe.range.copy.CopyReceiver;
+import io.stillframe.range.copy.CopySender;
+import io.stillframe.range.olddisk.Vouching;
+import io.stillframe.range.peer.Liveness;
+import io.stillframe.range.peer.PeerFrame;
+import io.stillframe.range.peer.PeerMessage;
+import io.stillframe.range.peer.PeerMessage.ForRaft;
+import io.stillframe.range.peer.PeerMessage.ForRange;
+import io.stillframe.range.peer.TimeExchange;
+import io.stillframe.range.replica.Messenger;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaScheduler;
+import io.stillframe.range.replica.ReplicaServices;
+import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.reshape.AbsentRanges;
+import io.stillframe.range.reshape.Lifecycle;
+import io.stillframe.range.reshape.Merges;
+import io.stillframe.range.reshape.Tombstones;
+import io.stillframe.range.state.Tombstone;
+import io.stillframe.wal.Wal;
+
+/** Takes each message from a peer to whatever deals with it. */
+final class Inbox {
+    private static final long LOG_BACKLOG_BYTES_MAX = 64 << 20;
+
+    private final ReplicaTable replicas;
+    private final Wal wal;
+    private final ReplicaScheduler scheduler;
+    private final Messenger messenger;
+    private final Liveness liveness;
+    private final Vouching vouching;
+    private final TimeExchange timeExchange;
+    private final LogRoom room;
+    private final Applier applier;
+    private final Tombstones tombstones;
+    private final Merges merges;
+    private final AbsentRanges absentRanges;
+    private final CopySender copySender;
+    private final Lifecycle lifecycle;
+    private final CopyReceiver copyReceiver;
+
+    Inbox(
+            ReplicaServices services,
+            ReplicaTable replicas,
+            TimeExchange timeExchange,
+            LogRoom room,
+            Applier applier,
+            Tombstones tombstones,
+            Merges merges,
+            AbsentRanges absentRanges,
+            CopySender copySender,
+            Lifecycle lifecycle,
+            CopyReceiver copyReceiver) {
+        this.replicas = replicas;
+        this.wal = services.wal();
+        this.scheduler = services.scheduler();
+        this.messenger = services.messenger();
+        this.liveness = services.liveness();
+        this.vouching = services.vouching();
+        this.timeExchange = timeExchange;
+        this.room = room;
+        this.applier = applier;
+        this.tombstones = tombstones;
+        this.merges = merges;
+        this.absentRanges = absentRanges;
+        this.copySender = copySender;
+        this.lifecycle = lifecycle;
+        this.copyReceiver = copyReceiver;
+    }
+
+    void onFrame(PeerFrame frame) {
+        if (scheduler.isStopped()) {
+            return;
+        }
+        liveness.onFrame(frame);
+        boolean dealsWithSender = frame.messages().stream().anyMatch(Inbox::seeksDealings)
+                && vouching.dealsWith(frame.from(), frame.incarnation());
+        for (PeerMessage message : frame.messages()) {
+            switch (message) {
+                case PeerMessage.Heartbeat heartbeat -> liveness.onHeartbeat(frame, heartbeat);
+                case PeerMessage.Promise promise -> {
+                    liveness.onPromise(frame, promise);
+                    vouching.onAnswer(frame.from());
+                }
+                case PeerMessage.TimeQuery query -> timeExchange.onQuery(frame, query);
+                case PeerMessage.TimeAnswer answer -> timeExchange.onAnswer(frame.from(), answer);
+                case ForRange forRange -> {
+                    if (dealsWithSender) {
+                        onRangeMessage(frame.from(), forRange);
+                    }
+                }
+            }
+        }
+    }
+
+    private static boolean seeksDealings(PeerMessage message) {
+        return message instanceof ForRange || message instanceof PeerMessage.Heartbeat;
+    }
+
+    void onRangeMessage(int from, ForRange message) {
+        Replica replica = replicas.get(message.rangeId());
+        switch (message) {
+            case PeerMessage.CopyOffer offer
+            when replica == null ->
+                tombstones.find(offer.rangeId(), tombstone -> copyReceiver.onOffer(from, offer, tombstone));
+            case PeerMessage.CopyOffer offer -> copyReceiver.onOffer(from, offer, Tombstone.NONE);
+            case PeerMessage.CopyStep step -> copyReceiver.onPart(from, step);
+            case PeerMessage.CopyReply reply -> copySender.onReply(reply);
+            case ForRange _ when replica == null -> absentRanges.answer(from, message);
+            case ForRaft raft -> onRaftMessage(from, replica, raft.message());
+            case PeerMessage.Obsolete obsolete -> onDescriptor(from, replica, obsolete.current());
+            case PeerMessage.RejoinRequest request -> onRejoinRequest(from, replica, request);
+            case PeerMessage.RejoinGrant grant -> {
+                if (grant.incarnation() == messenger.incarnation()) {
+                    replica.probation.onLeaderConfirmed(grant.term());
+                }
+            }
+            case PeerMessage.SealRequest request -> replica.seal(request.timestamp());
+            case PeerMessage.FreezeRequest request -> merges.onFreezeRequest(from, replica, request);
+            case PeerMessage.Frozen frozen -> merges.onFrozen(replica, frozen);
+            case PeerMessage.Thawed thawed -> merges.onThawed(replica, thawed);
+        }
+    }
+
+    private void onRaftMessage(int from, Replica replica, RaftMessage message) {
+        if (message instanceof RaftMessage.VoteRequest || message instanceof RaftMessage.LeaderCheck) {
+            RangeDescriptor range = replica.descriptor();
+            if (!range.hasMember(from)) {
+                messenger.send(from, new PeerMessage.Obsolete(range.id(), range));
+            }
+        }
+        if (!replica.probation.review()) {
+            answerOnProbation(from, replica, message);
+        } else if (!mustShed(message) && !lacksRoomFor(replica, message)) {
+            replica.raft.receive(from, message);
+        }
+    }
+
+    private void answerOnProbation(int from, Replica replica, RaftMessage message) {
+        // The replica may be waiting for a voter that has been replaced. If so, the sender will say so.
+        messenger.send(from, new PeerMessage.Obsolete(replica.id, replica.descriptor()));
+        if (message instanceof RaftMessage.LeaderCheck check) {
+            // It led before the restart, and this node's heartbeats would keep its followers bound.
+            messenger.send(from, new ForRaft(replica.id, new RaftMessage.Resigned(check.term())));
+        } else if (message instanceof RaftMessage.Append && replica.probation.wantsLeadersWord()) {
+            messenger.send(from, new PeerMessage.RejoinRequest(replica.id, messenger.incarnation()));
+        }
+    }
+
+    private void onRejoinRequest(int from, Replica replica, PeerMessage.RejoinRequest request) {
+        Leadership leadership = replica.raft.leadership();
+        if (leadership != null && leadership.isConfirmedWithout(from)) {
+            messenger.send(from, new PeerMessage.RejoinGrant(replica.id, request.incarnation(), leadership.term()));
+        }
+    }
+
+    private void onDescriptor(int from, Replica replica, RangeDescriptor theirs) {
+        RangeDescriptor ours = replica.descriptor();
+        if (theirs.id() == ours.id() && theirs.generation() < ours.generation()) {
+            messenger.send(from, new PeerMessage.Obsolete(ours.id(), ours));
+        } else {
+            lifecycle.retireIfObsolete(replica, theirs);
+        }
+    }
+
+    /** A follower whose disk cannot keep up drops entries. The leader sends them again later. */
+    private boolean mustShed(RaftMessage message) {
+        return message instanceof RaftMessage.Append append
+                && !append.entries().isEmpty()
+                && (wal.pendingBytes() > LOG_BACKLOG_BYTES_MAX || applier.hasFallenBehind());
+    }
+
+    /** The metadata group always gets through, since it decides what may be collected. */
+    private boolean lacksRoomFor(Replica replica, RaftMessage message) {
+        return message instanceof RaftMessage.Append append
+                && replica.descriptor().holdsKeys()
+                && room.turnsAway(append, replica.log);
+    }
+}

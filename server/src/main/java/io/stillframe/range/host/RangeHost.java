@@ -1,0 +1,289 @@
+package io.stillframe.range.host;
+
+import io.stillframe.governor.Governor;
+import io.stillframe.governor.Urgency;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Route;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
+import io.stillframe.range.Activity;
+import io.stillframe.range.ExportTrail;
+import io.stillframe.range.Integrity;
+import io.stillframe.range.ParcelPost;
+import io.stillframe.range.RangeChange;
+import io.stillframe.range.Ranges;
+import io.stillframe.range.ReplicaStatus;
+import io.stillframe.range.SealedData;
+import io.stillframe.range.TimelinePort;
+import io.stillframe.range.apply.Flusher;
+import io.stillframe.range.apply.Parcels;
+import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.range.olddisk.Absences;
+import io.stillframe.range.olddisk.PeerNews;
+import io.stillframe.range.olddisk.Vouching;
+import io.stillframe.range.peer.Liveness;
+import io.stillframe.range.peer.PeerCodec;
+import io.stillframe.range.peer.PeerFrame;
+import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaScheduler;
+import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.reshape.RangeChanger;
+import io.stillframe.range.state.RangeState;
+import io.stillframe.range.state.RangeStore;
+import io.stillframe.runtime.Loop;
+import io.stillframe.storage.Store;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** {@link Ranges} on one node's {@link RangeParts}. It also runs the few timers that all of its replicas share. */
+public final class RangeHost implements Ranges, AutoCloseable {
+    private static final Duration WITNESS_SYNC = Duration.ofSeconds(1);
+    private static final Duration PEER_REVIEW = Duration.ofSeconds(30);
+
+    private final RangeParts parts;
+    private final LocalNode node;
+    private final ReplicaTable replicas;
+    private final ReplicaScheduler scheduler;
+    private final Vouching vouching;
+    private final ClusterClock clock;
+    private final SealedData sealedData;
+    private final Integrity integrity;
+    private final List<Loop.Timer> timers = new ArrayList<>();
+
+    private RangeHost(RangeParts parts) {
+        this.parts = parts;
+        this.node = parts.node;
+        this.replicas = parts.replicas;
+        this.scheduler = parts.services.scheduler();
+        this.vouching = parts.services.vouching();
+        this.clock = parts.services.clock();
+        ExportTrail exports = new ExportTrail(clock::now, node.loop()::nanoTime);
+        this.sealedData = parts.newSealedData(exports::note);
+        this.integrity = new Integrity(parts.newSealedData(_ -> {}), parts.damage, exports);
+    }
+
+    /** Writes a new cluster's first replicas to an empty store, durably. */
+    public static void found(Store store, List<RangeDescriptor> ranges, boolean gated) {
+        RangeStore rangeStore = new RangeStore(store);
+        if (rangeStore.recover().states().isEmpty()) {
+            rangeStore.found(ranges.stream()
+                    .map(range -> RangeState.founded(range, gated))
+                    .toList());
+        }
+        store.flush();
+    }
+
+    /** Reads the store, so it must be called off the range loop. The replicas then start on the loop. */
+    public static RangeHost start(RangeHostConfig config) {
+        RangeStore stored = new RangeStore(config.store());
+        RangeHost host = new RangeHost(new RangeParts(config, stored));
+        RangeStore.Recovered recovered = stored.recover(config.wal().rangeIds());
+        config.loop().execute(() -> host.begin(recovered));
+        return host;
+    }
+
+    private void begin(RangeStore.Recovered recovered) {
+        parts.diskCheck.begin();
+        clock.observe(parts.store.gcThreshold());
+        scheduler.onEachRound(parts.applier::dispatch);
+        parts.lifecycle.recover(recovered);
+        timers.add(node.loop().repeat(Liveness.TICK, this::tick));
+        timers.add(node.loop().repeat(Flusher.TICK, parts.flusher::tick));
+        timers.add(node.loop().repeat(Parcels.TICK, parts.parcels::tick));
+        // What peers have reported of their logs reaches the disk with the next sync, so an idle node needs one too.
+        timers.add(node.loop().repeat(WITNESS_SYNC, () -> scheduler.whenDurable(() -> {})));
+        timers.add(node.loop().repeat(PEER_REVIEW, this::reviewPeers));
+        tick();
+    }
+
+    private void tick() {
+        parts.services.liveness().tick();
+        parts.timelines.tick();
+        vouching.tick();
+        parts.copySender.tick();
+        parts.copyReceiver.tick();
+        parts.leaseShedder.tick();
+    }
+
+    private void reviewPeers() {
+        Set<Integer> members = new HashSet<>(vouching.wantedPeers());
+        for (Replica replica : replicas.all()) {
+            members.addAll(replica.raft.members().voters());
+            members.addAll(replica.raft.members().learners());
+        }
+        parts.services.liveness().retain(members);
+    }
+
+    public CompletableFuture<Absences> absences() {
+        return CompletableFuture.supplyAsync(vouching::absences, node.loop());
+    }
+
+    public void hear(PeerNews news) {
+        node.loop().execute(() -> vouching.hear(news));
+    }
+
+    /** Whether the disk has been in doubt since {@link #noteNewRangeId} was last called. */
+    public CompletableFuture<Boolean> needsNewRangeId() {
+        return CompletableFuture.supplyAsync(vouching.doubts()::needsNewRangeId, node.loop());
+    }
+
+    /** Takes an id that was handed out in this run, so that ranges made from now on are known not to be forgotten. */
+    public void noteNewRangeId(long rangeId) {
+        node.loop().execute(() -> vouching.doubts().noteNewRangeId(rangeId));
+    }
+
+    @Override
+    public void serve(Request request, Consumer<Response> reply) {
+        parts.requests.serve(request, reply);
+    }
+
+    @Override
+    public @Nullable Version latestAtHand(Key key) {
+        return parts.reads.latestAtHand(key);
+    }
+
+    @Override
+    public void receive(byte[] bytes) {
+        PeerFrame frame = PeerCodec.read(bytes);
+        node.loop().execute(() -> parts.inbox.onFrame(frame));
+    }
+
+    @Override
+    public long now() {
+        return clock.now();
+    }
+
+    @Override
+    public TimelinePort timelines() {
+        return parts.timelines;
+    }
+
+    @Override
+    public void observe(long timestamp) {
+        clock.observe(timestamp);
+    }
+
+    @Override
+    public @Nullable Route route(Key key) {
+        return parts.requests.route(key);
+    }
+
+    @Override
+    public LeaseTime leaseTime() {
+        return parts.leases.time();
+    }
+
+    @Override
+    public CompletableFuture<Activity> activity(long from, long to) {
+        return CompletableFuture.supplyAsync(() -> parts.leases.activity(from, to), node.loop());
+    }
+
+    @Override
+    public CompletableFuture<List<Route>> change(long rangeId, RangeChange change) {
+        CompletableFuture<List<Route>> result = new CompletableFuture<>();
+        node.loop().execute(() -> {
+            Replica replica = replicas.get(rangeId);
+            if (replica == null || scheduler.isStopped()) {
+                String reason = "node %d has no replica of range %d".formatted(node.id(), rangeId);
+                result.completeExceptionally(new StillframeException(ErrorCode.NOT_HERE, reason));
+            } else {
+                replica.await(parts.newChanger(change, result), RangeChanger.PATIENCE);
+            }
+        });
+        return result;
+    }
+
+    @Override
+    public CompletableFuture<List<ReplicaStatus>> replicas() {
+        return CompletableFuture.supplyAsync(
+                () -> replicas.all().stream().map(Replica::status).toList(), node.loop());
+    }
+
+    @Override
+    public long requestCount() {
+        long requests = 0;
+        for (Replica replica : replicas.inKeyOrder()) {
+            requests += replica.requestCount();
+        }
+        return requests;
+    }
+
+    @Override
+    public void retireIfObsolete(long rangeId, RangeDescriptor current) {
+        withReplica(rangeId, replica -> parts.lifecycle.retireIfObsolete(replica, current));
+    }
+
+    @Override
+    public void discardData(long rangeId) {
+        withReplica(rangeId, parts.lifecycle::discard);
+    }
+
+    private void withReplica(long rangeId, Consumer<Replica> action) {
+        node.loop().execute(() -> {
+            Replica replica = replicas.get(rangeId);
+            if (replica != null && !scheduler.isStopped()) {
+                action.accept(replica);
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> refuseLeases(boolean refuse) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        node.loop().execute(() -> parts.leaseShedder.setRefusing(refuse, done));
+        return done;
+    }
+
+    @Override
+    public void setTransferRate(long bytesPerSecond) {
+        parts.copySender.pace.setMost(bytesPerSecond);
+    }
+
+    /** Until this is called, copies have no limit. Any thread may call it. */
+    public void governCopies(Governor governor) {
+        parts.copySender.pace.follow(governor.newFlow(Urgency.COPY));
+        parts.copyReceiver.pace.follow(governor.newFlow(Urgency.COPY));
+    }
+
+    @Override
+    public void setDiskSpace(long spareBytes, boolean full) {
+        parts.room.setDiskSpace(spareBytes, full);
+    }
+
+    @Override
+    public SealedData sealedData() {
+        return sealedData;
+    }
+
+    @Override
+    public Integrity integrity() {
+        return integrity;
+    }
+
+    @Override
+    public ParcelPost parcelPost() {
+        return parts.parcels;
+    }
+
+    /** Stops all replicas, on the loop. Tasks already given to the writer and other workers still run. */
+    @Override
+    public void close() {
+        node.loop().execute(() -> {
+            scheduler.stop();
+            timers.forEach(Loop.Timer::cancel);
+            parts.copySender.stop();
+            replicas.all().forEach(Replica::close);
+        });
+    }
+}

@@ -1,0 +1,30 @@
+package io.stillframe.range.host;
+
+import io.stillframe.environment.Environment;
+import io.stillframe.range.RangeListener;
+import io.stillframe.range.peer.Peers;
+import io.stillframe.runtime.Loop;
+import io.stillframe.storage.Store;
+import io.stillframe.wal.Wal;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+
+/**
+ * What {@code RangeHost.start} needs.
+ *
+ * @param loop the range loop, on which the log was opened
+ * @param writer the store's one writer thread
+ * @param diskInDoubt whether the disk may be older than the one that the node last ran on
+ * @param isUpgraded whether every node runs this release; any thread may ask
+ */
+public record RangeHostConfig(
+        int nodeId,
+        Environment environment,
+        Loop loop,
+        Executor writer,
+        Wal wal,
+        Store store,
+        Peers peers,
+        boolean diskInDoubt,
+        BooleanSupplier isUpgraded,
+        RangeListener listener) {}

@@ -1,0 +1,20 @@
+package io.stillframe.range.replica;
+
+import io.stillframe.environment.Environment;
+import io.stillframe.range.RangeListener;
+import io.stillframe.runtime.Loop;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** This node, as each part of the range layer knows it. Only the range loop may use {@code random} and {@code listener}. */
+public record LocalNode(int id, Environment environment, Loop loop, RandomGenerator random, RangeListener listener) {
+    /** Runs work on other threads, and then hands its result to the range loop. */
+    public <T> void offLoop(Executor workers, Supplier<T> work, Consumer<T> then) {
+        workers.execute(() -> {
+            T result = work.get();
+            loop.execute(() -> then.accept(result));
+        });
+    }
+}

@@ -1,0 +1,471 @@
+package io.stillframe.range.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.raft.Entry;
+import io.stillframe.raft.Leadership;
+import io.stillframe.raft.Lease;
+import io.stillframe.raft.Membership;
+import io.stillframe.raft.Raft;
+import io.stillframe.raft.RaftLog;
+import io.stillframe.range.ReplicaStatus;
+import io.stillframe.range.WriteTrace;
+import io.stillframe.range.olddisk.Probation;
+import io.stillframe.range.state.Applied;
+import io.stillframe.range.state.Command;
+import io.stillframe.range.state.LogPosition;
+import io.stillframe.range.state.MergeRole;
+import io.stillframe.range.state.RangeShape;
+import io.stillframe.range.state.RangeState;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One range on this node: its Raft member, and what the range loop knows of its applied state. */
+public final class Replica {
+    /** The answer to a proposal that another leader may yet commit or overwrite. */
+    public static final Response UNSETTLED =
+            new Response.Failure(ErrorCode.UNKNOWN, "the leader changed before the write was known to be committed");
+
+    private static final long DOUBT_GAP_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** What a replica asks of the rest of the node. */
+    public interface Events {
+        /** It may have committed entries to apply. */
+        void onCommit(Replica replica);
+
+        /** The replica has begun to lead and can serve. */
+        void onServing(Replica replica, Leadership leadership);
+
+        void startCopy(Replica replica, int node);
+    }
+
+    /** The newest empty entry that this leader logged for a reader, and the last change before it. */
+    private record Seal(long index, long term, long changedAt) {}
+
+    public final long id;
+    public final Key start;
+    public final RaftLog log;
+    public final Raft raft;
+    public final Probation probation;
+    private final ReplicaServices services;
+    private final Events events;
+    private final Waiters waiters;
+    private final Proposals proposals = new Proposals();
+    private final Traces traces = new Traces();
+    private final LoadSample load = new LoadSample();
+    private final CommitProof commitProof = new CommitProof();
+
+    private RangeState state;
+    private RangeShape shape;
+    private LogPosition applied;
+    private volatile ReplicaView view;
+    private boolean gone;
+    private @Nullable Seal lastSeal;
+    private long writtenBytes;
+
+    /** One bit for each {@link ReplicaQueue} that it is in. */
+    private int queues;
+
+    private long dispatchedIndex;
+    private boolean held;
+    private long releasedIndex;
+
+    /** When a misdirected request last made it check on its leader. */
+    private volatile long doubtedNanos;
+
+    /** The term in which this replica was last seen to serve, or 0. */
+    private long servedTerm;
+
+    /** The newest change to the range itself that this leader proposed, and what it leaves it serving. */
+    private long changeIndex;
+
+    private @Nullable Span servedDuringChange;
+
+    public Replica(ReplicaServices services, Events events, RangeState state) {
+        this.services = services;
+        this.events = events;
+        this.state = state;
+        this.shape = state.shape();
+        this.applied = state.applied();
+        this.id = shape.id();
+        this.start = shape.span().start();
+        this.waiters = new Waiters(services.node().loop());
+        this.log = services.wal().log(id);
+        this.dispatchedIndex = applied.index();
+        alignLog();
+        this.raft = new Raft(log, new ReplicaHost(services, events, this), services.liveness());
+        this.probation = services.vouching().begin(id, raft, log.lastIndex() <= LogPosition.FIRST_INDEX);
+        this.view = currentView();
+    }
+
+    /** The store may have been flushed, or copied, beyond what the log holds. The log then starts again from there. */
+    private void alignLog() {
+        long index = applied.index();
+        if (index > log.lastIndex() || (index > 0 && log.termAt(index) != applied.term())) {
+            log.reset(index, applied.term(), applied.timestamp());
+        }
+        if (log.term() < applied.term()) {
+            log.saveVote(applied.term(), RangeDescriptor.NO_NODE);
+        }
+        services.clock().observe(log.lastTimestamp());
+    }
+
+    /** Any thread may call this. */
+    public ReplicaView view() {
+        return view;
+    }
+
+    public RangeState state() {
+        return state;
+    }
+
+    public RangeShape shape() {
+        return shape;
+    }
+
+    public RangeDescriptor descriptor() {
+        return shape.descriptor();
+    }
+
+    public long appliedIndex() {
+        return applied.index();
+    }
+
+    public boolean hasData() {
+        return applied.index() > 0;
+    }
+
+    public boolean isGone() {
+        return gone;
+    }
+
+    /** Whether the writer has entries of this replica's in hand. */
+    public boolean isApplying() {
+        return applied.index() != dispatchedIndex;
+    }
+
+    /** Whether the writer has nothing of this replica's to do, so that its state is complete and may be replaced. */
+    public boolean isQuiet() {
+        return !held && (!hasData() || applied.index() >= raft.commit());
+    }
+
+    /** The last entry handed to the writer. */
+    public long dispatchedIndex() {
+        return dispatchedIndex;
+    }
+
+    public void onDispatched(long index) {
+        dispatchedIndex = index;
+    }
+
+    /** Until it is let go, nothing more is handed to the writer, and only the caller may replace the replica. */
+    public void hold() {
+        held = true;
+    }
+
+    public void letGo() {
+        held = false;
+    }
+
+    public boolean isHeld() {
+        return held;
+    }
+
+    /** The log may drop entries up to here, so the state may never again be older. */
+    public long releasedIndex() {
+        return releasedIndex;
+    }
+
+    /** The effects of the entries up to the index must be on disk. */
+    public void releaseLogThrough(long index) {
+        if (index > releasedIndex) {
+            releasedIndex = index;
+            log.releaseThrough(index);
+        }
+    }
+
+    /** This node's leadership, if it has applied an entry of its own term and is not handing over. */
+    public @Nullable Leadership proposer() {
+        Leadership leadership = raft.leadership();
+        boolean ready = leadership != null && applied.index() >= leadership.firstIndex();
+        return ready && requireNonNull(leadership).acceptsProposals() ? leadership : null;
+    }
+
+    /** The same, if also no change to the range is on its way through the log, and no handover has begun. */
+    public @Nullable Leadership changer() {
+        Leadership leadership = proposer();
+        return leadership != null && applied.index() >= changeIndex && !leadership.isHandingOver() ? leadership : null;
+    }
+
+    public boolean isMerging() {
+        return !(shape.merge() instanceof MergeRole.None);
+    }
+
+    public void propose(byte[] command, Consumer<Response> reply) {
+        Entry entry = requireNonNull(proposer()).propose(Entry.Kind.DATA, command);
+        proposals.add(entry.index(), reply);
+    }
+
+    /** Follows the write that was proposed last. */
+    public void trace(WriteTrace trace) {
+        traces.onLogged(log.lastIndex(), trace);
+    }
+
+    private void abandonProposalsAfter(long commit) {
+        traces.clear();
+        proposals.abandonAfter(commit);
+    }
+
+    public void proposeChange(Command command) {
+        Entry entry = requireNonNull(changer()).propose(command.kind(), command.encode());
+        changeIndex = entry.index();
+        servedDuringChange = switch (command) {
+            case Command.Split split
+            when !split.key().equals(start) -> shape.span().withEnd(split.key());
+            case Command.TakeRole(MergeRole.Frozen _) -> null;
+            default -> shape.span();
+        };
+        publish();
+    }
+
+    public void proposeMembers(Membership members) {
+        members.all().forEach(this::track);
+        servedDuringChange = shape.span();
+        changeIndex = requireNonNull(changer()).proposeMembers(members).index();
+    }
+
+    /** Makes sure that an entry stamped at or after the timestamp is coming, if this node leads and may stamp one. */
+    public void seal(long timestamp) {
+        Leadership leadership = proposer();
+        if (leadership != null
+                && log.lastTimestamp() < timestamp
+                && timestamp <= services.clock().stamp()
+                && !shape.isFrozen()) {
+            long changedAt = lastChange();
+            leadership.propose(Entry.Kind.EMPTY, new byte[0]);
+            lastSeal = new Seal(log.lastIndex(), raft.term(), changedAt);
+        }
+    }
+
+    /** No version in a leader's range is stamped above this, nor any that is on its way through the log. */
+    public long lastChange() {
+        return lastSeal != null && lastSeal.index() == log.lastIndex() && lastSeal.term() == raft.term()
+                ? lastSeal.changedAt()
+                : log.lastTimestamp();
+    }
+
+    /** Runs the waiter now, and if need be again whenever the replica changes. */
+    public void await(Waiter waiter, Duration patience) {
+        if (gone) {
+            waiter.abandon();
+        } else if (!waiter.advance(this)) {
+            waiters.add(waiter, patience);
+            services.scheduler().keepTicking(this);
+        }
+    }
+
+    /** Takes in what the writer has applied, and answers those who proposed it. */
+    public void onApplied(Applied result) {
+        shape = result.shape();
+        applied = result.position();
+        publish();
+        List<Response> outcomes = result.outcomes();
+        for (int i = 0; i < outcomes.size(); i++) {
+            proposals.onApplied(applied.index() - outcomes.size() + 1 + i, outcomes.get(i));
+        }
+        Leadership leadership = raft.leadership();
+        log.evictThrough(leadership == null ? applied.index() : Math.min(applied.index(), leadership.sentThrough()));
+    }
+
+    /** Lets those who wait for this replica look again. */
+    public void advanceWaiters() {
+        Leadership leadership = proposer();
+        if (leadership != null && leadership.term() != servedTerm) {
+            servedTerm = leadership.term();
+            events.onServing(this, leadership);
+        }
+        waiters.advance(this);
+    }
+
+    /** Swaps the state of a quiet follower for a hollow one, or a hollow one for a finished copy. */
+    public void replaceState(RangeState fresh) {
+        state = fresh;
+        shape = fresh.shape();
+        applied = fresh.applied();
+        dispatchedIndex = applied.index();
+        abandonProposalsAfter(0);
+        alignLog();
+        raft.onCopyInstalled();
+        publish();
+    }
+
+    /** Hears of a descriptor that has applied more changes than this replica knows to be committed. */
+    public void onLaterDescriptor(RangeDescriptor later) {
+        commitProof.onDescriptor(this, later);
+    }
+
+    /** Any thread. Someone expected this node to lead, so the leader that it knows of may be gone. */
+    public void onMisdirectedRequest() {
+        long nowNanos = services.node().loop().nanoTime();
+        if (Math.abs(nowNanos - doubtedNanos) >= DOUBT_GAP_NANOS) {
+            doubtedNanos = nowNanos;
+            services.node().loop().execute(() -> {
+                if (!gone && !services.scheduler().isStopped()) {
+                    raft.doubtLeader();
+                }
+            });
+        }
+    }
+
+    /** Any thread. */
+    public void countRequest(Key key) {
+        load.add(key);
+    }
+
+    /** Any thread. It is only an estimate. */
+    public long requestCount() {
+        return load.requests();
+    }
+
+    public void countWritten(long bytes) {
+        writtenBytes += bytes;
+    }
+
+    public ReplicaStatus status() {
+        Leadership leadership = raft.leadership();
+        List<Integer> lagging = leadership == null
+                ? List.of()
+                : descriptor().members().stream()
+                        .filter(member -> !leadership.isCaughtUp(member))
+                        .toList();
+        return new ReplicaStatus(
+                view().route(),
+                proposer() != null && leadership != null && leadership.lease().isValid(),
+                hasData(),
+                appliedIndex(),
+                lagging,
+                load.requests(),
+                writtenBytes,
+                load.keys());
+    }
+
+    public void close() {
+        gone = true;
+        services.vouching().onReplicaGone(id);
+        shape = RangeShape.of(descriptor());
+        applied = LogPosition.NONE;
+        view = new ReplicaView(shape, 0, RangeDescriptor.NO_NODE, 0, null, shape.span());
+        abandonProposalsAfter(0);
+        waiters.abandonAll();
+    }
+
+    /** Returns false if it is in that queue already. */
+    boolean enter(ReplicaQueue.Purpose queue) {
+        int before = queues;
+        queues |= 1 << queue.ordinal();
+        return queues != before;
+    }
+
+    void leave(ReplicaQueue.Purpose queue) {
+        queues &= ~(1 << queue.ordinal());
+    }
+
+    public void wake() {
+        services.scheduler().wake(this);
+    }
+
+    /** Runs the task once the log is on disk as it now stands, unless the replica has gone by then. */
+    public void whenDurable(Runnable task) {
+        services.scheduler().whenDurable(() -> {
+            if (!gone) {
+                task.run();
+            }
+        });
+    }
+
+    void flush() {
+        if (!gone) {
+            raft.flush();
+            advanceWaiters();
+        }
+        traces.onFlushed(this);
+    }
+
+    /** Returns whether the replica needs another tick. */
+    boolean tick() {
+        if (gone) {
+            return false;
+        }
+        boolean busy = !probation.isOver() || raft.tick();
+        promoteLearner();
+        advanceWaiters();
+        return busy || !waiters.isEmpty();
+    }
+
+    private void promoteLearner() {
+        Leadership leadership = raft.members().learners().isEmpty() ? null : changer();
+        if (leadership != null && leadership.mayChangeMembers() && !isMerging()) {
+            int learner = leadership.promotableLearner();
+            if (learner != RangeDescriptor.NO_NODE) {
+                proposeMembers(raft.members().withVoter(learner));
+            }
+        }
+    }
+
+    public void track(int member) {
+        if (member != services.node().id()) {
+            services.liveness().track(member);
+        }
+    }
+
+    private void publish() {
+        view = currentView();
+    }
+
+    private ReplicaView currentView() {
+        Leadership leadership = raft.leadership();
+        Span served = applied.index() < changeIndex ? servedDuringChange : shape.span();
+        Lease lease = null;
+        if (leadership != null && applied.index() >= leadership.firstIndex() && served != null && !shape.isFrozen()) {
+            lease = leadership.lease();
+        }
+        return new ReplicaView(
+                shape,
+                shape.sealedAt(applied),
+                raft.leader(),
+                raft.term(),
+                lease,
+                served == null ? shape.span() : served);
+    }
+
+    void onCommit() {
+        traces.onCommit(raft.commit());
+        services.timelines().noteLogged(log.lastTimestamp());
+        events.onCommit(this);
+    }
+
+    void onLeadershipChanged() {
+        if (gone) {
+            return;
+        }
+        boolean newLeader = raft.leader() != view.leader();
+        if (raft.leadership() == null) {
+            changeIndex = 0;
+        }
+        publish();
+        if (raft.leadership() == null) {
+            abandonProposalsAfter(raft.commit());
+        }
+        if (newLeader) {
+            services.node().listener().onRangeChanged(id);
+        }
+        wake();
+    }
+}

@@ -1,0 +1,83 @@
+package io.stillframe.range.replica;
+
+import static io.stillframe.runtime.Invariants.check;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Span;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** This node's replicas, by id and by key. Their spans never overlap. Any thread may look one up by key. */
+public final class ReplicaTable {
+    /** Copied on each change, which is rare, so that a lookup is one binary search without a lock. */
+    private record ByKey(Key[] starts, Replica[] replicas) {}
+
+    private final Map<Long, Replica> byId = new LinkedHashMap<>();
+    private volatile ByKey byKey = new ByKey(new Key[0], new Replica[0]);
+
+    public @Nullable Replica get(long id) {
+        return byId.get(id);
+    }
+
+    public Collection<Replica> all() {
+        return byId.values();
+    }
+
+    /** The only replica that can hold the key. The caller checks that against the replica's view. */
+    public @Nullable Replica floor(Key key) {
+        ByKey table = byKey;
+        int found = Arrays.binarySearch(table.starts(), key);
+        int index = found >= 0 ? found : -found - 2;
+        return index < 0 ? null : table.replicas()[index];
+    }
+
+    /** The replicas of user keys, in key order. */
+    public List<Replica> inKeyOrder() {
+        return Arrays.asList(byKey.replicas());
+    }
+
+    /** Other ranges' replicas that claim some of this range's keys. */
+    public List<Replica> overlapping(RangeDescriptor range) {
+        List<Replica> found = new ArrayList<>();
+        if (range.holdsKeys()) {
+            Span span = range.span();
+            ByKey table = byKey;
+            int at = Arrays.binarySearch(table.starts(), span.start());
+            int first = at >= 0 ? at : Math.max(0, -at - 2);
+            for (int i = first; i < table.starts().length && span.endsAfter(table.starts()[i]); i++) {
+                Replica replica = table.replicas()[i];
+                if (replica.id != range.id() && replica.shape().span().overlaps(span)) {
+                    found.add(replica);
+                }
+            }
+        }
+        return found;
+    }
+
+    public void add(Replica replica) {
+        RangeDescriptor range = replica.descriptor();
+        check(overlapping(range).isEmpty() && !byId.containsKey(replica.id), "a key has one replica on a node");
+        byId.put(replica.id, replica);
+        if (range.holdsKeys()) {
+            List<Replica> sorted = new ArrayList<>(inKeyOrder());
+            sorted.add(-Arrays.binarySearch(byKey.starts(), replica.start) - 1, replica);
+            publish(sorted);
+        }
+    }
+
+    public void remove(Replica replica) {
+        byId.remove(replica.id);
+        publish(inKeyOrder().stream().filter(other -> other != replica).toList());
+    }
+
+    private void publish(List<Replica> sorted) {
+        Key[] starts = sorted.stream().map(replica -> replica.start).toArray(Key[]::new);
+        byKey = new ByKey(starts, sorted.toArray(Replica[]::new));
+    }
+}

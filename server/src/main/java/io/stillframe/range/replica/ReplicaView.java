@@ -1,0 +1,43 @@
+package io.stillframe.range.replica;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Span;
+import io.stillframe.raft.Lease;
+import io.stillframe.range.state.RangeShape;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What other threads see of a replica. A reader takes a view, reads the store, and then checks that the replica still
+ * has the same shape: the loop publishes a new shape before any of the old one's keys can be deleted.
+ *
+ * @param sealedAt the store holds every version that the span will ever have up to this timestamp; 0 without data
+ * @param lease null unless the replica leads and has applied all that earlier leaders acknowledged
+ * @param served the keys that the lease covers. It shrinks as soon as a split is proposed, since the other half can
+ *     elect a leader of its own before this replica has applied the split
+ */
+public record ReplicaView(
+        RangeShape shape,
+        long sealedAt,
+        int leader,
+        long term,
+        @Nullable Lease lease,
+        Span served) {
+
+    public Route route() {
+        return new Route(shape.descriptor(), leader, term);
+    }
+
+    public boolean holdsLease() {
+        return lease != null && lease.isValid();
+    }
+
+    /** Whether the replica has led the same keys since the earlier view, and still has the lease. */
+    public boolean continues(ReplicaView earlier) {
+        return term == earlier.term && shape == earlier.shape && served.equals(earlier.served) && holdsLease();
+    }
+
+    public boolean serves(Key key) {
+        return served.contains(key) && holdsLease();
+    }
+}

@@ -1,0 +1,87 @@
+package io.stillframe.range.reshape;
+
+import io.stillframe.raft.Leadership;
+import io.stillframe.range.peer.Liveness;
+import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.NodeHealth;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaTable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Gives this node's leases away for as long as it refuses them. */
+public final class LeaseShedder {
+    /** A few at a time, so that each range's pause is one quick election and not a wait behind thousands. */
+    private static final int HANDOVERS_PER_TICK = 200;
+
+    /** Each may take a second. After these, a slow heir is better than the failover that would follow the stop. */
+    private static final int TRIALS_MAX = 2;
+
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    /** In a rolling restart, the node before this one still runs cold code, and would get many leases at once. */
+    private static final Duration WARM_UP = Duration.ofSeconds(15);
+
+    private final LocalNode node;
+    private final ReplicaTable replicas;
+    private final Liveness liveness;
+    private final NodeHealth health;
+    private final List<CompletableFuture<Void>> waiting = new ArrayList<>();
+
+    public LeaseShedder(LocalNode node, ReplicaTable replicas, Liveness liveness, NodeHealth health) {
+        this.node = node;
+        this.replicas = replicas;
+        this.liveness = liveness;
+        this.health = health;
+    }
+
+    public void setRefusing(boolean refuse, CompletableFuture<Void> done) {
+        health.setRefusesLeases(refuse);
+        waiting.add(done);
+        node.loop().schedule(PATIENCE, () -> done.complete(null));
+        tick();
+    }
+
+    public void tick() {
+        if (!health.refusesLeases() || shed() == 0) {
+            waiting.forEach(done -> done.complete(null));
+            waiting.clear();
+        }
+    }
+
+    /** Returns how many handovers are under way. */
+    private int shed() {
+        int underWay = 0;
+        for (Replica replica : replicas.all()) {
+            Leadership leadership = replica.raft.leadership();
+            if (leadership != null && underWay < HANDOVERS_PER_TICK && handOver(replica, leadership)) {
+                underWay++;
+            }
+        }
+        return underWay;
+    }
+
+    /** Whether the lease is on its way to a voter that is caught up. */
+    public boolean handOver(Replica replica, Leadership leadership) {
+        if (replica.changer() == null) {
+            return true;
+        }
+        List<Integer> fit = replica.raft.members().voters().stream()
+                .filter(voter -> voter != node.id() && !liveness.refusesLeases(voter))
+                .filter(leadership::isCaughtUp)
+                .toList();
+        List<Integer> warm = fit.stream()
+                .filter(voter -> !liveness.hasComeOrGoneWithin(voter, WARM_UP))
+                .toList();
+        List<Integer> heirs = warm.isEmpty() ? fit : warm;
+        if (heirs.isEmpty()) {
+            return false;
+        }
+        int heir = heirs.get(node.random().nextInt(heirs.size()));
+        return leadership.failedHandovers() < TRIALS_MAX
+                ? leadership.handOver(heir)
+                : leadership.handOverRegardless(heir);
+    }
+}

@@ -1,0 +1,243 @@
+package io.stillframe.range.reshape;
+
+import static java.util.Objects.requireNonNull;
+
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.raft.Leadership;
+import io.stillframe.raft.Raft;
+import io.stillframe.range.apply.Applier;
+import io.stillframe.range.apply.StoreWriter;
+import io.stillframe.range.peer.PeerMessage;
+import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaServices;
+import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.state.Applied;
+import io.stillframe.range.state.ApplyTask;
+import io.stillframe.range.state.MergeRole;
+import io.stillframe.range.state.RangeShape;
+import io.stillframe.range.state.RangeState;
+import io.stillframe.range.state.RangeStore;
+import io.stillframe.range.state.Tombstone;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes and unmakes this node's replicas: at start-up, by splits and merges, for copies, and on removal. */
+public final class Lifecycle implements Applier.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Lifecycle.class);
+
+    private final LocalNode node;
+    private final ReplicaTable replicas;
+    private final StoreWriter writer;
+    private final ReplicaServices services;
+    private final Replica.Events events;
+    private final Merges merges;
+    private final Tombstones tombstones;
+    private final EarlyProbes earlyProbes;
+
+    public Lifecycle(
+            ReplicaServices services,
+            Replica.Events events,
+            ReplicaTable replicas,
+            StoreWriter writer,
+            Merges merges,
+            Tombstones tombstones,
+            EarlyProbes earlyProbes) {
+        this.node = services.node();
+        this.services = services;
+        this.events = events;
+        this.replicas = replicas;
+        this.writer = writer;
+        this.merges = merges;
+        this.tombstones = tombstones;
+        this.earlyProbes = earlyProbes;
+    }
+
+    public void recover(RangeStore.Recovered recovered) {
+        for (RangeState state : recovered.states()) {
+            Replica replica = open(state);
+            replica.releaseLogThrough(replica.appliedIndex());
+        }
+        recovered.tombstones().forEach(this::recoverTombstone);
+    }
+
+    private void recoverTombstone(long rangeId, Tombstone tombstone) {
+        Replica replica = replicas.get(rangeId);
+        if (replica == null) {
+            tombstones.buryLog(rangeId, tombstone);
+        } else if (replica.shape().generation() <= tombstone.generation()) {
+            destroy(replica, tombstone);
+        } else {
+            tombstone.restoreVoteTo(replica.log);
+        }
+    }
+
+    private Replica open(RangeState state) {
+        Replica replica = new Replica(services, events, state);
+        replicas.add(replica);
+        replica.raft.members().all().forEach(replica::track);
+        replica.wake();
+        events.onCommit(replica);
+        return replica;
+    }
+
+    @Override
+    public void onApplied(Replica replica, ApplyTask task, Applied result) {
+        RangeShape before = replica.shape();
+        if (task.absorbed() != null) {
+            Replica right = requireNonNull(replicas.get(task.absorbed().shape().id()));
+            forget(right);
+            tombstones.onWritten(right.id, Tombstone.MERGED_AWAY);
+        }
+        replica.onApplied(result);
+        if (result.born() != null) {
+            openRightHalf(
+                    replica,
+                    result.born(),
+                    result.tombstoneOfBorn(),
+                    result.position().term());
+        }
+        if (result.shape() != before) {
+            onReshaped(replica, before);
+        }
+        replica.advanceWaiters();
+    }
+
+    /**
+     * The leader that proposed a split, if it still leads in that term, leads the new range without an election. No
+     * other node can be in that position, and nor can this one after a restart.
+     */
+    private void openRightHalf(Replica left, RangeState state, Tombstone tombstone, long splitTerm) {
+        Replica right = open(state);
+        Leadership leadership = left.raft.leadership();
+        if (tombstone.exists()) {
+            destroy(right, tombstone);
+        } else if (leadership != null && leadership.term() == splitTerm && right.raft.term() == Raft.FIRST_TERM) {
+            right.raft.leadFirstTerm();
+        } else {
+            right.raft.expectLeader();
+            earlyProbes.deliverTo(right);
+        }
+        node.listener().onRangeChanged(right.id);
+    }
+
+    private void onReshaped(Replica replica, RangeShape before) {
+        RangeDescriptor range = replica.descriptor();
+        range.members().forEach(replica::track);
+        node.listener().onRangeChanged(replica.id);
+        Leadership leadership = replica.raft.leadership();
+        if (leadership == null) {
+            return;
+        }
+        for (int member : before.descriptor().members()) {
+            if (!range.hasMember(member)) {
+                services.messenger().send(member, new PeerMessage.Obsolete(range.id(), range));
+            }
+        }
+        for (int learner : range.learners()) {
+            if (!before.descriptor().hasMember(learner)) {
+                leadership.copyTo(learner);
+            }
+        }
+        if (!(before.merge() instanceof MergeRole.Left)) {
+            merges.resume(replica);
+        }
+    }
+
+    @Override
+    public void onMergeImpossible(Replica left) {
+        LOG.warn("Range {} lacks the range that it merged with here, and will be copied again", left.id);
+        askForCopy(left);
+    }
+
+    @Override
+    public void onParcelMissing(Replica replica) {
+        LOG.warn("Range {} lacks a file of restored rows here, and will be copied again", replica.id);
+        askForCopy(replica);
+    }
+
+    /** Throws a replica's data away once the writer has finished with it. */
+    public void discard(Replica replica) {
+        if (replica.isGone() || !replica.hasData() || replica.raft.leadership() != null) {
+            return;
+        }
+        if (!replica.isHeld() && !replica.isApplying()) {
+            askForCopy(replica);
+        } else {
+            services.scheduler().retrySoon(() -> discard(replica));
+        }
+    }
+
+    /** An idle leader learns that a follower is hollow only from the answer to a probe, so this asks for one. */
+    private void askForCopy(Replica replica) {
+        hollow(replica.descriptor()).raft.doubtLeader();
+    }
+
+    /** Makes an empty replica that claims the range's span, in place of any that is here. It keeps the log. */
+    public Replica hollow(RangeDescriptor range) {
+        Replica existing = replicas.get(range.id());
+        RangeState old = existing == null ? null : existing.state();
+        RangeState fresh = RangeState.hollow(range);
+        Replica replica = existing == null ? open(fresh) : existing;
+        replica.replaceState(fresh);
+        range.members().forEach(replica::track);
+        writer.run(stored -> stored.replace(old, fresh), () -> {});
+        return replica;
+    }
+
+    /** Gives a held, hollow replica the state of a copy that is on disk. */
+    public void install(Replica replica, RangeState copied) {
+        replica.letGo();
+        replica.replaceState(copied);
+        replica.releaseLogThrough(replica.appliedIndex());
+        events.onCommit(replica);
+        node.listener().onRangeChanged(replica.id);
+    }
+
+    /** Deletes the replica if the descriptor, of its own range or of the one that holds its start, outdates it. */
+    public void retireIfObsolete(Replica replica, RangeDescriptor current) {
+        replica.probation.onDescriptor(replica.descriptor(), current);
+        if (current.generation() <= replica.shape().generation() || !replica.isQuiet()) {
+            return;
+        }
+        boolean sameRange = current.id() == replica.id;
+        if (sameRange && !current.hasMember(node.id())) {
+            destroy(replica, Tombstone.at(current.generation()));
+        } else if (!sameRange && hasTakenIn(current, replica) && !isAwaitedByLeft(replica)) {
+            destroy(replica, Tombstone.MERGED_AWAY);
+        } else {
+            replica.onLaterDescriptor(current);
+        }
+    }
+
+    /** A range's start never changes, so one whose start lies in a newer range has been merged away. */
+    public boolean hasTakenIn(RangeDescriptor newer, Replica replica) {
+        return newer.holdsKeys()
+                && replica.descriptor().holdsKeys()
+                && newer.generation() > replica.shape().generation()
+                && newer.span().contains(replica.start);
+    }
+
+    /** Whether the left neighbour on this node has yet to apply the merge, and will need this replica's keys. */
+    public boolean isAwaitedByLeft(Replica replica) {
+        if (replica.shape().merge() instanceof MergeRole.Frozen frozen) {
+            Replica left = replicas.get(frozen.leftId());
+            return left != null && left.hasData() && left.shape().generation() <= frozen.leftGeneration();
+        }
+        return false;
+    }
+
+    public void destroy(Replica replica, Tombstone cause) {
+        RangeState state = replica.state();
+        Tombstone tombstone = cause.withVoteOf(replica.log);
+        writer.run(stored -> stored.destroy(state, tombstone), () -> tombstones.onWritten(replica.id, tombstone));
+        forget(replica);
+    }
+
+    private void forget(Replica replica) {
+        replica.close();
+        replicas.remove(replica);
+        tombstones.onLeft(replica.id);
+        node.listener().onRangeChanged(replica.id);
+    }
+}

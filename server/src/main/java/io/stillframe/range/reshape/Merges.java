@@ -1,0 +1,158 @@
+package io.stillframe.range.reshape;
+
+import io.stillframe.raft.Leadership;
+import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.range.peer.PeerMessage;
+import io.stillframe.range.peer.PeerMessage.FreezeRequest;
+import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.Messenger;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.Waiter;
+import io.stillframe.range.state.Command;
+import io.stillframe.range.state.MergeRole;
+import java.time.Duration;
+
+/**
+ * Carries merges through. Whoever leads the left range asks the right one to freeze, and proposes the merge once every
+ * right-hand replica knows of the freeze. If that takes long it gives up, and asks for a thaw until it has one. Both
+ * ranges have the same members, and each step is in a log, so a new leader of either simply goes on.
+ */
+public final class Merges {
+    private static final long ASK_EVERY_NANOS = Duration.ofMillis(50).toNanos();
+    private static final long GIVE_UP_NANOS = Duration.ofMillis(700).toNanos();
+    private static final Duration FREEZE_PATIENCE = Duration.ofMillis(100);
+    private static final Duration WHILE_LEADING = Duration.ofDays(365);
+
+    private final LocalNode node;
+    private final Messenger messenger;
+    private final ClusterClock clock;
+
+    public Merges(LocalNode node, Messenger messenger, ClusterClock clock) {
+        this.node = node;
+        this.messenger = messenger;
+        this.clock = clock;
+    }
+
+    /** Starts asking, if this node leads a range that is the left half of a merge. */
+    public void resume(Replica left) {
+        Leadership leadership = left.raft.leadership();
+        if (leadership != null && left.shape().merge() instanceof MergeRole.Left role) {
+            left.await(new Asking(leadership, role.rightId(), role.rightGeneration()), WHILE_LEADING);
+        }
+    }
+
+    public void onFreezeRequest(int from, Replica right, FreezeRequest request) {
+        if (right.raft.leadership() != null || right.shape().generation() > request.generation()) {
+            right.await(new Answering(from, request), FREEZE_PATIENCE);
+        }
+    }
+
+    public void onFrozen(Replica left, PeerMessage.Frozen frozen) {
+        MergeRole wanted = new MergeRole.Left(frozen.rightId(), frozen.rightGeneration(), false);
+        if (left.changer() != null && left.shape().merge().equals(wanted)) {
+            clock.stampAbove(frozen.timestamp());
+            left.proposeChange(new Command.Merge(frozen.rightId(), frozen.index()));
+        }
+    }
+
+    public void onThawed(Replica left, PeerMessage.Thawed thawed) {
+        if (left.changer() != null && isAbout(left, thawed.rightId(), thawed.rightGeneration())) {
+            left.proposeChange(new Command.TakeRole(new MergeRole.None()));
+        }
+    }
+
+    private static boolean isAbout(Replica left, long rightId, long rightGeneration) {
+        return left.shape().merge() instanceof MergeRole.Left role
+                && role.rightId() == rightId
+                && role.rightGeneration() == rightGeneration;
+    }
+
+    /** The left range's leader. */
+    private final class Asking implements Waiter {
+        private final Leadership leadership;
+        private final long rightId;
+        private final long rightGeneration;
+        private final long startNanos = node.loop().nanoTime();
+        private long askedNanos = startNanos - ASK_EVERY_NANOS;
+
+        Asking(Leadership leadership, long rightId, long rightGeneration) {
+            this.leadership = leadership;
+            this.rightId = rightId;
+            this.rightGeneration = rightGeneration;
+        }
+
+        @Override
+        public boolean advance(Replica left) {
+            if (left.raft.leadership() != leadership || !isAbout(left, rightId, rightGeneration)) {
+                return true;
+            }
+            long now = node.loop().nanoTime();
+            if (left.changer() == null || now - askedNanos < ASK_EVERY_NANOS) {
+                return false;
+            }
+            askedNanos = now;
+            boolean givenUp = ((MergeRole.Left) left.shape().merge()).givenUp();
+            if (!givenUp && now - startNanos > GIVE_UP_NANOS) {
+                left.proposeChange(new Command.TakeRole(new MergeRole.Left(rightId, rightGeneration, true)));
+            } else {
+                long generation = left.shape().generation();
+                FreezeRequest request = new FreezeRequest(rightId, rightGeneration, left.id, generation, !givenUp);
+                left.descriptor().voters().forEach(voter -> messenger.send(voter, request));
+            }
+            return false;
+        }
+
+        @Override
+        public void abandon() {}
+    }
+
+    /** A replica of the right range. Any of them can report a later generation; the rest takes the leader. */
+    private final class Answering implements Waiter {
+        private final int asker;
+        private final FreezeRequest request;
+
+        Answering(int asker, FreezeRequest request) {
+            this.asker = asker;
+            this.request = request;
+        }
+
+        @Override
+        public boolean advance(Replica right) {
+            if (right.shape().generation() > request.generation()) {
+                messenger.send(asker, new PeerMessage.Thawed(request.leftId(), right.id, request.generation()));
+                return true;
+            }
+            Leadership leadership = right.changer();
+            if (leadership == null) {
+                return false;
+            }
+            MergeRole role = right.shape().merge();
+            if (role instanceof MergeRole.Left) {
+                // It is busy with a merge of its own, which will raise its generation.
+                return true;
+            }
+            if (!request.freeze()) {
+                right.proposeChange(new Command.TakeRole(new MergeRole.None()));
+            } else if (role instanceof MergeRole.Frozen frozen) {
+                return confirm(right, leadership, frozen);
+            } else {
+                MergeRole frozen = new MergeRole.Frozen(request.leftId(), request.leftGeneration(), 0, 0);
+                right.proposeChange(new Command.TakeRole(frozen));
+            }
+            return false;
+        }
+
+        private boolean confirm(Replica right, Leadership leadership, MergeRole.Frozen frozen) {
+            if (!leadership.allKnowCommitted(frozen.index())) {
+                return false;
+            }
+            PeerMessage.Frozen reply = new PeerMessage.Frozen(
+                    request.leftId(), right.id, request.generation(), frozen.index(), frozen.timestamp());
+            right.whenDurable(() -> messenger.send(asker, reply));
+            return true;
+        }
+
+        @Override
+        public void abandon() {}
+    }
+}

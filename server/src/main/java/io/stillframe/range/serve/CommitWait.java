@@ -1,0 +1,101 @@
+package io.stillframe.range.serve;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Version;
+import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds each answer back until cluster time has passed every write that it reveals; see {@link ClusterClock}. A write's
+ * answer waits for its own entry, which covers a failed condition and an answer repeated from a receipt too: what those
+ * tell of lies earlier in the log. Most answers are due by the time they get here. Nothing of a range's is held,
+ * and a request counts against the node's memory until it is answered.
+ */
+final class CommitWait {
+    private static final long PATIENCE_NANOS = Duration.ofSeconds(4).toNanos();
+
+    /** Bounds may be renewed at any moment, so a long wait is not left to one timer. */
+    private static final long PAUSE_NANOS_MAX = Duration.ofMillis(10).toNanos();
+
+    private static final String NO_TIME = "this node has lost track of cluster time; see `stillframe status`";
+    private static final Response WRITE_UNSETTLED = new Response.Failure(ErrorCode.UNKNOWN, NO_TIME);
+    private static final Response READ_REFUSED = new Response.Failure(ErrorCode.UNAVAILABLE, NO_TIME);
+
+    private record Held(long timestamp, boolean write, long sinceNanos, Response response, Consumer<Response> reply) {}
+
+    private final Loop loop;
+    private final ClusterClock clock;
+    private final Queue<Held> held = new PriorityQueue<>(Comparator.comparingLong(Held::timestamp));
+    private Loop.@Nullable Timer timer;
+
+    CommitWait(Loop loop, ClusterClock clock) {
+        this.loop = loop;
+        this.clock = clock;
+    }
+
+    /** For the range loop. */
+    void answerWrite(long entryTimestamp, Response response, Consumer<Response> reply) {
+        if (held.isEmpty() && clock.hasPassed(entryTimestamp)) {
+            reply.accept(response);
+        } else {
+            hold(new Held(entryTimestamp, true, loop.nanoTime(), response, reply));
+        }
+    }
+
+    /** Any thread. */
+    void answerRead(Request request, Response response, Consumer<Response> reply) {
+        // A scan leaves deleted keys out, and so reveals writes that are not among its rows.
+        long revealed = response instanceof Response.Rows ? Reads.asOf(request) : 0;
+        for (Version version : versionsIn(response)) {
+            revealed = Math.max(revealed, version.timestamp());
+        }
+        if (clock.mayReveal(revealed)) {
+            reply.accept(response);
+            return;
+        }
+        Held read = new Held(revealed, false, loop.nanoTime(), response, reply);
+        loop.execute(() -> hold(read));
+    }
+
+    private static List<Version> versionsIn(Response response) {
+        return switch (response) {
+            case Response.Values values -> values.versions();
+            case Response.Rows rows -> rows.versions();
+            default -> List.of();
+        };
+    }
+
+    private void hold(Held answer) {
+        held.add(answer);
+        if (held.peek() == answer) {
+            release();
+        }
+    }
+
+    private void release() {
+        if (timer != null) {
+            timer.cancel();
+            timer = null;
+        }
+        for (Held first = held.peek(); first != null; first = held.peek()) {
+            if (first.write() ? clock.hasPassed(first.timestamp()) : clock.mayReveal(first.timestamp())) {
+                held.remove().reply().accept(first.response());
+            } else if (loop.nanoTime() - first.sinceNanos() > PATIENCE_NANOS) {
+                held.remove().reply().accept(first.write() ? WRITE_UNSETTLED : READ_REFUSED);
+            } else {
+                long pauseNanos = Math.min(clock.nanosUntilPassed(first.timestamp()), PAUSE_NANOS_MAX);
+                timer = loop.schedule(Duration.ofNanos(pauseNanos), this::release);
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,151 @@
+package io.stillframe.range.serve;
+
+import io.stillframe.protocol.Span;
+import io.stillframe.range.TimelinePort;
+import io.stillframe.range.clock.Charter;
+import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.range.clock.Standing;
+import io.stillframe.range.clock.Timelines;
+import io.stillframe.range.peer.TimeExchange;
+import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** {@link TimelinePort} on this node's clock and replicas. */
+public final class LocalTimelines implements TimelinePort {
+    private final LocalNode node;
+    private final ReplicaTable replicas;
+    private final ClusterClock clock;
+    private final Timelines timelines;
+    private final TimeExchange timeExchange;
+    private volatile Standing standing = Standing.NONE;
+
+    public LocalTimelines(
+            LocalNode node, ReplicaTable replicas, ClusterClock clock, Timelines timelines, TimeExchange timeExchange) {
+        this.node = node;
+        this.replicas = replicas;
+        this.clock = clock;
+        this.timelines = timelines;
+        this.timeExchange = timeExchange;
+    }
+
+    @Override
+    public Standing standing() {
+        return standing;
+    }
+
+    @Override
+    public ClusterClock clock() {
+        return clock;
+    }
+
+    @Override
+    public void setClusterSize(int nodes) {
+        timeExchange.setClusterSize(nodes);
+    }
+
+    @Override
+    public CompletableFuture<Survey> survey(List<Integer> silent) {
+        return CompletableFuture.supplyAsync(() -> surveyNow(silent), node.loop());
+    }
+
+    @Override
+    public CompletableFuture<Void> joinDraft(Charter draft, long startTime) {
+        return onLoop(() -> {
+            timelines.offer(draft);
+            timelines.joinDraft(draft.id(), startTime);
+        });
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> measureDraft(Charter draft) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    draft.members().forEach(timeExchange::ask);
+                    return timelines.wallLead(draft.id());
+                },
+                node.loop());
+    }
+
+    @Override
+    public CompletableFuture<Void> becomeMember(Charter charter, long draftId, long leadNanos) {
+        return onLoop(() -> {
+            timelines.offer(charter);
+            timelines.becomeMember(charter.id(), draftId, leadNanos);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Boolean> measure(Charter charter) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    timelines.offer(charter);
+                    boolean measured = timelines.isMeasured(charter.id());
+                    if (!measured) {
+                        charter.members().forEach(timeExchange::ask);
+                    }
+                    return measured;
+                },
+                node.loop());
+    }
+
+    @Override
+    public CompletableFuture<Void> bind(List<Charter> charters) {
+        return onLoop(() -> charters.forEach(timelines::bind));
+    }
+
+    @Override
+    public CompletableFuture<Void> establish(Charter charter, long floor) {
+        return onLoop(() -> timelines.establish(charter, floor));
+    }
+
+    public void tick() {
+        timeExchange.tick();
+        standing = timelines.standing();
+    }
+
+    private CompletableFuture<Void> onLoop(Runnable change) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    change.run();
+                    standing = timelines.standing();
+                },
+                node.loop());
+    }
+
+    private Survey surveyNow(List<Integer> silent) {
+        long highest = timelines.reached();
+        List<Span> covered = new ArrayList<>();
+        for (Replica replica : replicas.all()) {
+            highest = Math.max(highest, replica.log.lastTimestamp());
+        }
+        for (Replica replica : silent.isEmpty() ? List.<Replica>of() : replicas.inKeyOrder()) {
+            if (covers(replica, silent)) {
+                Span.append(covered, replica.view().served());
+            }
+        }
+        return new Survey(timelines.standing(), node.environment().wallNanos(), highest, covered);
+    }
+
+    /**
+     * Only the leaseholder knows a range's voters for sure. But one silent node is a majority only as the sole voter,
+     * and a range that has had several never goes back to that, so then any replica can speak, even with no leader.
+     */
+    private static boolean covers(Replica replica, List<Integer> silent) {
+        if (silent.size() == 1) {
+            List<Integer> voters = replica.descriptor().voters();
+            return replica.hasData() && !voters.equals(silent);
+        }
+        return replica.view().holdsLease()
+                && isMinority(silent, replica.descriptor().voters())
+                && isMinority(silent, replica.raft.members().voters());
+    }
+
+    private static boolean isMinority(List<Integer> silent, List<Integer> voters) {
+        return voters.stream().filter(silent::contains).count() <= voters.size() / 2;
+    }
+}

@@ -1,0 +1,192 @@
+package io.stillframe.range.serve;
+
+import io.stillframe.environment.NodeMemory;
+import io.stillframe.flow.MemoryBudget;
+import io.stillframe.mvcc.Cursor;
+import io.stillframe.mvcc.Page;
+import io.stillframe.mvcc.PageLimits;
+import io.stillframe.mvcc.Selection;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
+import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.replica.ReplicaView;
+import io.stillframe.range.state.Fences;
+import io.stillframe.storage.Store;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers reads from a {@link ReplicaView}, without the range loop. A read of the newest state needs the lease, which
+ * is checked before the store is: the store can only be newer by then. A read of the past needs only a seal.
+ */
+public final class Reads {
+    /** Each reader of scans and multi-gets may hold a page of the largest values, and their blocks. */
+    private static final int HEAP_BYTES_PER_READER = 16 * Limits.VALUE_BYTES_MAX;
+
+    private static final int READERS_MIN = 4;
+    private static final int READERS_MAX = 32;
+    private static final int LARGE_READERS = 2;
+    private static final int SCAN_BYTES_MAX = 1 << 20;
+
+    private final ReplicaTable replicas;
+    private final Store store;
+    private final ClusterClock clock;
+    private final Executor lookups;
+    private final MemoryBudget replyBudget;
+    private final Executor readers;
+
+    /** Gets of very many keys take seconds, so they queue only behind each other. */
+    private final Executor largeReaders;
+
+    public Reads(LocalNode node, ReplicaTable replicas, Store store, ClusterClock clock, Executor lookups) {
+        this.replicas = replicas;
+        this.store = store;
+        this.clock = clock;
+        this.lookups = lookups;
+        this.replyBudget = node.environment().memory().budget(NodeMemory.Share.REPLIES);
+        long affordable = node.environment().memory().heapBytes() / HEAP_BYTES_PER_READER;
+        this.readers = node.environment().newWorkers("read", Math.clamp(affordable, READERS_MIN, READERS_MAX));
+        this.largeReaders = node.environment().newWorkers("large-read", LARGE_READERS);
+    }
+
+    /** The timestamp that a read asks for. */
+    static long asOf(Request request) {
+        return switch (request) {
+            case Request.Get get -> get.asOf();
+            case Request.Scan scan -> scan.asOf();
+            default -> Request.LATEST;
+        };
+    }
+
+    /** Any thread. Returns false, without replying, if the replica cannot answer as it stands. */
+    boolean tryServe(Replica replica, Request request, Consumer<Response> reply) {
+        ReplicaView view = replica.view();
+        Key key = request.routingKey();
+        long asOf = asOf(request);
+        boolean latest = asOf == Request.LATEST;
+        if (latest
+                ? !view.serves(key)
+                : (asOf > view.sealedAt() || !view.shape().span().contains(key))) {
+            return false;
+        }
+        Span span = latest ? view.served() : view.shape().span();
+        switch (request) {
+            case Request.Get get -> get(replica, view, span, get, reply);
+            case Request.Scan scan -> scan(replica, view, span, scan, reply);
+            default -> reply.accept(new Response.Done(Math.max(clock.now(), view.sealedAt()), span));
+        }
+        return true;
+    }
+
+    /** Any thread. See {@link Ranges#latestAtHand}. */
+    public @Nullable Version latestAtHand(Key key) {
+        Replica replica = replicas.floor(key);
+        if (replica == null) {
+            return null;
+        }
+        ReplicaView view = replica.view();
+        Version cached = view.serves(key) ? cachedLatest(replica, view, key) : null;
+        if (cached == null || !clock.hasPassed(cached.timestamp())) {
+            return null;
+        }
+        replica.countRequest(key);
+        return cached;
+    }
+
+    /** Null unless memory has the answer, and the replica may still give it. */
+    private @Nullable Version cachedLatest(Replica replica, ReplicaView view, Key key) {
+        Version cached = isHidden(view, key) ? null : store.cachedLatest(key);
+        return replica.view().shape() == view.shape() ? cached : null;
+    }
+
+    private static boolean isHidden(ReplicaView view, Key key) {
+        return view.shape().fences().hide(key, Request.LATEST);
+    }
+
+    private void get(Replica replica, ReplicaView view, Span span, Request.Get get, Consumer<Response> reply) {
+        replica.countRequest(get.routingKey());
+        if (get.keys().size() == 1 && get.asOf() == Request.LATEST) {
+            getLatest(replica, view, get.routingKey(), reply);
+            return;
+        }
+        SnapshotGet read = new SnapshotGet(store, replicas, replyBudget, get, replica, view, span);
+        if (get.keys().size() > Limits.ORDINARY_KEYS_MAX) {
+            read(largeReaders, replica, view, read::pastTheCache, read.releasingAfter(reply));
+            return;
+        }
+        Response atOnce = read.fromMemory();
+        if (atOnce == null) {
+            read(readers, replica, view, read::fromStore, read.releasingAfter(reply));
+        } else {
+            reply.accept(ifStillOwned(replica, view, atOnce));
+        }
+    }
+
+    private void getLatest(Replica replica, ReplicaView view, Key key, Consumer<Response> reply) {
+        Version cached = cachedLatest(replica, view, key);
+        if (cached != null) {
+            reply.accept(new Response.Values(List.of(cached)));
+        } else if (isHidden(view, key)) {
+            reply.accept(Fences.REFUSAL);
+        } else {
+            read(lookups, replica, view, () -> new Response.Values(List.of(store.latest(key))), reply);
+        }
+    }
+
+    private void scan(Replica replica, ReplicaView view, Span span, Request.Scan scan, Consumer<Response> reply) {
+        replica.countRequest(scan.routingKey());
+        Span part = scan.span().intersect(span);
+        if (view.shape().fences().hide(part, scan.asOf(), scan.restoreJob())) {
+            reply.accept(Fences.REFUSAL);
+        } else {
+            read(readers, replica, view, () -> scanPage(scan, part), reply);
+        }
+    }
+
+    private Response scanPage(Request.Scan scan, Span part) {
+        long asOf = scan.asOf() == Request.LATEST ? Long.MAX_VALUE : scan.asOf();
+        try (Store.Snapshot snapshot = store.snapshot()) {
+            Selection selection = scan.history()
+                    ? Selection.history(Math.min(snapshot.gcThreshold(), asOf), asOf)
+                    : Selection.stateAt(asOf);
+            PageLimits limits = new PageLimits(SCAN_BYTES_MAX, scan.limit());
+            Page page = snapshot.read(Cursor.at(part.start()), part.end(), selection, limits);
+            Cursor cursor = page.resume();
+            if (cursor == null) {
+                return new Response.Rows(page.versions(), part.endsBefore(scan.span()) ? part.end() : null);
+            }
+            // A state has one version of a key, so a cursor that is past any version is past the key.
+            Key resume = cursor.afterTimestamp() > 0 ? cursor.key().next() : cursor.key();
+            return new Response.Rows(page.versions(), scan.span().endsAfter(resume) ? resume : null);
+        }
+    }
+
+    private static void read(
+            Executor threads, Replica replica, ReplicaView view, Supplier<Response> read, Consumer<Response> reply) {
+        threads.execute(() -> {
+            Response response;
+            try {
+                response = read.get();
+            } catch (StillframeException refused) {
+                response = new Response.Failure(refused.code(), refused.getMessage());
+            }
+            reply.accept(ifStillOwned(replica, view, response));
+        });
+    }
+
+    private static Response ifStillOwned(Replica replica, ReplicaView before, Response response) {
+        ReplicaView after = replica.view();
+        return after.shape() == before.shape() ? response : new Response.Redirect(after.route());
+    }
+}

@@ -1,0 +1,152 @@
+package io.stillframe.range.serve;
+
+import io.stillframe.mvcc.Cursor;
+import io.stillframe.mvcc.Page;
+import io.stillframe.mvcc.PageLimits;
+import io.stillframe.mvcc.Selection;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.range.DamageWatch;
+import io.stillframe.range.SealedData;
+import io.stillframe.range.peer.PeerMessage;
+import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.Messenger;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.replica.ReplicaView;
+import io.stillframe.range.replica.Waiter;
+import io.stillframe.range.state.RangeShape;
+import io.stillframe.storage.Store;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** {@link SealedData} on this node's replicas. A reader uses only published views, so no range can wait for it. */
+public final class SealedReplicas implements SealedData {
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+    private static final long ASK_EVERY_NANOS = Duration.ofMillis(100).toNanos();
+
+    private final LocalNode node;
+    private final ReplicaTable replicas;
+    private final Store store;
+    private final Messenger messenger;
+    private final DamageWatch damage;
+    private final Consumer<Span> onRead;
+
+    /** The listener hears the span of each replica that is about to be read. */
+    public SealedReplicas(
+            LocalNode node,
+            ReplicaTable replicas,
+            Store store,
+            Messenger messenger,
+            DamageWatch damage,
+            Consumer<Span> onRead) {
+        this.onRead = onRead;
+        this.node = node;
+        this.replicas = replicas;
+        this.store = store;
+        this.messenger = messenger;
+        this.damage = damage;
+    }
+
+    @Override
+    public CompletableFuture<Span> awaitSealed(Key key, long timestamp) {
+        Sealing sealing = new Sealing(key, timestamp);
+        node.loop().execute(sealing::begin);
+        return sealing.result;
+    }
+
+    @Override
+    public Page read(Cursor cursor, Key end, Selection selection, PageLimits limits) {
+        Replica replica = replicas.floor(cursor.key());
+        if (replica == null) {
+            throw notHere(cursor.key());
+        }
+        ReplicaView view = replica.view();
+        if (view.sealedAt() < selection.to() || !view.shape().span().contains(cursor.key())) {
+            throw notHere(cursor.key());
+        }
+        Span wanted = new Span(cursor.key(), end);
+        Span part = wanted.intersect(view.shape().span());
+        try (Store.Snapshot snapshot = store.snapshot()) {
+            // Only now, with the snapshot pinned, does ownership prove that the snapshot has the keys.
+            if (replica.view().shape() != view.shape()) {
+                throw notHere(cursor.key());
+            }
+            onRead.accept(view.shape().span());
+            Page page = damage.read(() -> snapshot.read(cursor, part.end(), selection, limits));
+            boolean stoppedAtBoundary = page.resume() == null && part.endsBefore(wanted);
+            return stoppedAtBoundary ? new Page(page.packs(), Cursor.at(part.end()), page.scannedBytes()) : page;
+        }
+    }
+
+    @Override
+    public boolean mayBeDiscarded(Span span, long asOf) {
+        Replica replica = replicas.floor(span.start());
+        RangeShape shape = replica == null ? null : replica.view().shape();
+        return shape == null || !shape.span().contains(span) || shape.fences().areUndone(span, asOf);
+    }
+
+    @Override
+    public @Nullable Key middleKey(Span span) {
+        return damage.<@Nullable Key>read(() -> store.middleKey(span));
+    }
+
+    private StillframeException notHere(Key key) {
+        return new StillframeException(
+                ErrorCode.NOT_HERE, "node %d has no sealed replica for %s".formatted(node.id(), key));
+    }
+
+    private final class Sealing implements Waiter {
+        final CompletableFuture<Span> result = new CompletableFuture<>();
+
+        private final Key key;
+        private final long timestamp;
+        private long askedNanos = node.loop().nanoTime() - ASK_EVERY_NANOS;
+
+        Sealing(Key key, long timestamp) {
+            this.key = key;
+            this.timestamp = timestamp;
+        }
+
+        void begin() {
+            Replica replica = replicas.floor(key);
+            if (replica == null || !replica.hasData() || !replica.shape().span().contains(key)) {
+                result.completeExceptionally(notHere(key));
+            } else {
+                replica.await(this, PATIENCE);
+            }
+        }
+
+        @Override
+        public boolean advance(Replica replica) {
+            ReplicaView view = replica.view();
+            if (!replica.hasData() || !view.shape().span().contains(key)) {
+                begin();
+                return true;
+            }
+            if (view.sealedAt() >= timestamp) {
+                result.complete(view.shape().span());
+                return true;
+            }
+            replica.seal(timestamp);
+            int leader = replica.raft.leader();
+            long now = node.loop().nanoTime();
+            if (leader != node.id() && leader != RangeDescriptor.NO_NODE && now - askedNanos >= ASK_EVERY_NANOS) {
+                askedNanos = now;
+                messenger.send(leader, new PeerMessage.SealRequest(replica.id, timestamp));
+            }
+            return false;
+        }
+
+        @Override
+        public void abandon() {
+            result.completeExceptionally(new StillframeException(
+                    ErrorCode.UNAVAILABLE, "the replica of %s on node %d is not up to date".formatted(key, node.id())));
+        }
+    }
+}

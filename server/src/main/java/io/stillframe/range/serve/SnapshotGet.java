@@ -1,0 +1,190 @@
+package io.stillframe.range.serve;
+
+import io.stillframe.flow.MemoryBudget;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Validation;
+import io.stillframe.protocol.Version;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.replica.ReplicaView;
+import io.stillframe.range.state.Fences;
+import io.stillframe.storage.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A get of several keys, or of the past, from one snapshot. The newest state may be read across ranges that this node
+ * leads. One thread at a time uses it.
+ *
+ * <p>It first tries each key's newest version, which is usually cached. For the past, those are the answer if none is
+ * later than the timestamp. For the newest state, they are if all had been applied before the first was read.
+ */
+final class SnapshotGet {
+    /** Copying more would hold up the caller's loop, and be wasted if a later key has changed. */
+    private static final int NEWEST_BYTES_MAX = 64 << 10;
+
+    /** Every reader may be gathering a reply at once, so one that grows beyond this draws from the budget. */
+    private static final int UNCHARGED_BYTES_MAX = 256 << 10;
+
+    private final Store store;
+    private final ReplicaTable replicas;
+    private final MemoryBudget replies;
+    private final List<Key> keys;
+    private final long asOf;
+    private final long gcThreshold;
+    private final List<Part> parts = new ArrayList<>();
+    private long chargedBytes;
+
+    /** The keys from this index on lie in one replica, which was seen like this before any key was read. */
+    private record Part(int firstIndex, Replica replica, ReplicaView view, Span span) {}
+
+    SnapshotGet(
+            Store store,
+            ReplicaTable replicas,
+            MemoryBudget replies,
+            Request.Get get,
+            Replica first,
+            ReplicaView view,
+            Span span) {
+        this.store = store;
+        this.replicas = replicas;
+        this.replies = replies;
+        this.keys = get.keys();
+        this.asOf = get.asOf();
+        this.gcThreshold = store.gcThreshold();
+        parts.add(new Part(0, first, view, span));
+    }
+
+    /** Never waits. If it gives null, {@link #fromStore} has to go on. */
+    @Nullable
+    Response fromMemory() {
+        Response refusal = findParts();
+        if (refusal != null) {
+            return refusal;
+        }
+        List<Version> versions = newestIfUnchanged(store::cachedLatest);
+        return versions == null ? null : answer(versions);
+    }
+
+    Response fromStore() {
+        List<Version> versions = newestIfUnchanged(store::latest);
+        return answer(versions == null ? readSnapshot() : versions);
+    }
+
+    /** The whole read, for keys so many that they would push others out of the cache. */
+    Response pastTheCache() {
+        Response refusal = findParts();
+        return refusal == null ? answer(readSnapshot()) : refusal;
+    }
+
+    /** Returns a refusal, unless this node can serve every key. */
+    private @Nullable Response findParts() {
+        for (int i = 0; i < keys.size(); i++) {
+            Key key = keys.get(i);
+            if (!parts.getLast().span.contains(key) && !addPart(i)) {
+                return redirect();
+            }
+            if (parts.getLast().view.shape().fences().hide(key, asOf)) {
+                return Fences.REFUSAL;
+            }
+        }
+        return null;
+    }
+
+    private boolean addPart(int index) {
+        Key key = keys.get(index);
+        Replica replica = asOf == Request.LATEST ? replicas.floor(key) : null;
+        if (replica == null) {
+            return false;
+        }
+        ReplicaView view = replica.view();
+        if (!view.serves(key)) {
+            return false;
+        }
+        replica.countRequest(key);
+        parts.add(new Part(index, replica, view, view.served()));
+        return true;
+    }
+
+    private @Nullable List<Version> newestIfUnchanged(Function<Key, @Nullable Version> newest) {
+        List<Version> versions = new ArrayList<>(keys.size());
+        long bytes = 0;
+        for (int part = 0; part < parts.size(); part++) {
+            long bound = asOf == Request.LATEST ? parts.get(part).view.sealedAt() : asOf;
+            int end = part + 1 < parts.size() ? parts.get(part + 1).firstIndex : keys.size();
+            while (versions.size() < end) {
+                Version version = bytes > NEWEST_BYTES_MAX ? null : newest.apply(keys.get(versions.size()));
+                if (version == null || version.timestamp() > bound) {
+                    return null;
+                }
+                bytes += version.logicalBytes();
+                versions.add(version);
+            }
+        }
+        return mayHaveLostADelete() ? null : versions;
+    }
+
+    /** A key whose delete has been collected looks as if it had never changed. */
+    private boolean mayHaveLostADelete() {
+        return store.gcThreshold() > (asOf == Request.LATEST ? gcThreshold : asOf);
+    }
+
+    private List<Version> readSnapshot() {
+        List<Version> versions = new ArrayList<>(keys.size());
+        long bytes = 0;
+        try (Store.Snapshot snapshot = store.snapshot()) {
+            for (Key key : keys) {
+                versions.add(snapshot.get(key, asOf == Request.LATEST ? Long.MAX_VALUE : asOf));
+                bytes += versions.getLast().logicalBytes();
+                Validation.checkReply(bytes);
+                if (bytes - chargedBytes > UNCHARGED_BYTES_MAX) {
+                    charge(bytes);
+                }
+            }
+        }
+        return versions;
+    }
+
+    private void charge(long bytes) {
+        if (replies.heldBytes() - chargedBytes >= replies.limitBytes()) {
+            throw new StillframeException(
+                    ErrorCode.OVERLOADED, "too many large replies are waiting on this node; retry after a pause");
+        }
+        replies.take(bytes - chargedBytes);
+        chargedBytes = bytes;
+    }
+
+    /** Passes the answer on, which encodes it, and then gives back the memory that was drawn for it. */
+    Consumer<Response> releasingAfter(Consumer<Response> reply) {
+        return response -> {
+            reply.accept(response);
+            if (chargedBytes > 0) {
+                replies.release(chargedBytes);
+            }
+        };
+    }
+
+    /** Across ranges the leases must have lasted, or one range could have moved on elsewhere while another was read. */
+    private Response answer(List<Version> versions) {
+        if (parts.size() > 1) {
+            for (Part part : parts) {
+                if (!part.replica.view().continues(part.view)) {
+                    return redirect();
+                }
+            }
+        }
+        return new Response.Values(versions);
+    }
+
+    private Response redirect() {
+        return new Response.Redirect(parts.getFirst().replica.view().route());
+    }
+}
