@@ -5,7 +5,7 @@ import io.stillframe.runtime.Loop;
 import java.util.concurrent.Executor;
 
 /** Everything that protocol code may take from the machine. The simulator supplies its own. */
-public interface Environment extends ClientEnvironment {
+public interface Environment extends ClientEnvironment, Tuning {
     Loop newLoop(String name);
 
     /** A loop that clients' requests pass through. Under many clients it may gather its tasks for under a millisecond. */

@@ -2,6 +2,7 @@ package io.stillframe.raft;
 
 import static io.stillframe.protocol.RangeDescriptor.NO_NODE;
 
+import io.stillframe.environment.Knob;
 import java.time.Duration;
 
 /**
@@ -9,7 +10,7 @@ import java.time.Duration;
  * nor stands. It is kept apart from the term, since a stray message can raise that without ending the lease.
  */
 final class Allegiance {
-    private static final long CHECK_EVERY_NANOS = Duration.ofMillis(150).toNanos();
+    private static final Knob CHECK_EVERY = Knob.time("check on a leader", Duration.ofMillis(150));
 
     private final RaftHost host;
     private final Promises promises;
@@ -68,7 +69,7 @@ final class Allegiance {
     /** Returns whether an answer is still awaited. */
     boolean tick() {
         if (inDoubt && host.nanoTime() - nextCheckNanos >= 0) {
-            nextCheckNanos = host.nanoTime() + CHECK_EVERY_NANOS;
+            nextCheckNanos = host.nanoTime() + host.valueOf(CHECK_EVERY);
             host.send(leader, new RaftMessage.LeaderCheck(term));
         }
         return inDoubt;

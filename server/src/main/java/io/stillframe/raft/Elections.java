@@ -2,6 +2,7 @@ package io.stillframe.raft;
 
 import static io.stillframe.protocol.RangeDescriptor.NO_NODE;
 
+import io.stillframe.environment.Knob;
 import io.stillframe.raft.RaftMessage.Ballot;
 import io.stillframe.raft.RaftMessage.VoteReply;
 import io.stillframe.raft.RaftMessage.VoteRequest;
@@ -11,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** How one member of a group votes, and when it stands. */
 final class Elections {
-    private static final long FIRST_STAND_NANOS = Duration.ofMillis(60).toNanos();
-    private static final long ELECTION_NANOS = Duration.ofMillis(100).toNanos();
-    private static final long EXPECT_LEADER_NANOS = Duration.ofMillis(400).toNanos();
+    private static final Knob FIRST_STAND = Knob.time("first stand", Duration.ofMillis(60));
+    private static final Knob ELECTION = Knob.time("election", Duration.ofMillis(100));
+    private static final Knob EXPECT_LEADER = Knob.time("wait for a leader", Duration.ofMillis(400));
     private static final int BACKOFF_DOUBLINGS_MAX = 3;
 
     private final Raft raft;
@@ -32,16 +33,16 @@ final class Elections {
         this.host = host;
         this.promises = promises;
         this.allegiance = allegiance;
-        this.standAtNanos = host.nanoTime() + ELECTION_NANOS + host.random(EXPECT_LEADER_NANOS);
+        this.standAtNanos = host.nanoTime() + host.valueOf(ELECTION) + host.random(host.valueOf(EXPECT_LEADER));
     }
 
     void expectLeader() {
-        standAtNanos = host.nanoTime() + EXPECT_LEADER_NANOS + host.random(ELECTION_NANOS);
+        standAtNanos = host.nanoTime() + host.valueOf(EXPECT_LEADER) + host.random(host.valueOf(ELECTION));
     }
 
     /** The leader is gone, and the wait for its promise has already taken long enough. */
     void standSoon() {
-        standAtNanos = host.nanoTime() + host.random(FIRST_STAND_NANOS);
+        standAtNanos = host.nanoTime() + host.random(host.valueOf(FIRST_STAND));
     }
 
     void endCampaign() {
@@ -86,7 +87,7 @@ final class Elections {
                 : Ballots.castWithoutData(log, from, request, weight());
         if (reply.granted()) {
             raft.follow(NO_NODE);
-            standAtNanos = host.nanoTime() + ELECTION_NANOS + electionTimeout();
+            standAtNanos = host.nanoTime() + host.valueOf(ELECTION) + electionTimeout();
         }
         host.sendWhenDurable(from, withAlibi(reply));
         host.wake();
@@ -161,7 +162,7 @@ final class Elections {
         standAtNanos = host.nanoTime() + electionTimeout();
         if (ballot != Ballot.PRE_VOTE) {
             log.saveVote(term, host.self());
-            standAtNanos += EXPECT_LEADER_NANOS;
+            standAtNanos += host.valueOf(EXPECT_LEADER);
         }
         VoteRequest request = new VoteRequest(term, ballot, log.lastIndex(), log.termAt(log.lastIndex()));
         host.whenDurable(() -> {
@@ -174,7 +175,7 @@ final class Elections {
     }
 
     private long electionTimeout() {
-        long timeout = ELECTION_NANOS << Math.min(lostElections, BACKOFF_DOUBLINGS_MAX);
+        long timeout = host.valueOf(ELECTION) << Math.min(lostElections, BACKOFF_DOUBLINGS_MAX);
         return timeout + host.random(timeout);
     }
 }

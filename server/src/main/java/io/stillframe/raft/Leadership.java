@@ -3,6 +3,7 @@ package io.stillframe.raft;
 import static io.stillframe.protocol.RangeDescriptor.NO_NODE;
 import static io.stillframe.runtime.Invariants.check;
 
+import io.stillframe.environment.Knob;
 import io.stillframe.raft.Progress.Mode;
 import io.stillframe.raft.RaftMessage.AppendReply;
 import io.stillframe.raft.RaftMessage.Appended;
@@ -16,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 /** One term as leader: proposing, committing, holding the lease and handing over. */
 public final class Leadership {
     /** A leader that cannot hear its followers must go, or their promises would bind them to it for ever. */
-    private static final long NO_LEASE_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final Knob NO_LEASE = Knob.time("leading without a lease", Duration.ofSeconds(1));
 
     /** It goes sooner if their nodes do not answer heartbeats either, which have by then been missed for a second. */
-    private static final long NO_PROMISES_NANOS = Duration.ofMillis(400).toNanos();
+    private static final Knob NO_PROMISES = Knob.time("leading without promises", Duration.ofMillis(400));
 
     private final Raft raft;
     private final RaftLog log;
@@ -288,7 +289,8 @@ public final class Leadership {
         } else if (!leaseless) {
             leaseless = true;
             leaselessSinceNanos = now;
-        } else if (now - leaselessSinceNanos > (raft.reachesMajority() ? NO_LEASE_NANOS : NO_PROMISES_NANOS)) {
+        } else if (now - leaselessSinceNanos
+                > (raft.reachesMajority() ? host.valueOf(NO_LEASE) : host.valueOf(NO_PROMISES))) {
             raft.resign();
             return true;
         }

@@ -5,9 +5,6 @@ import io.stillframe.raft.RaftMessage.Rejected;
 
 /** What a leader knows of one other member. */
 final class Progress {
-    /** A member has at most twice this many unacknowledged bytes. */
-    private static final int WINDOW_BYTES = 2 << 20;
-
     enum Mode {
         /** Looking for the place where the logs agree, one empty append at a time. */
         PROBING,
@@ -77,12 +74,12 @@ final class Progress {
         }
     }
 
-    boolean hasWindow() {
-        if (windowBytes >= WINDOW_BYTES && match >= windowEndIndex) {
+    boolean hasWindow(long bytesMax) {
+        if (windowBytes >= bytesMax && match >= windowEndIndex) {
             windowEndIndex = next - 1;
             windowBytes = 0;
         }
-        return windowBytes < WINDOW_BYTES;
+        return windowBytes < bytesMax;
     }
 
     void onSent(Entry entry) {

@@ -1,9 +1,10 @@
 package io.stillframe.raft;
 
+import io.stillframe.environment.Tuning;
 import org.jspecify.annotations.Nullable;
 
 /** What one {@link Raft} needs from the replica that it serves. None of these may call back into it. */
-public interface RaftHost {
+public interface RaftHost extends Tuning {
     int self();
 
     long nanoTime();

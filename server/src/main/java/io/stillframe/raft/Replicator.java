@@ -1,5 +1,6 @@
 package io.stillframe.raft;
 
+import io.stillframe.environment.Knob;
 import io.stillframe.raft.Progress.Mode;
 import io.stillframe.raft.RaftMessage.Append;
 import java.time.Duration;
@@ -7,11 +8,14 @@ import java.util.List;
 
 /** What a leader sends to each member during one term: entries, news of commits, probes or a copy. */
 final class Replicator {
-    private static final int APPEND_BYTES_MAX = 512 << 10;
-    private static final long PROBE_AFTER_NANOS = Duration.ofMillis(150).toNanos();
+    private static final Knob APPEND_BYTES_MAX = Knob.limit("bytes of an append", 512 << 10);
+    private static final Knob PROBE_AFTER = Knob.time("probe", Duration.ofMillis(150));
 
     /** A member within this many entries of the commit index counts as caught up. */
-    private static final int CAUGHT_UP_ENTRIES = 5000;
+    private static final Knob CAUGHT_UP_ENTRIES = Knob.limit("lag of a caught-up member", 5000, 20);
+
+    /** A member has at most twice this many unacknowledged bytes. */
+    private static final Knob WINDOW_BYTES = Knob.limit("window of appends", 2 << 20);
 
     private final Raft raft;
     private final RaftLog log;
@@ -36,7 +40,7 @@ final class Replicator {
     }
 
     boolean isClose(Progress member) {
-        return member.applied + CAUGHT_UP_ENTRIES >= raft.commit();
+        return member.applied + host.valueOf(CAUGHT_UP_ENTRIES) >= raft.commit();
     }
 
     /** Returns whether the member still needs watching. */
@@ -44,7 +48,7 @@ final class Replicator {
         if (!isAlive(member) || isSettled(member)) {
             return false;
         }
-        member.probeDue |= nowNanos - member.waitingSinceNanos > PROBE_AFTER_NANOS;
+        member.probeDue |= nowNanos - member.waitingSinceNanos > host.valueOf(PROBE_AFTER);
         if (!member.probeDue && hasNewsOfCommit(member)) {
             send(member, List.of());
         }
@@ -63,7 +67,7 @@ final class Replicator {
             startCopy(member);
         }
         while (mayStream(member)) {
-            List<Entry> entries = log.entries(member.next, log.lastIndex(), APPEND_BYTES_MAX, wake);
+            List<Entry> entries = log.entries(member.next, log.lastIndex(), (int) host.valueOf(APPEND_BYTES_MAX), wake);
             if (entries.isEmpty()) {
                 break;
             }
@@ -80,7 +84,7 @@ final class Replicator {
                 && member.next <= log.lastIndex()
                 && member.next > log.baseIndex()
                 && mayHaveThisTermsEntries(member)
-                && member.hasWindow()
+                && member.hasWindow(host.valueOf(WINDOW_BYTES))
                 && isAlive(member)
                 && host.hasRoomFor(member.node);
     }

@@ -19,7 +19,7 @@ public enum Scenario {
 
     /** Returns the finished run, or throws an error that says how to replay it. */
     public Simulator run(long seed) {
-        Simulator simulator = new Simulator(seed);
+        Simulator simulator = Simulator.withKnobs(seed);
         try {
             switch (this) {
                 case LOG -> new LogScenario(simulator).run();

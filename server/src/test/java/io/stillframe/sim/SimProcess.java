@@ -1,6 +1,7 @@
 package io.stillframe.sim;
 
 import io.stillframe.environment.Environment;
+import io.stillframe.environment.Knob;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.environment.ServerNetwork;
 import io.stillframe.runtime.Loop;
@@ -49,6 +50,11 @@ public final class SimProcess implements Environment {
             pool.add(new SimThread(simulator, this, name, SimThread.Kind.WORKER));
         }
         return task -> simulator.pick(pool).execute(task);
+    }
+
+    @Override
+    public long valueOf(Knob knob) {
+        return simulator.tuning().valueOf(knob);
     }
 
     @Override

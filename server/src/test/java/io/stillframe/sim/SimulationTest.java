@@ -52,6 +52,7 @@ class SimulationTest {
                         "incremental jobs: complete",
                         "restore jobs: complete",
                         "drains begun",
+                        "knobs turned",
                         "scheduled backups: FULL",
                         "old disks noticed");
     }

@@ -1,5 +1,6 @@
 package io.stillframe.sim;
 
+import io.stillframe.environment.Tuning;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ public final class Simulator {
     private final Map<String, Long> counts = new TreeMap<>();
     private final SplittableRandom random;
     private final SimNetwork network;
+    private Tuning tuning = Tuning.USUAL;
     private double threadPauseRate = 0.01;
     private long nowNanos;
     private long scheduled;
@@ -35,6 +37,17 @@ public final class Simulator {
     public Simulator(long seed) {
         random = new SplittableRandom(seed);
         network = new SimNetwork(this);
+    }
+
+    /** One whose seed also chooses the timeouts and limits. A scripted test has the usual ones. */
+    static Simulator withKnobs(long seed) {
+        Simulator simulator = new Simulator(seed);
+        simulator.tuning = new Knobs(simulator, seed);
+        return simulator;
+    }
+
+    public Tuning tuning() {
+        return tuning;
     }
 
     /** A machine whose addresses are {@code name:port}. */

@@ -1,5 +1,6 @@
 package io.stillframe.range.apply;
 
+import io.stillframe.environment.Knob;
 import io.stillframe.raft.Entry;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
@@ -27,14 +28,14 @@ import org.jspecify.annotations.Nullable;
  * needs the disk is parked until {@link ColdKeys} has read for it.
  */
 public final class Applier {
-    private static final int BATCH_BYTES = 512 << 10;
-    private static final int RANGE_BYTES = 128 << 10;
+    private static final Knob BATCH_BYTES = Knob.limit("bytes of a batch", 512 << 10);
+    private static final Knob RANGE_BYTES = Knob.limit("bytes of a range in a batch", 128 << 10);
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
     /** One batch is applied while the next waits, so that the writer never waits for the loop. */
-    private static final int BATCHES_IN_FLIGHT_MAX = 2;
+    private static final Knob BATCHES_IN_FLIGHT_MAX = Knob.limit("batches in flight", 2);
 
-    private static final long FALLEN_BEHIND_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final Knob FALLEN_BEHIND = Knob.time("fallen behind", Duration.ofSeconds(3), Duration.ofMillis(50));
 
     /** Hears of results, and of an entry that this node cannot apply. */
     public interface Listener {
@@ -110,11 +111,11 @@ public final class Applier {
 
     /** Whether committed entries have been piling up for long, so that this node should take no more for now. */
     public boolean hasFallenBehind() {
-        return backlog.elapsedNanos() > FALLEN_BEHIND_NANOS;
+        return backlog.elapsedNanos() > node.valueOf(FALLEN_BEHIND);
     }
 
     public void dispatch() {
-        while (batchesInFlight < BATCHES_IN_FLIGHT_MAX && !(ready.isEmpty() && resumable.isEmpty())) {
+        while (batchesInFlight < node.valueOf(BATCHES_IN_FLIGHT_MAX) && !(ready.isEmpty() && resumable.isEmpty())) {
             dispatchBatch();
             if (ready.isEmpty()) {
                 backlog.stop();
@@ -126,12 +127,12 @@ public final class Applier {
 
     private void dispatchBatch() {
         Batch batch = new Batch();
-        while (batch.bytes < BATCH_BYTES && !resumable.isEmpty()) {
+        while (batch.bytes < node.valueOf(BATCH_BYTES) && !resumable.isEmpty()) {
             ColdKeys.Resumption resumption = resumable.remove();
             batch.add(resumption.replica(), resumption.task());
             batch.resumed.add(resumption);
         }
-        while (batch.bytes < BATCH_BYTES && !ready.isEmpty()) {
+        while (batch.bytes < node.valueOf(BATCH_BYTES) && !ready.isEmpty()) {
             Replica replica = ready.remove();
             ApplyTask task = nextTask(replica);
             if (task != null) {
@@ -157,7 +158,8 @@ public final class Applier {
         if (replica.isGone() || replica.isHeld() || !replica.hasData() || from > replica.raft.commit()) {
             return null;
         }
-        List<Entry> entries = replica.log.entries(from, replica.raft.commit(), RANGE_BYTES, () -> enqueue(replica));
+        List<Entry> entries = replica.log.entries(
+                from, replica.raft.commit(), (int) node.valueOf(RANGE_BYTES), () -> enqueue(replica));
         if (entries.isEmpty()) {
             return null;
         }

@@ -1,5 +1,6 @@
 package io.stillframe.range.apply;
 
+import io.stillframe.environment.Knob;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaScheduler;
@@ -17,9 +18,10 @@ public final class Flusher {
     public static final Duration TICK = Duration.ofMillis(200);
 
     /** About how much log a restart replays. */
-    private static final long UNFLUSHED_BYTES_MAX = 192 << 20;
+    private static final Knob UNFLUSHED_BYTES_MAX = Knob.limit("unflushed bytes", 192 << 20);
 
-    private static final long UNFLUSHED_NANOS_MAX = Duration.ofMinutes(1).toNanos();
+    private static final Knob UNFLUSHED_MAX =
+            Knob.time("age of the last flush", Duration.ofMinutes(1), Duration.ofMillis(200));
 
     private record Mark(Replica replica, RangeState state, long appliedIndex) {}
 
@@ -62,8 +64,8 @@ public final class Flusher {
 
     public void tick() {
         long unflushedBytes = wal.writtenBytes() - flushedBytes;
-        boolean old = unflushedBytes > 0 && node.loop().nanoTime() - flushedNanos > UNFLUSHED_NANOS_MAX;
-        boolean large = unflushedBytes > Math.min(UNFLUSHED_BYTES_MAX, room.flushAfterBytes());
+        boolean old = unflushedBytes > 0 && node.loop().nanoTime() - flushedNanos > node.valueOf(UNFLUSHED_MAX);
+        boolean large = unflushedBytes > Math.min(node.valueOf(UNFLUSHED_BYTES_MAX), room.flushAfterBytes());
         if (!flushing && (old || large || !waiting.isEmpty())) {
             flush();
         }

@@ -1,5 +1,6 @@
 package io.stillframe.range.apply;
 
+import io.stillframe.environment.Knob;
 import io.stillframe.raft.Leadership;
 import io.stillframe.raft.Promises;
 import io.stillframe.range.peer.Liveness;
@@ -15,7 +16,8 @@ import java.util.List;
  */
 public final class LogHolds {
     /** For a receiver that has its copy and is alive, but does not catch up. */
-    private static final Duration CATCH_UP_MAX = Duration.ofMinutes(10);
+    private static final Knob CATCH_UP_MAX =
+            Knob.time("hold for catching up", Duration.ofMinutes(10), Duration.ofMillis(100));
 
     private final LocalNode node;
     private final Liveness liveness;
@@ -51,7 +53,7 @@ public final class LogHolds {
                             || leadership.isCaughtUp(target)
                             || !replica.descriptor().hasMember(target)
                             || liveness.heldFrom(target) == Promises.NO_EPOCH
-                            || node.loop().nanoTime() - copiedAtNanos > CATCH_UP_MAX.toNanos());
+                            || node.loop().nanoTime() - copiedAtNanos > node.valueOf(CATCH_UP_MAX));
         }
     }
 

@@ -2,6 +2,7 @@ package io.stillframe.range.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import io.stillframe.environment.Knob;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
@@ -43,10 +44,10 @@ public final class Parcels implements ParcelPost {
     /** They mostly wait for the disk. */
     private static final int THREADS = 8;
 
-    private static final Duration PATIENCE = Duration.ofSeconds(2);
+    private static final Knob PATIENCE = Knob.time("wait to ingest", Duration.ofSeconds(2));
 
     /** The sender of an incomplete parcel has given up if it is silent for this long. */
-    private static final long SILENCE_NANOS = Duration.ofMinutes(1).toNanos();
+    private static final Knob SILENCE = Knob.time("silence of a parcel", Duration.ofMinutes(1), Duration.ofSeconds(1));
 
     private enum Stage {
         /** Ready for its next part. */
@@ -133,7 +134,7 @@ public final class Parcels implements ParcelPost {
             if (replica == null) {
                 throw refusal("has no replica for the parcel");
             }
-            replica.await(proposal, PATIENCE);
+            replica.await(proposal, node.durationOf(PATIENCE));
             return proposal.applied;
         });
     }
@@ -160,7 +161,7 @@ public final class Parcels implements ParcelPost {
         boolean ended = replica == null || replica.shape().fences().haveEnded(parcel.job, parcel.key);
         return switch (parcel.stage) {
             case WRITING -> false;
-            case OPEN -> ended || node.loop().nanoTime() - parcel.writtenNanos > SILENCE_NANOS;
+            case OPEN -> ended || node.loop().nanoTime() - parcel.writtenNanos > node.valueOf(SILENCE);
             case READY, KEPT -> ended;
             case FAILED -> true;
         };

@@ -1,5 +1,6 @@
 package io.stillframe.range.copy;
 
+import io.stillframe.environment.Knob;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.flow.Reservation;
@@ -45,13 +46,13 @@ import org.jspecify.annotations.Nullable;
  * rows as small ordinary batches.
  */
 public final class CopyReceiver {
-    private static final int RECEIVING_MAX = 8;
+    private static final Knob RECEIVING_MAX = Knob.limit("copies received", 8);
 
     /** A part, and the frame in which it came. */
     private static final long COPY_BYTES = 2L * CopySource.PART.scannedBytes();
 
-    private static final long SILENCE_NANOS = Duration.ofSeconds(30).toNanos();
-    private static final long SILENCE_OF_DEAD_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final Knob SILENCE = Knob.time("silence of a copy", Duration.ofSeconds(30), Duration.ofSeconds(1));
+    private static final Knob SILENCE_OF_DEAD = Knob.time("silence of a dead node's copy", Duration.ofSeconds(2));
 
     private static final class Copy {
         final int sender;
@@ -156,7 +157,7 @@ public final class CopyReceiver {
                 && hasRoomFor(range)
                 && range.generation() > tombstone.generation()
                 && (existing == null ? vouching.mayTakeNewReplicas() : mayReplace(existing, offered))
-                && copies.values().stream().filter(copy -> !copy.hasAllParts).count() < RECEIVING_MAX;
+                && copies.values().stream().filter(copy -> !copy.hasAllParts).count() < node.valueOf(RECEIVING_MAX);
         return acceptable && mayClear(range) ? Verdict.SEND_NEXT : Verdict.REFUSED;
     }
 
@@ -308,7 +309,7 @@ public final class CopyReceiver {
         for (Copy copy : List.copyOf(copies.values())) {
             boolean alive = liveness.heldFrom(copy.sender) != Promises.NO_EPOCH;
             long silence = node.loop().nanoTime() - copy.heardNanos;
-            boolean silent = silence > (alive ? SILENCE_NANOS : SILENCE_OF_DEAD_NANOS);
+            boolean silent = silence > (alive ? node.valueOf(SILENCE) : node.valueOf(SILENCE_OF_DEAD));
             if (!copy.writing && (silent || !copy.isCurrent())) {
                 forget(copy);
             }

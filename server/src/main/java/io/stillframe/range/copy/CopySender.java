@@ -3,6 +3,7 @@ package io.stillframe.range.copy;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.disk.DamagedStoreException;
+import io.stillframe.environment.Knob;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.flow.Reservation;
@@ -39,18 +40,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CopySender {
     /** Copies that are reading and sending. Many more may wait for their receiver's flush. */
-    private static final int SENDING_MAX = 4;
+    private static final Knob SENDING_MAX = Knob.limit("copies sent", 4);
 
-    private static final int OPEN_MAX = 64;
+    private static final Knob OPEN_MAX = Knob.limit("copies open", 64);
 
     /** A part, its frame, and what is read ahead or being packed. */
     private static final long COPY_BYTES = 8L * CopySource.PART.scannedBytes();
 
     static final long LEAST_BYTES_PER_SECOND = 64 << 20;
 
-    private static final long RESEND_NANOS = Duration.ofSeconds(1).toNanos();
-    private static final long GIVE_UP_NANOS = Duration.ofSeconds(20).toNanos();
-    private static final Duration AFTER_FAILURE = Duration.ofMillis(300);
+    private static final Knob RESEND = Knob.time("resend of a part", Duration.ofSeconds(1));
+    private static final Knob GIVE_UP = Knob.time("wait for a part", Duration.ofSeconds(20), Duration.ofSeconds(2));
+    private static final Knob AFTER_FAILURE = Knob.time("pause after a failed copy", Duration.ofMillis(300));
 
     private record Wish(Replica replica, Leadership leadership, int target) {}
 
@@ -123,7 +124,10 @@ public final class CopySender {
     }
 
     private void startCopies() {
-        while (!queue.isEmpty() && open.size() < OPEN_MAX && sending() < SENDING_MAX && !scheduler.isStopped()) {
+        while (!queue.isEmpty()
+                && open.size() < node.valueOf(OPEN_MAX)
+                && sending() < node.valueOf(SENDING_MAX)
+                && !scheduler.isStopped()) {
             Reservation memory = budget.tryReserve(COPY_BYTES);
             if (memory == null) {
                 return;
@@ -150,7 +154,7 @@ public final class CopySender {
 
     private void report(Wish wish, long index) {
         Runnable tell = () -> wish.leadership().onCopyEnded(wish.target(), index);
-        node.loop().schedule(index > 0 ? Duration.ZERO : AFTER_FAILURE, tell);
+        node.loop().schedule(index > 0 ? Duration.ZERO : node.durationOf(AFTER_FAILURE), tell);
     }
 
     private final class Copy {
@@ -239,11 +243,11 @@ public final class CopySender {
 
         void tick() {
             long now = node.loop().nanoTime();
-            if (unanswered == null || now - lastSentNanos < RESEND_NANOS) {
+            if (unanswered == null || now - lastSentNanos < node.valueOf(RESEND)) {
                 return;
             }
             boolean alive = liveness.heldFrom(wish.target()) != Promises.NO_EPOCH;
-            if (!isWanted(wish) || now - firstSentNanos > (alive ? GIVE_UP_NANOS : GIVE_UP_NANOS / 4)) {
+            if (!isWanted(wish) || now - firstSentNanos > (alive ? node.valueOf(GIVE_UP) : node.valueOf(GIVE_UP) / 4)) {
                 end(0);
             } else {
                 lastSentNanos = now;

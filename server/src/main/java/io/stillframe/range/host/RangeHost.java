@@ -86,7 +86,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
 
     /** Reads the store, so it must be called off the range loop. The replicas then start on the loop. */
     public static RangeHost start(RangeHostConfig config) {
-        RangeStore stored = new RangeStore(config.store());
+        RangeStore stored = new RangeStore(config.store(), config.environment());
         RangeHost host = new RangeHost(new RangeParts(config, stored));
         RangeStore.Recovered recovered = stored.recover(config.wal().rangeIds());
         config.loop().execute(() -> host.begin(recovered));

@@ -104,7 +104,8 @@ final class RangeParts implements Replica.Events {
         ClusterClock clock = new ClusterClock(environment::steadyNanos);
         Timelines knownTimelines = new Timelines(self, environment, clock);
         diskCheck = new DiskCheck(wal, config.diskInDoubt(), node.listener()::onStaleDisk);
-        Outbox outbox = new Outbox(self, node.random().nextLong(), config.peers(), diskCheck, clock, knownTimelines);
+        Outbox outbox = new Outbox(
+                self, environment, node.random().nextLong(), config.peers(), diskCheck, clock, knownTimelines);
         TimeExchange timeExchange = new TimeExchange(self, environment, outbox, knownTimelines);
         ReplicaScheduler scheduler = new ReplicaScheduler(loop, wal, outbox, node.listener()::onLogDurable);
         NodeHealth health = new NodeHealth(node, replicas, scheduler);

@@ -1,5 +1,7 @@
 package io.stillframe.range.peer;
 
+import io.stillframe.environment.Knob;
+import io.stillframe.environment.Tuning;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.raft.Entry;
 import io.stillframe.raft.RaftMessage;
@@ -12,14 +14,15 @@ import java.util.List;
 
 /** Gathers the messages of all ranges into one frame for each peer, and limits the bytes on their way to it. */
 public final class Outbox {
-    private static final int FRAME_BYTES = 256 << 10;
+    private static final Knob FRAME_BYTES = Knob.limit("bytes of a frame", 256 << 10);
     private static final int MESSAGE_BYTES = 32;
-    private static final long UNCONFIRMED_BYTES_MAX = 8 << 20;
+    private static final Knob UNCONFIRMED_BYTES_MAX = Knob.limit("unconfirmed bytes", 8 << 20, 1 << 10);
 
     final PeerTable peers = new PeerTable();
     public final long incarnation;
 
     private final int self;
+    private final Tuning tuning;
     private final Peers network;
     private final DiskCheck diskCheck;
     private final ClusterClock clock;
@@ -28,8 +31,15 @@ public final class Outbox {
     private final ByteWriter buffer = new ByteWriter(4 << 10);
 
     public Outbox(
-            int self, long incarnation, Peers network, DiskCheck diskCheck, ClusterClock clock, Timelines timelines) {
+            int self,
+            Tuning tuning,
+            long incarnation,
+            Peers network,
+            DiskCheck diskCheck,
+            ClusterClock clock,
+            Timelines timelines) {
         this.self = self;
+        this.tuning = tuning;
         this.incarnation = incarnation;
         this.network = network;
         this.diskCheck = diskCheck;
@@ -45,7 +55,7 @@ public final class Outbox {
         }
         peer.unsent.add(message);
         peer.unsentBytes += weigh(message);
-        if (peer.unsentBytes >= FRAME_BYTES) {
+        if (peer.unsentBytes >= tuning.valueOf(FRAME_BYTES)) {
             flush(peer);
         }
     }
@@ -73,7 +83,7 @@ public final class Outbox {
     /** False while the peer is far behind in reading, as when thousands of ranges catch up at once. */
     public boolean hasRoomFor(int node) {
         Peer peer = peers.get(node);
-        return peer.sentBytes - peer.confirmedBytes < UNCONFIRMED_BYTES_MAX;
+        return peer.sentBytes - peer.confirmedBytes < tuning.valueOf(UNCONFIRMED_BYTES_MAX);
     }
 
     private void flush(Peer peer) {

@@ -1,6 +1,8 @@
 package io.stillframe.range.replica;
 
 import io.stillframe.environment.Environment;
+import io.stillframe.environment.Knob;
+import io.stillframe.environment.Tuning;
 import io.stillframe.range.RangeListener;
 import io.stillframe.runtime.Loop;
 import java.util.concurrent.Executor;
@@ -9,7 +11,13 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** This node, as each part of the range layer knows it. Only the range loop may use {@code random} and {@code listener}. */
-public record LocalNode(int id, Environment environment, Loop loop, RandomGenerator random, RangeListener listener) {
+public record LocalNode(int id, Environment environment, Loop loop, RandomGenerator random, RangeListener listener)
+        implements Tuning {
+    @Override
+    public long valueOf(Knob knob) {
+        return environment.valueOf(knob);
+    }
+
     /** Runs work on other threads, and then hands its result to the range loop. */
     public <T> void offLoop(Executor workers, Supplier<T> work, Consumer<T> then) {
         workers.execute(() -> {

@@ -1,5 +1,6 @@
 package io.stillframe.range.replica;
 
+import io.stillframe.environment.Knob;
 import io.stillframe.raft.Alibi;
 import io.stillframe.raft.Membership;
 import io.stillframe.raft.RaftHost;
@@ -9,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives a replica's Raft member the node's clocks, network and disk. */
 record ReplicaHost(ReplicaServices services, Replica.Events events, Replica replica) implements RaftHost {
+    @Override
+    public long valueOf(Knob knob) {
+        return services.node().valueOf(knob);
+    }
+
     @Override
     public void onLeadershipChanged() {
         replica.onLeadershipChanged();

@@ -1,5 +1,6 @@
 package io.stillframe.range.reshape;
 
+import io.stillframe.environment.Knob;
 import io.stillframe.raft.Leadership;
 import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.replica.LocalNode;
@@ -14,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 /** Gives this node's leases away for as long as it refuses them. */
 public final class LeaseShedder {
     /** A few at a time, so that each range's pause is one quick election and not a wait behind thousands. */
-    private static final int HANDOVERS_PER_TICK = 200;
+    private static final Knob HANDOVERS_PER_TICK = Knob.limit("handovers at once", 200);
 
     /** Each may take a second. After these, a slow heir is better than the failover that would follow the stop. */
     private static final int TRIALS_MAX = 2;
@@ -22,7 +23,7 @@ public final class LeaseShedder {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     /** In a rolling restart, the node before this one still runs cold code, and would get many leases at once. */
-    private static final Duration WARM_UP = Duration.ofSeconds(15);
+    private static final Knob WARM_UP = Knob.time("warm-up of an heir", Duration.ofSeconds(15), Duration.ofMillis(10));
 
     private final LocalNode node;
     private final ReplicaTable replicas;
@@ -56,7 +57,7 @@ public final class LeaseShedder {
         int underWay = 0;
         for (Replica replica : replicas.all()) {
             Leadership leadership = replica.raft.leadership();
-            if (leadership != null && underWay < HANDOVERS_PER_TICK && handOver(replica, leadership)) {
+            if (leadership != null && underWay < node.valueOf(HANDOVERS_PER_TICK) && handOver(replica, leadership)) {
                 underWay++;
             }
         }
@@ -73,7 +74,7 @@ public final class LeaseShedder {
                 .filter(leadership::isCaughtUp)
                 .toList();
         List<Integer> warm = fit.stream()
-                .filter(voter -> !liveness.hasComeOrGoneWithin(voter, WARM_UP))
+                .filter(voter -> !liveness.hasComeOrGoneWithin(voter, node.durationOf(WARM_UP)))
                 .toList();
         List<Integer> heirs = warm.isEmpty() ? fit : warm;
         if (heirs.isEmpty()) {

@@ -1,5 +1,6 @@
 package io.stillframe.range.reshape;
 
+import io.stillframe.environment.Knob;
 import io.stillframe.raft.Leadership;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.peer.PeerMessage;
@@ -18,9 +19,9 @@ import java.time.Duration;
  * ranges have the same members, and each step is in a log, so a new leader of either simply goes on.
  */
 public final class Merges {
-    private static final long ASK_EVERY_NANOS = Duration.ofMillis(50).toNanos();
-    private static final long GIVE_UP_NANOS = Duration.ofMillis(700).toNanos();
-    private static final Duration FREEZE_PATIENCE = Duration.ofMillis(100);
+    private static final Knob ASK_EVERY = Knob.time("asking for a freeze", Duration.ofMillis(50));
+    private static final Knob GIVE_UP = Knob.time("wait for a freeze", Duration.ofMillis(700), Duration.ofMillis(20));
+    private static final Knob FREEZE_PATIENCE = Knob.time("wait to freeze", Duration.ofMillis(100));
     private static final Duration WHILE_LEADING = Duration.ofDays(365);
 
     private final LocalNode node;
@@ -43,7 +44,7 @@ public final class Merges {
 
     public void onFreezeRequest(int from, Replica right, FreezeRequest request) {
         if (right.raft.leadership() != null || right.shape().generation() > request.generation()) {
-            right.await(new Answering(from, request), FREEZE_PATIENCE);
+            right.await(new Answering(from, request), node.durationOf(FREEZE_PATIENCE));
         }
     }
 
@@ -73,7 +74,7 @@ public final class Merges {
         private final long rightId;
         private final long rightGeneration;
         private final long startNanos = node.loop().nanoTime();
-        private long askedNanos = startNanos - ASK_EVERY_NANOS;
+        private long askedNanos = startNanos - node.valueOf(ASK_EVERY);
 
         Asking(Leadership leadership, long rightId, long rightGeneration) {
             this.leadership = leadership;
@@ -87,12 +88,12 @@ public final class Merges {
                 return true;
             }
             long now = node.loop().nanoTime();
-            if (left.changer() == null || now - askedNanos < ASK_EVERY_NANOS) {
+            if (left.changer() == null || now - askedNanos < node.valueOf(ASK_EVERY)) {
                 return false;
             }
             askedNanos = now;
             boolean givenUp = ((MergeRole.Left) left.shape().merge()).givenUp();
-            if (!givenUp && now - startNanos > GIVE_UP_NANOS) {
+            if (!givenUp && now - startNanos > node.valueOf(GIVE_UP)) {
                 left.proposeChange(new Command.TakeRole(new MergeRole.Left(rightId, rightGeneration, true)));
             } else {
                 long generation = left.shape().generation();

@@ -4,6 +4,7 @@ import static io.stillframe.protocol.ErrorCode.ERR;
 import static io.stillframe.protocol.ErrorCode.NOT_HERE;
 import static io.stillframe.protocol.ErrorCode.UNAVAILABLE;
 
+import io.stillframe.environment.Knob;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
@@ -33,13 +34,13 @@ public final class RangeChanger implements Waiter {
     public static final Duration PATIENCE = Duration.ofSeconds(3);
 
     /** Members that have only just been asked, as after an election or a split, get this long to answer. */
-    private static final long CATCH_UP_NANOS = Duration.ofMillis(500).toNanos();
+    private static final Knob CATCH_UP = Knob.time("wait for members before a change", Duration.ofMillis(500));
 
     /**
      * A node that is just back is busy with handshakes, catching up and loading code, and one that has just stopped
      * still counts as alive. A range that depended on either would stall.
      */
-    private static final Duration SETTLING = Duration.ofSeconds(4);
+    private static final Knob SETTLING = Knob.time("settling of a node", Duration.ofSeconds(4), Duration.ofMillis(10));
 
     private final LocalNode node;
     private final ReplicaTable replicas;
@@ -208,7 +209,7 @@ public final class RangeChanger implements Waiter {
     }
 
     private boolean isUnsettled(int member) {
-        return member != node.id() && liveness.hasComeOrGoneWithin(member, SETTLING);
+        return member != node.id() && liveness.hasComeOrGoneWithin(member, node.durationOf(SETTLING));
     }
 
     private void remove(Replica replica, Leadership leadership, int target, int votersMin) {
@@ -226,7 +227,7 @@ public final class RangeChanger implements Waiter {
     }
 
     private void failSoon(String reason) {
-        if (node.loop().nanoTime() - startNanos > CATCH_UP_NANOS) {
+        if (node.loop().nanoTime() - startNanos > node.valueOf(CATCH_UP)) {
             fail(UNAVAILABLE, reason);
         }
     }

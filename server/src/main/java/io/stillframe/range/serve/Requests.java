@@ -1,5 +1,6 @@
 package io.stillframe.range.serve;
 
+import io.stillframe.environment.Knob;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Their memory has been admitted already, where they arrived.
  */
 public final class Requests {
-    private static final Duration PATIENCE = Duration.ofMillis(400);
+    private static final Knob PATIENCE = Knob.time("wait of a request", Duration.ofMillis(400));
     private static final byte[] NO_COMMAND = new byte[0];
 
     private final LocalNode node;
@@ -141,7 +142,7 @@ public final class Requests {
         if (replica == null || !replica.shape().span().contains(key) || scheduler.isStopped()) {
             pending.abandon();
         } else {
-            replica.await(pending, PATIENCE);
+            replica.await(pending, node.durationOf(PATIENCE));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.stillframe.range.serve;
 
+import io.stillframe.environment.Knob;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Page;
 import io.stillframe.mvcc.PageLimits;
@@ -27,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** {@link SealedData} on this node's replicas. A reader uses only published views, so no range can wait for it. */
 public final class SealedReplicas implements SealedData {
-    private static final Duration PATIENCE = Duration.ofSeconds(3);
-    private static final long ASK_EVERY_NANOS = Duration.ofMillis(100).toNanos();
+    private static final Knob PATIENCE = Knob.time("wait for a seal", Duration.ofSeconds(3));
+    private static final Knob ASK_EVERY = Knob.time("asking for a seal", Duration.ofMillis(100));
 
     private final LocalNode node;
     private final ReplicaTable replicas;
@@ -106,7 +107,7 @@ public final class SealedReplicas implements SealedData {
 
         private final Key key;
         private final long timestamp;
-        private long askedNanos = node.loop().nanoTime() - ASK_EVERY_NANOS;
+        private long askedNanos = node.loop().nanoTime() - node.valueOf(ASK_EVERY);
 
         Sealing(Key key, long timestamp) {
             this.key = key;
@@ -118,7 +119,7 @@ public final class SealedReplicas implements SealedData {
             if (replica == null || !replica.hasData() || !replica.shape().span().contains(key)) {
                 result.completeExceptionally(notHere(key));
             } else {
-                replica.await(this, PATIENCE);
+                replica.await(this, node.durationOf(PATIENCE));
             }
         }
 
@@ -136,7 +137,9 @@ public final class SealedReplicas implements SealedData {
             replica.seal(timestamp);
             int leader = replica.raft.leader();
             long now = node.loop().nanoTime();
-            if (leader != node.id() && leader != RangeDescriptor.NO_NODE && now - askedNanos >= ASK_EVERY_NANOS) {
+            if (leader != node.id()
+                    && leader != RangeDescriptor.NO_NODE
+                    && now - askedNanos >= node.valueOf(ASK_EVERY)) {
                 askedNanos = now;
                 messenger.send(leader, new PeerMessage.SealRequest(replica.id, timestamp));
             }

@@ -1,5 +1,7 @@
 package io.stillframe.range.state;
 
+import io.stillframe.environment.Knob;
+import io.stillframe.environment.Tuning;
 import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
@@ -27,10 +29,12 @@ final class Journal {
     private static final int RECEIPT = 2;
 
     /** A range is saved once this many bytes of pages have followed its first unsaved change. */
-    private static final long UNSAVED_BYTES_MAX = 8 << 20;
+    private static final Knob UNSAVED_BYTES_MAX = Knob.limit("unsaved bytes of the journal", 8 << 20);
 
-    private static final int SAVES_PER_BATCH_MAX = 8;
-    private static final long TRIM_EVERY_BYTES = 4 << 20;
+    private static final Knob SAVES_PER_BATCH_MAX = Knob.limit("saves in a batch", 8);
+    private static final Knob TRIM_EVERY_BYTES = Knob.limit("bytes between trims", 4 << 20);
+
+    private final Tuning tuning;
 
     /** A page's number is the count of bytes in all pages before it. */
     private long pageNumber;
@@ -40,6 +44,10 @@ final class Journal {
 
     /** For each range with unsaved changes, the first page that has some; oldest first. */
     private final SequencedMap<RangeState, Long> unsavedSince = new LinkedHashMap<>();
+
+    Journal(Tuning tuning) {
+        this.tuning = tuning;
+    }
 
     /** Notes a receipt of the entry that the range has just applied. */
     void addReceipt(RangeState state, Receipt receipt) {
@@ -68,10 +76,13 @@ final class Journal {
 
     /** Ends the batch's page. Every batch that touches a range must call this, last. */
     void endPage(Store.Batch batch) {
-        for (int i = 0; i < SAVES_PER_BATCH_MAX && pageNumber - oldestNeeded() > UNSAVED_BYTES_MAX; i++) {
+        for (int i = 0;
+                i < tuning.valueOf(SAVES_PER_BATCH_MAX)
+                        && pageNumber - oldestNeeded() > tuning.valueOf(UNSAVED_BYTES_MAX);
+                i++) {
             save(unsavedSince.firstEntry().getKey(), batch);
         }
-        if (oldestNeeded() - trimmedBelow > TRIM_EVERY_BYTES) {
+        if (oldestNeeded() - trimmedBelow > tuning.valueOf(TRIM_EVERY_BYTES)) {
             batch.clearSystem(new Span(numbered(PAGES, trimmedBelow), numbered(PAGES, oldestNeeded())));
             trimmedBelow = oldestNeeded();
         }

@@ -1,5 +1,6 @@
 package io.stillframe.range.state;
 
+import io.stillframe.environment.Tuning;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
@@ -22,7 +23,7 @@ public final class RangeStore {
     private static final Key TOMBSTONES = Key.of("gone/");
 
     private final Store store;
-    private final Journal journal = new Journal();
+    private final Journal journal;
     private volatile long highestBuriedId = -1;
 
     /**
@@ -33,6 +34,11 @@ public final class RangeStore {
     public record Recovered(List<RangeState> states, Map<Long, Tombstone> tombstones) {}
 
     public RangeStore(Store store) {
+        this(store, Tuning.USUAL);
+    }
+
+    public RangeStore(Store store, Tuning tuning) {
+        this.journal = new Journal(tuning);
         this.store = store;
     }
 

@@ -1,5 +1,6 @@
 package io.stillframe.sim.raft;
 
+import io.stillframe.environment.Knob;
 import io.stillframe.raft.Alibi;
 import io.stillframe.raft.Entry;
 import io.stillframe.raft.Leadership;
@@ -58,6 +59,11 @@ final class Member implements RaftHost {
         loop.repeat(FLUSH, this::flushState);
         loop.execute(this::apply);
         wake();
+    }
+
+    @Override
+    public long valueOf(Knob knob) {
+        return simulator.tuning().valueOf(knob);
     }
 
     @Override
