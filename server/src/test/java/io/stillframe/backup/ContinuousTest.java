@@ -222,6 +222,21 @@ class ContinuousTest extends ClusterFixture {
     }
 
     @Test
+    void roundsGoOnWhenTheNewKeyTakesTheOldOnesPath(@TempDir Path folder) throws IOException {
+        Path key = Files.writeString(folder.resolve("key"), "a".repeat(64));
+        cluster.call(
+                new CreateSchedule(1, TestCluster.URI, key.toString(), NEVER, null, 0, false, true, Pace.USUAL, false));
+        pass(20);
+
+        Path old = Files.move(key, folder.resolve("old"));
+        Files.writeString(key, "b".repeat(64));
+        cluster.call(new ScheduleCalls.ChangeKey(TestCluster.URI, old.toString(), key.toString()));
+        pass(40);
+
+        assertThat(archive.contents().restorable().getLast().to()).isGreaterThan(now() - PROMISE_NANOS);
+    }
+
+    @Test
     void startingToEncryptLeavesNoGap(@TempDir Path folder) throws IOException {
         Path key = Files.writeString(folder.resolve("key"), "a".repeat(64));
         long first = begin(null);

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -185,6 +186,16 @@ class DisasterTest extends ClusterFixture {
     }
 
     @Test
+    void repeatingTheCommandForAnotherClustersBackupsIsRefused() {
+        TestCluster restored = cluster.replace(new Admin.InitForRestore());
+        JobInfo first = restored.completed(restoreCluster(restored));
+
+        assertThat(restoreCluster(restored, lostCluster).job()).isEqualTo(first.job());
+        assertThatThrownBy(() -> restoreCluster(restored, "0123456789abcdef"))
+                .hasMessageContaining("already formed and restored");
+    }
+
+    @Test
     void aClusterThatMayHaveServedIsNotTakenForAGatedOne() {
         TestCluster open = cluster.replace(new Admin.Init());
 
@@ -201,8 +212,12 @@ class DisasterTest extends ClusterFixture {
     }
 
     private static JobInfo restoreCluster(TestCluster target) {
+        return restoreCluster(target, null);
+    }
+
+    private static JobInfo restoreCluster(TestCluster target, @Nullable String source) {
         return target.call(
-                new JobCalls.RestoreCluster(target.newRequestId(), TestCluster.URI, null, NEWEST, null, false));
+                new JobCalls.RestoreCluster(target.newRequestId(), TestCluster.URI, null, NEWEST, source, false));
     }
 
     private static void assertServesNothing(TestCluster target) {

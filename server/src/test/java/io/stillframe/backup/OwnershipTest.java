@@ -117,6 +117,30 @@ class OwnershipTest extends ClusterFixture {
     }
 
     @Test
+    void anotherClustersRestoreKeepsItsChainWhenALongFullEndsBeneathIt() {
+        JobInfo read = cluster.completed(cluster.startFull());
+        JobInfo slow = startSlowFull();
+        cluster.call(new JobCalls.PauseJob(slow.job()));
+        cluster.set("export.rate", "unlimited");
+        cluster.load(10, 30);
+        cluster.completed(cluster.startIncremental());
+        TestCluster other = anotherCluster("b", 1);
+        other.set("restore.rate", "1KiB");
+        JobInfo restore = other.until(other.startRestore(NEWEST, ""), shown -> shown.doneBytes() > 0);
+        other.call(new JobCalls.PauseJob(restore.job()));
+
+        cluster.completed(cluster.call(new JobCalls.ResumeJob(slow.job())));
+        cluster.call(new CreateSchedule(
+                1, URI, null, OFTEN, null, Duration.ofSeconds(5).toNanos()));
+        pass(30);
+        other.call(new JobCalls.ResumeJob(restore.job()));
+
+        assertThatThrownBy(() -> archive.delete(Set.of(read.id()), 0)).hasMessageContaining("is held");
+        other.hurry(restore);
+        assertThat(other.contents()).isEqualTo(cluster.contents());
+    }
+
+    @Test
     void aScheduleGoesOnUnderANewKeyWithoutAFullAndOnlyThatKeyMayWrite() throws IOException {
         Path old = Files.writeString(folder.resolve("old"), "a".repeat(64));
         Path next = Files.writeString(folder.resolve("next"), "b".repeat(64));

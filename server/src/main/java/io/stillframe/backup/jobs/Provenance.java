@@ -74,13 +74,22 @@ final class Provenance {
                 .findFirst()
                 .filter(job ->
                         job.order().collection().uri().equals(order.collection().uri()))
-                .filter(job -> job.order().asOf() == order.asOf() && job.order().mode() == order.mode());
+                .filter(job -> job.order().asOf() == order.asOf() && job.order().mode() == order.mode())
+                .filter(job -> readsBackupsOf(job, order.collection().cluster()));
         if (earlier.isEmpty() && !isGated()) {
             throw new StillframeException(
                     ErrorCode.ERR,
                     "the cluster was already formed and restored; `stillframe job list` shows from what");
         }
         return earlier;
+    }
+
+    private static boolean readsBackupsOf(Job restore, @Nullable String asked) {
+        String source = restore.plan().source();
+        return asked == null
+                || (source == null
+                        ? asked.equals(restore.order().collection().cluster())
+                        : asked.strip().equals(source));
     }
 
     private @Nullable Origin origin() {

@@ -61,7 +61,19 @@ final class RestoreHolds {
 
     private CompletableFuture<Void> renew(Job job, String source) {
         long expiresAt = term.time() + LIFETIME.toNanos();
-        return ask(job, archive -> archive.hold(job.name(), source, job.plan().asOf(), expiresAt));
+        return ask(job, archive -> archive.hold(job.name(), source, heldFrom(job, archive), expiresAt));
+    }
+
+    /**
+     * A load needs the very chain that it chose. Holding only its time would let a full that was still running then take
+     * that chain's place.
+     */
+    private static long heldFrom(Job job, Archive archive) {
+        Plan plan = job.plan();
+        return job.phase() == Phase.FOLLOWING
+                ? plan.asOf()
+                : Math.min(
+                        plan.asOf(), archive.manifest(plan.chain().getFirst()).asOf());
     }
 
     private CompletableFuture<Void> release(Job job) {

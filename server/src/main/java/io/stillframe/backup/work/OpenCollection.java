@@ -1,16 +1,22 @@
 package io.stillframe.backup.work;
 
 import io.stillframe.archive.Archive;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A collection that stays open from round to round, with its connections and the manifests that it has read. */
+/**
+ * A collection that stays open from round to round, with its connections and the manifests that it has read. After a
+ * refusal it is opened again, since its key file may hold another key by now.
+ */
 public final class OpenCollection implements AutoCloseable {
     private final Archives archives;
     private final Location location;
     private @Nullable CompletableFuture<Archive> opened;
+    private boolean closed;
 
     public OpenCollection(Archives archives, Location location) {
         this.archives = archives;
@@ -22,10 +28,19 @@ public final class OpenCollection implements AutoCloseable {
     }
 
     public <T> CompletableFuture<T> call(Function<Archive, T> work) {
+        if (closed) {
+            return Futures.failed(ErrorCode.UNAVAILABLE, "the collection has been closed");
+        }
         if (opened == null || opened.isCompletedExceptionally()) {
             opened = archives.open(location);
         }
-        return opened.thenCompose(archive -> archives.blocking(location).call(() -> work.apply(archive)));
+        CompletableFuture<Archive> used = opened;
+        return used.thenCompose(archive -> archives.blocking(location).call(() -> work.apply(archive)))
+                .whenComplete((_, failure) -> {
+                    if (failure != null && Trouble.of(failure).fatal() && opened == used) {
+                        release();
+                    }
+                });
     }
 
     public CompletableFuture<Void> run(Consumer<Archive> work) {
@@ -38,8 +53,14 @@ public final class OpenCollection implements AutoCloseable {
 
     @Override
     public void close() {
+        closed = true;
+        release();
+    }
+
+    private void release() {
         if (opened != null) {
             archives.close(location, opened);
+            opened = null;
         }
     }
 }
