@@ -13,7 +13,6 @@ from pathlib import Path
 from faults import record
 from faults.checker.findings import ALWAYS_TESTED, Promise
 from faults.checker.verdict import Verdict
-from faults.command_line import CommandLine
 from faults.days import s3
 from faults.local import isolation, nemesis, recovery
 from faults.local.cluster import Cluster
@@ -21,8 +20,7 @@ from faults.local.destinations import Destinations
 from faults.recorder import recorder
 from faults.recorder.continuous import Continuous
 from faults.recorder.drills import DRILLS, Drills
-
-LAUNCHER = Path(__file__).resolve().parent.parent / "bin" / "stillframe"
+from harness.command_line import LAUNCHER, CommandLine
 
 
 def run_check(options):

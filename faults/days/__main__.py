@@ -18,10 +18,10 @@ from faults import record
 from faults.checker.findings import ALWAYS_TESTED, Promise
 from faults.checker.verdict import Verdict
 from faults.days import run, s3
-from faults.days.cluster import LocalCluster
 from faults.days.collection import Collection
+from harness.cluster import LocalCluster
+from harness.command_line import LAUNCHER, ROOT, CommandLine
 
-ROOT = Path(__file__).resolve().parent.parent.parent
 NODES = 3
 
 
@@ -34,7 +34,8 @@ def live_and_restore(options, folder):
 
         server = closing(s3.SeaweedFs(options.weed, folder / "s3", options.base_port + 90))
         proxy = closing(s3.Proxy(options.base_port + 99, server.port))
-        cluster = closing(LocalCluster(options.stillframe, folder / "cluster", options.base_port, NODES)).start()
+        sizes = ["--base-port", options.base_port, "--nodes", NODES]
+        cluster = stack.enter_context(LocalCluster(CommandLine(options.stillframe), folder / "cluster", *sizes))
         server.await_bucket()
         cluster.cli.offline("backup", "new-key", folder / "key")
         collection = Collection(cluster.cli, s3.collection_at(server.port), folder / "key", events)
@@ -63,7 +64,7 @@ def parse_options():
     parser.add_argument("--restores", type=int, default=10, help="random moments of the last day")
     parser.add_argument("--base-port", type=int, default=7800, help="the run takes 100 ports from here")
     parser.add_argument("--weed", default=ROOT / ".tools/seaweedfs/bin/weed", help="see tools/install-test-tools")
-    parser.add_argument("--stillframe", default=ROOT / "bin/stillframe", help="the command to test")
+    parser.add_argument("--stillframe", default=LAUNCHER, help="the command to test")
     options = parser.parse_args()
     if options.days < 3 or options.restores < 1:
         parser.error("it takes three days to see disk use level off, and at least one restore")

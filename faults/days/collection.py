@@ -4,9 +4,9 @@ import base64
 import concurrent.futures
 import json
 
-from faults.command_line import Failed
 from faults.record import CLIENT_PREFIXES
 from faults.recorder.backups import MARKS
+from harness.waits import Failed
 
 
 class Collection:

@@ -8,15 +8,15 @@ import shutil
 import threading
 import time
 
-from faults import resp
-from faults.command_line import Failed, persist
-from faults.days.cluster import LocalCluster
 from faults.record import CLIENT_PREFIXES
 from faults.recorder import keyspace
 from faults.recorder.clients import Client
 from faults.recorder.jobs import PATIENCE_SECONDS, await_job
 from faults.recorder.reshaper import Reshaper
 from faults.recorder.session import Session
+from harness import resp
+from harness.cluster import LocalCluster
+from harness.waits import Failed, persist
 
 DAY_SECONDS = 60
 FULL_CRON, INCREMENTAL_CRON = "0 * * * * *", "*/5 * * * * *"
@@ -112,7 +112,8 @@ class Days:
 
     def restore(self, moment, base_port):
         """Restores into a new cluster. Both kinds of client have kept a record, and it must equal both."""
-        target = LocalCluster(self._cli.program, self._folder / f"restored-{moment}", base_port, random.randint(3, 4))
+        target = LocalCluster(self._cli, self._folder / f"restored-{moment}", "--base-port", base_port,
+                              "--nodes", random.randint(3, 4))
         with contextlib.closing(target):
             start = time.monotonic()
             target.start().cli("restore", *self._collection.words, "--as-of", moment, timeout=PATIENCE_SECONDS)

@@ -11,7 +11,8 @@ import time
 import urllib.request
 from pathlib import Path
 
-from faults.command_line import Failed, persist
+from harness.command_line import STOP_SECONDS
+from harness.waits import Failed, persist
 
 ACCESS_KEY, SECRET_KEY = "test-access-key", "test-secret-key"
 BUCKET, PREFIX = "backups", "days"
@@ -61,7 +62,7 @@ class SeaweedFs:
 
     def close(self):
         self._process.kill()
-        self._process.wait()
+        self._process.wait(STOP_SECONDS)
         for service, port in self._ports.items():
             Path(f"/tmp/seaweedfs-{service}-grpc-{port + 1}.sock").unlink(missing_ok=True)
 

@@ -3,44 +3,33 @@
 import contextlib
 import os
 import random
-import signal
 import socket
-import subprocess
 
-from faults import resp
-from faults.command_line import CommandLine, Failed, persist, redis_address
 from faults.local import disks, isolation
 from faults.local.clock import Clock
 from faults.local.volume import Volume
+from harness import resp
+from harness.cluster import Node
+from harness.command_line import CommandLine
+from harness.waits import Failed, persist
 
 PORTS_PER_NODE = 3
+PORT_TRIES = 1000
 HEAL_SECONDS = 120
-STOP_SECONDS = 60
 COLLECTION_SECONDS = 300
 
 
-class Node:
+class FaultyNode(Node):
+    """With a `host` it has a network and a volume of its own."""
+
     def __init__(self, program, folder, ip, port, host):
-        self.program = program
-        self.folder = folder
+        super().__init__(program, folder, f"{ip}:{port}", launcher=host.launcher.split() if host else [],
+                         environment={"STILLFRAME_HEAP": os.environ.get("STILLFRAME_HEAP", "1g")})
         self.volume = Volume(folder) if host else None
         self.port = port
         self.host = host
-        self.address = f"{ip}:{port}"
-        self.redis_address = redis_address(self.address)
-        self.arguments = []
         self.zone = ""
-        self.cores = None
         self.clock = None
-        self._process = None
-
-    def start(self, *options):
-        launcher = self.host.launcher.split() if self.host else []
-        launcher += ["taskset", "--cpu-list", self.cores] if self.cores else []
-        command = [*launcher, self.program, "node", "start", *self.arguments, *options]
-        environment = {"STILLFRAME_HEAP": "1g", **os.environ, **(self.clock.environment() if self.clock else {})}
-        with open(self.folder.with_suffix(".log"), "a") as log:
-            self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment)
 
     def await_listening(self):
         def connect():
@@ -51,31 +40,23 @@ class Node:
 
         persist(connect, HEAL_SECONDS)
 
-    def is_running(self):
-        return self._process is not None and self._process.poll() is None
-
-    def send_signal(self, number):
-        self._process.send_signal(number)
-
-    def stop(self, number=signal.SIGKILL):
-        if self.is_running():
-            self.send_signal(number)
-            self._process.wait(STOP_SECONDS)
-
 
 class Cluster:
     def __init__(self, program, folder, size, isolated, tls, first_number=1):
         self.nodes = []
         for number, port in enumerate(free_ports(size), start=first_number):
             host = isolation.Host(number) if isolated else None
-            self.nodes.append(Node(program, folder / f"node-{number}", host.ip if host else "127.0.0.1", port, host))
+            ip = host.ip if host else "127.0.0.1"
+            self.nodes.append(FaultyNode(program, folder / f"node-{number}", ip, port, host))
         self.cli = CommandLine(program, [node.address for node in self.nodes], folder / "certs" if tls else None)
 
     def arrange(self, zones, cores, own_clocks):
         for number, node in enumerate(self.nodes):
             node.zone = f"zone{number % zones}" if zones else ""
             node.cores = cores[number % len(cores)] if cores else None
-            node.clock = Clock(node.folder.with_suffix(".clock")) if own_clocks else None
+            if own_clocks:
+                node.clock = Clock(node.folder.with_suffix(".clock"))
+                node.environment |= node.clock.environment()
 
     def configure(self, replicas, memory):
         self.replicas = replicas
@@ -85,8 +66,8 @@ class Cluster:
             self.cli.offline("cert", "create", "--dir", self.cli.certs, "--hosts", hosts)
             security = ["--certs", self.cli.certs]
         for node in self.nodes:
-            node.arguments = ["--dir", node.folder, "--listen", node.address, "--join", ",".join(self.cli.addresses),
-                              "--memory", memory, *security, *(["--zone", node.zone] if node.zone else [])]
+            node.options = ["--join", ",".join(self.cli.addresses), "--memory", memory, *security,
+                            *(["--zone", node.zone] if node.zone else [])]
 
     def start(self):
         for node in self.nodes:
@@ -156,9 +137,10 @@ class Cluster:
 
 def free_ports(count):
     """Returns first ports of free runs. They are below those that the kernel gives to outgoing connections."""
-    while True:
+    for _ in range(PORT_TRIES):
         base = random.randrange(15_000, 15_400)
         with contextlib.ExitStack() as listeners, contextlib.suppress(OSError):
             for port in range(base, base + count * PORTS_PER_NODE):
                 listeners.enter_context(socket.create_server(("127.0.0.1", port)))
             return range(base, base + count * PORTS_PER_NODE, PORTS_PER_NODE)
+    raise Failed("found no free ports")

@@ -3,14 +3,14 @@
 import contextlib
 import random
 import time
-from pathlib import Path
 
 from faults.days import s3
 from faults.local.cluster import free_ports
 from faults.recorder.backups import Backups
+from harness.command_line import ROOT
 
 FAULTS = ["slow-destination", "hung-destination", "vanishing-destination"]
-WEED = Path(__file__).resolve().parents[2] / ".tools/seaweedfs/bin/weed"
+WEED = ROOT / ".tools/seaweedfs/bin/weed"
 SLOW_BYTES_PER_SECOND = 8192
 # Longer than a node waits before it hands its work to another.
 SECONDS_MIN, SECONDS_MAX = 22, 30

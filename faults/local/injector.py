@@ -6,9 +6,9 @@ import shutil
 import signal
 import time
 
-from faults.command_line import Failed, persist
 from faults.local import disks
 from faults.local.cluster import HEAL_SECONDS
+from harness.waits import Failed, persist
 
 # Its peers must have missed it for three seconds.
 DEAD_BEFORE_REBOOT_SECONDS = 8

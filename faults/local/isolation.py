@@ -6,6 +6,7 @@ import sys
 
 _INSIDE = "STILLFRAME_FAULTS_ISOLATED"
 _SUBNET = "192.0.2"
+COMMAND_SECONDS = 600
 RECORDER_IP = f"{_SUBNET}.254"
 
 
@@ -52,4 +53,4 @@ class Host:
 
 
 def _run(command):
-    subprocess.run(command.split(), check=True)
+    subprocess.run(command.split(), check=True, timeout=COMMAND_SECONDS)

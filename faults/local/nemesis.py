@@ -4,12 +4,12 @@ import itertools
 import random
 import time
 
-from faults.command_line import Failed
 from faults.local import destinations
 from faults.local.injector import Injector
 from faults.record import AFTER_RESTART_SECONDS
 from faults.recorder.drills import DRILLS
 from faults.recorder.settings import Settings
+from harness.waits import Failed
 
 FAULTS = ["kill", "kill-coordinator", "kill-all", "freeze", "restart", "storm", "empty-disk", "copied-disk",
           "rolled-back-disk", "damaged-log", "damaged-table", "torn-tail", "drain", "lose-node", *DRILLS,

@@ -8,8 +8,6 @@ import threading
 import time
 from collections.abc import Iterator
 
-from faults import resp
-from faults.command_line import Failed, persist
 from faults.local import disks
 from faults.local.cluster import HEAL_SECONDS, Cluster
 from faults.local.injector import Injector
@@ -18,6 +16,8 @@ from faults.recorder import keyspace
 from faults.recorder.continuous import Continuous
 from faults.recorder.jobs import PATIENCE_SECONDS, JobFailed, await_job
 from faults.recorder.restores import DURING_RESTORE, FENCED, NO_SUCH_KEYS, scan
+from harness import resp
+from harness.waits import Failed, persist
 
 NODES = 3
 FAULTS = ["kill", "kill_all", "freeze"]

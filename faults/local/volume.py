@@ -6,6 +6,8 @@ import os
 import struct
 import subprocess
 
+from faults.local.isolation import COMMAND_SECONDS
+
 SIZE = "8G"
 _LOOP_DEVICE_MAJOR = 7
 _EXT4_IOC_SHUTDOWN = 0x8004587D
@@ -63,4 +65,4 @@ class Volume:
 
 
 def _run(*command):
-    subprocess.run(command, check=True)
+    subprocess.run(command, check=True, timeout=COMMAND_SECONDS)

@@ -1,12 +1,10 @@
 """Load from `stillframe workload`, on keys of its own, so that faults meet a busy cluster and backups take a while."""
 
-import json
-import subprocess
 import time
 
-from faults.command_line import Failed, persist
 from faults.record import WARM_UP_SECONDS
 from faults.recorder.jobs import PATIENCE_SECONDS
+from harness.waits import Failed, persist
 
 
 class Background:
@@ -24,13 +22,8 @@ class Background:
         """It uses the Java client and checks its own answers, so a wrong one is a failure too."""
         chosen = self._options
         options = ["--keys", chosen.background_keys, "--rate", chosen.background_rate, "--mix", chosen.background_mix,
-                   "--duration", f"{chosen.seconds}s", "--warm-up", "0s", "--record", self._puts, "--json"]
-        command = [self._cli.program, "workload", "run", *map(str, options), *self._cli.cluster_options()]
-        done = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL,
-                              timeout=chosen.seconds + PATIENCE_SECONDS)
-        if done.returncode != 0:
-            raise Failed(f"workload run: {done.stderr.strip()[-1000:]}")
-        self._record_report(json.loads(done.stdout))
+                   "--duration", f"{chosen.seconds}s", "--warm-up", "0s", "--record", self._puts]
+        self._record_report(self._cli("workload", "run", *options, timeout=chosen.seconds + PATIENCE_SECONDS))
 
     def await_start(self):
         """The command refuses to start during an outage. It makes its file once it has connected."""

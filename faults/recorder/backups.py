@@ -5,9 +5,9 @@ import json
 import random
 import time
 
-from faults.command_line import Failed, persist
 from faults.record import CLIENT_PREFIXES, RESTORED_PREFIX
 from faults.recorder.jobs import PATIENCE_SECONDS, await_job, paused
+from harness.waits import Failed, persist
 
 OPTIONS = {"full": [], "history": ["--with-history"], "incremental": ["--incremental"]}
 # Each prefix has three bytes, so all its keys start alike in base64. Other lines need not be parsed.

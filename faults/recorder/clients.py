@@ -5,7 +5,7 @@ import random
 from faults.record import GROUP_PREFIX
 from faults.recorder import keyspace
 from faults.recorder.keyspace import COUNTERS, GROUP_COUNTERS, GROUP_REGISTERS, in_one_group, register, unique
-from faults.resp import Error
+from harness.resp import Error
 
 
 class Client:

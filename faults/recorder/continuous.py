@@ -5,10 +5,12 @@ import random
 import threading
 import time
 
-from faults import resp
-from faults.command_line import CommandLine, Failed, redis_address
 from faults.record import Writer
 from faults.recorder.backups import collection
+from harness import resp
+from harness.command_line import CommandLine
+from harness.resp import redis_address
+from harness.waits import Failed
 
 # Often, so that rounds and restores meet fulls.
 FULL_CRON = "*/2 * * * *"

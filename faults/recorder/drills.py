@@ -5,13 +5,14 @@ import contextlib
 import random
 import time
 
-from faults import resp
-from faults.command_line import Failed, persist, redis_address
 from faults.recorder import java, keyspace
 from faults.recorder.backups import collection
 from faults.recorder.jobs import PATIENCE_SECONDS, await_job
 from faults.recorder.reshaper import Reshaper
 from faults.recorder.settings import Settings
+from harness import resp
+from harness.resp import redis_address
+from harness.waits import Failed, persist
 
 DRILLS = ["calm", "export-queue", "full-speed", "overload"]
 SECONDS = 20

@@ -5,9 +5,9 @@ import subprocess
 import threading
 from pathlib import Path
 
-from faults.command_line import Failed
 from faults.recorder import keyspace
 from faults.recorder.jobs import PATIENCE_SECONDS
+from harness.waits import Failed
 
 LAUNCHER = Path(__file__).with_name("java-client")
 

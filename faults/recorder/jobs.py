@@ -3,7 +3,7 @@
 import contextlib
 import time
 
-from faults.command_line import Failed, persist
+from harness.waits import Failed, persist
 
 # No fault lasts nearly this long, so a job or a cluster that takes longer is stuck.
 PATIENCE_SECONDS = 180

@@ -4,7 +4,7 @@ import contextlib
 import http.client
 import time
 
-from faults.command_line import Failed
+from harness.waits import Failed
 
 SCRAPE_SECONDS = 0.5
 METRICS = {

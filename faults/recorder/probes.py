@@ -10,10 +10,12 @@ import ssl
 import time
 from pathlib import Path
 
-from faults import resp
-from faults.command_line import CommandLine, Failed, redis_address
 from faults.recorder import keyspace
 from faults.recorder.monitor import connect_http
+from harness import resp
+from harness.command_line import CommandLine
+from harness.resp import redis_address
+from harness.waits import Failed
 
 ROLES = ("read", "write", "admin")
 # Among the keys that backups are checked for, so a refused write that took effect would be a version from nowhere.

@@ -8,7 +8,6 @@ import threading
 import time
 import traceback
 
-from faults.command_line import Failed, persist, redis_address
 from faults.record import CLIENT_PREFIXES, RESTORED_PREFIX
 from faults.recorder import java, keyspace, monitor
 from faults.recorder.background import Background
@@ -21,8 +20,11 @@ from faults.recorder.restores import Restores
 from faults.recorder.session import Session
 from faults.recorder.settings import Settings
 from faults.recorder.standby import Standby
-from faults.resp import Error, tls_context
+from harness.resp import Error, redis_address, tls_context
+from harness.waits import Failed, persist
 
+# Every task has far shorter limits of its own.
+STOPPING_SECONDS = 3600
 BUSY_CLIENTS_PER_NODE = 4
 IDLE_CLIENTS_PER_NODE = 6
 
@@ -90,8 +92,11 @@ class Recorder:
         self._stop.set()
         print("Clients are stopping.", flush=True)
         # Until the others have stopped the chain must go on, or GC would overtake it.
+        deadline = time.monotonic() + STOPPING_SECONDS
         for thread in threads:
             while thread.is_alive():
+                if time.monotonic() > deadline:
+                    raise Failed(f"{thread.name} has not ended, {STOPPING_SECONDS} s after the run")
                 thread.join(15)
                 if thread.is_alive():
                     print(f"Waiting for {thread.name}.", flush=True)
@@ -102,7 +107,7 @@ class Recorder:
         self._guard(check_cluster)
         settled.set()
         for thread in monitors:
-            thread.join()
+            thread.join(PATIENCE_SECONDS)
 
     def _prepare(self):
         self._record.add("clock", wall_offset=time.time() - time.monotonic())

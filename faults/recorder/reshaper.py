@@ -6,8 +6,8 @@ import random
 import re
 import time
 
-from faults.command_line import Failed
 from faults.recorder import keyspace
+from harness.waits import Failed
 
 
 class Reshaper:

@@ -7,10 +7,10 @@ import random
 import time
 from collections.abc import Iterator
 
-from faults.command_line import Failed, persist
 from faults.recorder.jobs import PATIENCE_SECONDS, JobFailed, await_job, paused
 from faults.recorder.keyspace import prefix_end
-from faults.resp import ask
+from harness.resp import ask
+from harness.waits import Failed, persist
 
 MOMENTS_TRIED = 30
 NO_SUCH_KEYS = "no key starts with"

@@ -3,7 +3,7 @@
 import itertools
 import time
 
-from faults.resp import Connection, Error
+from harness.resp import Connection, Error
 
 _connection_numbers = itertools.count(1)
 

@@ -5,8 +5,8 @@ import math
 import re
 import time
 
-from faults.command_line import persist
 from faults.recorder.jobs import PATIENCE_SECONDS
+from harness.waits import persist
 
 UNITS = {"": 1, "B": 1, "KiB": 2**10, "MiB": 2**20, "GiB": 2**30, "s": 1, "m": 60, "h": 3600}
 

@@ -8,9 +8,11 @@ import time
 from pathlib import Path
 from typing import Any
 
-from .command import MB, STEP_SECONDS_MAX, Failed, note, seconds_of
+from harness.waits import Failed, wait_until
+
 from .limited import NODES, LimitedNodes
-from .product import KEY_BYTES, answer_of, poll_until, started, stillframe
+from .product import KEY_BYTES, cluster_at
+from .script import MB, STEP_SECONDS_MAX, note, seconds_of
 
 Figures = dict[str, Any]
 
@@ -37,7 +39,8 @@ class RealSize:
         self.notes.mkdir(parents=True, exist_ok=True)
         self.collection = options.uri or str(scratch / "backups")
         self.nodes = None if options.addr else LimitedNodes(options, scratch)
-        self.address = ["--addr", self.nodes.addresses if self.nodes else options.addr]
+        self.cli = self.nodes.cli if self.nodes else cluster_at(options.addr)
+        self.generator = self.cli.on(options.client_cores)
         self.quiet_seconds = options.seconds // 2
         self.data = ["--keys", options.keys, "--key-bytes", KEY_BYTES, "--value-bytes", options.value_bytes]
 
@@ -76,17 +79,14 @@ class RealSize:
         elif state == self.options.save_after:
             self.save()
 
-    def ask(self, *arguments: object) -> Figures:
-        return stillframe(*arguments, *self.address)
-
     def form(self) -> None:
         if self.nodes:
             self.nodes.start_all_empty()
-        self.ask("init")
-        poll_until("all nodes have joined", self.is_whole)
+        self.cli("init")
+        wait_until("all nodes have joined", self.is_whole)
 
     def is_whole(self) -> bool:
-        status = self.ask("status")
+        status = self.cli("status")
         live = [node for node in status["nodes"] if node["live"]]
         return len(live) == NODES and all(node["replicas"] >= status["ranges"] for node in live) and (
             status["under_replicated_ranges"] == 0
@@ -94,50 +94,49 @@ class RealSize:
 
     def load(self) -> None:
         self.form()
-        arguments = [*self.data, "--ranges", self.options.ranges, *self.address]
-        stillframe("workload", "load", *arguments, cores=self.options.client_cores)
+        self.generator("workload", "load", *self.data, "--ranges", self.options.ranges)
 
     def rebuild(self) -> None:
         if self.nodes:
             self.nodes.start_empty(NODES - 1)
-        poll_until("a new node has joined", lambda: any(node["id"] > NODES for node in self.ask("status")["nodes"]))
-        poll_until("the new node holds all ranges", self.is_whole, STEP_SECONDS_MAX)
+        wait_until("a new node has joined", lambda: any(node["id"] > NODES for node in self.cli("status")["nodes"]))
+        wait_until("the new node holds all ranges", self.is_whole, STEP_SECONDS_MAX)
 
     def age(self) -> None:
-        self.ask("config", "set", "history.retention", AGED_RETENTION)
+        self.cli("config", "set", "history.retention", AGED_RETENTION)
         shape = ["--mix", WRITES_OF_PAYMENTS, *KEY_CHOICES["uniform"], "--rate", self.options.rate * WRITE_SHARE]
         with self.start_traffic(self.options.age_seconds, *shape) as traffic:
-            answer_of(traffic)
+            traffic.answer()
 
     def save(self) -> None:
         """Takes the backup that 'restored' starts from, and notes what it must hold."""
-        self.ask("config", "set", "export.rate", "unlimited")
-        self.ask("config", "set", "history.retention", "4h")
-        backup = self.ask("backup", "create", self.collection)
-        expected = self.ask("fingerprint", "--as-of", backup["as_of"])
+        self.cli("config", "set", "export.rate", "unlimited")
+        self.cli("config", "set", "history.retention", "4h")
+        backup = self.cli("backup", "create", self.collection)
+        expected = self.cli("fingerprint", "--as-of", backup["as_of"])
         records = [str(record) for record in self.notes.glob("record-*")]
         (self.notes / "saved.json").write_text(json.dumps({**backup, **expected, "records": records}))
         note(f"Saved {backup['done_bytes'] / MB:,.0f} MB in {backup['elapsed_seconds']:.0f} s")
 
     def restore(self) -> None:
         self.form()
-        self.ask("restore", self.collection)
-        (self.notes / "restored-at").write_text(self.ask("scan", "--limit", 1)["as_of"])
+        self.cli("restore", self.collection)
+        (self.notes / "restored-at").write_text(self.cli("scan", "--limit", 1)["as_of"])
 
     def check_restore(self) -> None:
         """It comes after the measurements, since reading everything would warm the nodes."""
         saved = json.loads((self.notes / "saved.json").read_text())
-        self.ask("config", "set", "export.rate", "unlimited")
-        found = self.ask("fingerprint", "--as-of", (self.notes / "restored-at").read_text())
+        self.cli("config", "set", "export.rate", "unlimited")
+        found = self.cli("fingerprint", "--as-of", (self.notes / "restored-at").read_text())
         if (found["fingerprint"], found["keys"]) != (saved["fingerprint"], saved["keys"]):
             raise Failed(f"the restored cluster has {found}, but the source had {saved}")
-        checked = stillframe("workload", "check", self.collection, "--record", ",".join(saved["records"]))
+        checked = self.cli.offline("workload", "check", self.collection, "--record", ",".join(saved["records"]))
         note(f"The restore is exact: {found['keys']:,} keys by fingerprint, {checked['keys']:,} by the clients' record")
 
     def start_traffic(self, seconds: int, *shape: object) -> Any:
         arguments = [*shape, "--warm-up", f"{WARM_UP_SECONDS}s", "--duration", f"{seconds}s"]
         arguments += ["--record", self.notes / f"record-{time.time_ns()}", "--sample", ONE_KEY_RECORDED_IN]
-        return started("workload", "run", *arguments, *self.data, *self.address, cores=self.options.client_cores)
+        return self.generator.started("workload", "run", *arguments, *self.data)
 
     def measure(self, choice: str, start: float) -> Figures:
         """One run of traffic, in which a full backup starts after the first third. The backup is then cancelled."""
@@ -148,7 +147,7 @@ class RealSize:
         sleep_until(start)
         with self.start_traffic(self.quiet_seconds + self.options.seconds, *shape) as traffic:
             job = self.start_backup(backup_start) if part == 1 else None
-            report = answer_of(traffic)
+            report = traffic.answer()
         windows = report["windows"]
         quiet = [window for window in windows if window["start_millis"] + window["millis"] <= backup_start * 1000]
         return {
@@ -161,16 +160,16 @@ class RealSize:
         }
 
     def start_backup(self, start: float) -> str:
-        self.ask("config", "set", "export.rate", self.options.export_rate)
+        self.cli("config", "set", "export.rate", self.options.export_rate)
         sleep_until(start)
-        return self.ask("backup", "create", self.sibling(time.time_ns()), "--detach")["job"]
+        return self.cli("backup", "create", self.sibling(time.time_ns()), "--detach")["job"]
 
     def end_backup(self, job: str) -> float:
         """Gives the MB/s that it has checkpointed for each node, since it was asked for."""
-        backup = self.ask("job", "show", job)
+        backup = self.cli("job", "show", job)
         if backup["state"] != "running":
             raise Failed(f"the backup must outlast the traffic, so give it more data or a lower rate: {backup}")
-        self.ask("job", "cancel", job)
+        self.cli("job", "cancel", job)
         return round(backup["done_bytes"] / MB / backup["elapsed_seconds"] / NODES, 1)
 
     def sibling(self, number: int) -> str:

@@ -9,16 +9,13 @@ import tempfile
 import time
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[2]
+from harness.waits import Failed
+
 MB = 1e6
 COMMAND_CORES_MIN = 3
 
 # The limit on a wait for anything that may take long, such as a load, a build or a run of traffic.
 STEP_SECONDS_MAX = int(os.environ.get("BENCH_STEP_SECONDS_MAX", 3600))
-
-
-class Failed(Exception):
-    pass
 
 
 class Options(argparse.ArgumentParser):
@@ -74,22 +71,10 @@ def note(message):
     print(message, file=sys.stderr, flush=True)
 
 
-def pinned(cores, *command):
-    return [*(["taskset", "-c", cores] if cores else []), *map(str, command)]
-
-
 def seconds_of(action, *arguments):
     start = time.monotonic()
     action(*arguments)
     return time.monotonic() - start
-
-
-def wait_until(holds, what, timeout_seconds=180, pause=0.05):
-    deadline = time.monotonic() + timeout_seconds
-    while not holds():
-        if time.monotonic() > deadline:
-            raise Failed(f"waited {timeout_seconds} s for {what}")
-        time.sleep(pause)
 
 
 def main(run, options):

@@ -6,8 +6,11 @@ import shutil
 import subprocess
 import threading
 
-from .command import ROOT, STEP_SECONDS_MAX, Failed, note, pinned
+from harness.command_line import ROOT, STOP_SECONDS, pinned
+from harness.waits import Failed
+
 from .product import KEY_BYTES
+from .script import STEP_SECONDS_MAX, note
 
 TARGET = ROOT / "bench/peers/target"
 OPENED_FOR_IGNITE = """java.base/jdk.internal.access java.base/jdk.internal.misc java.base/sun.nio.ch java.base/java.io
@@ -81,7 +84,7 @@ class Program:
 
     def close(self):
         self.process.kill()
-        self.process.wait()
+        self.process.wait(STOP_SECONDS)
 
 
 class Generator(Program):

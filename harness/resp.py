@@ -5,7 +5,7 @@ import socket
 import ssl
 from pathlib import Path
 
-from faults.command_line import Failed
+from harness.waits import Failed
 
 CONNECT_SECONDS = 2
 # Longer than a node goes on retrying, so that its own verdict is heard.
@@ -14,6 +14,12 @@ REPLY_SECONDS = 45
 
 class Error(str):
     """An error reply."""
+
+
+def redis_address(address: str) -> str:
+    """A node serves the Redis protocol on the port after its own."""
+    host, port = address.rsplit(":", 1)
+    return f"{host}:{int(port) + 1}"
 
 
 def ask(address, tls, commands):

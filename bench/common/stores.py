@@ -1,18 +1,25 @@
 """The stores that bench/compare measures. Each is three processes on loopback, and fsyncs before it acknowledges."""
 
 import contextlib
+import functools
 import json
 import os
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-from .command import ROOT, STEP_SECONDS_MAX, Failed, note, pinned, seconds_of, wait_until
+from harness.command_line import ROOT, STOP_SECONDS, pinned
+from harness.waits import Failed, wait_until
+
 from .generator import Program
-from .product import cluster, stillframe
+from .product import STILLFRAME, local_cluster
+from .script import STEP_SECONDS_MAX, note, seconds_of
 
 TOOLS = ROOT / ".tools"
 MEMBERS = range(3)
+
+# These waits are part of what is timed, so they look often.
+wait_briefly = functools.partial(wait_until, seconds=180, pause=0.05)
 
 
 def run(*command, cwd=None):
@@ -64,7 +71,7 @@ class Store:
             process = subprocess.Popen(
                 pinned(self.cores[member], *command), stdout=log, stderr=log, env=os.environ | environment
             )
-        self.running.enter_context(process)
+        self.running.callback(process.wait, STOP_SECONDS)
         self.running.callback(process.kill)
 
     def wipe(self):
@@ -85,27 +92,23 @@ class Stillframe(Store):
 
     @staticmethod
     def install():
-        run(ROOT / "bin/stillframe", "--version")
+        run(STILLFRAME, "--version")
 
     def start(self):
         self.start_empty()
         self.command("workload", "split", "--keys", self.options.keys, "--ranges", self.options.ranges)
 
     def start_empty(self):
-        self.address = self.running.enter_context(cluster(self.options, self.directory / "cluster", self.tls))
-
-    def start_missing_nodes(self):
-        """Gives all the nodes, each with its pid and directory."""
-        return stillframe("local", "start", "--dir", self.directory / "cluster")["nodes"]
-
-    def command(self, *arguments):
-        return stillframe(*arguments, *self.address, cores=self.options.command_cores)
+        folder = self.directory / "cluster"
+        self.running.callback(shutil.rmtree, folder, ignore_errors=True)
+        self.cluster = self.running.enter_context(local_cluster(self.options, folder, *["--tls"] * self.tls))
+        self.command = self.cluster.cli.on(self.options.command_cores)
 
     def redis_target(self):
         return {"store": "stillframe_redis", "addr": ",".join(self.addresses(1)), **self.pipelines}
 
     def throttle_backups(self, rate):
-        self.command("config", "set", "export.rate", rate)
+        self.command.set("export.rate", rate)
 
     def back_up(self):
         self.job_seconds = float(self.command("backup", "create", self.backup)["elapsed_seconds"])
@@ -158,7 +161,7 @@ class Etcd(Store):
             ]
             # It is fastest if it collects garbage only when its heap is as large as the JVMs'.
             self.launch(member, self.BIN / "etcd", *flags, GOGC="off", GOMEMLIMIT="4GiB")
-        wait_until(self.is_healthy, "etcd to serve")
+        wait_briefly("etcd serves", self.is_healthy)
         status = json.loads(run(*self.control(*self.addresses()), "endpoint", "status", "--write-out=json"))
         self.follower = next(
             each["Endpoint"] for each in status if each["Status"]["leader"] != each["Status"]["header"]["member_id"]
@@ -220,7 +223,7 @@ class Ignite(Store):
 
     def restore(self):
         self.first.ask("destroy")
-        wait_until(lambda: not any(self.directory.glob("data*/db/member*/cache-accounts/*")), "Ignite to be empty")
+        wait_briefly("Ignite is empty", lambda: not any(self.directory.glob("data*/db/member*/cache-accounts/*")))
         return seconds_of(self.first.ask, "restore")
 
 
@@ -246,7 +249,7 @@ class Valkey(Store):
             flags += ["--replicaof", "127.0.0.1", self.port(0)] if member > 0 else []
             self.launch(member, self.PREFIX / "bin/valkey-server", *flags)
         ready = ("master_link_status:up", "aof_enabled:1", "aof_rewrite_in_progress:0", "aof_rewrite_scheduled:0")
-        wait_until(lambda: self.shows(1, *ready) and self.shows(2, *ready), "Valkey's replicas")
+        wait_briefly("Valkey's replicas follow", lambda: self.shows(1, *ready) and self.shows(2, *ready))
 
     def command(self, member, *words):
         client = pinned(self.options.client_cores, self.PREFIX / "bin/valkey-cli", "-h", "127.0.0.1")
@@ -258,7 +261,7 @@ class Valkey(Store):
 
     def back_up(self):
         self.command(2, "BGSAVE")
-        wait_until(lambda: self.shows(2, "rdb_bgsave_in_progress:0"), "Valkey's backup")
+        wait_briefly("Valkey's backup ends", lambda: self.shows(2, "rdb_bgsave_in_progress:0"))
         (self.data(2) / "dump.rdb").rename(self.backup)
 
     def delete_backup(self):

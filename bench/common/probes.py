@@ -1,0 +1,36 @@
+"""Looks at running nodes from outside, and makes their files cold. Linux only."""
+
+import contextlib
+import os
+import re
+import urllib.request
+from pathlib import Path
+
+METRICS_SECONDS_MAX = 10
+
+
+def cpu_seconds(process: Path) -> float:
+    """Of a process or a thread, given its folder under /proc."""
+    user, system = (process / "stat").read_text().rpartition(")")[2].split()[11:13]
+    return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
+
+
+def io_counts(process: Path) -> dict[str, int]:
+    return {name: int(count) for name, count in re.findall(r"(\w+): (\d+)", (process / "io").read_text())}
+
+
+def metrics_page(address: str) -> str:
+    """A node serves HTTP two ports above its own."""
+    host, port = address.rsplit(":", 1)
+    with urllib.request.urlopen(f"http://{host}:{int(port) + 2}/metrics", timeout=METRICS_SECONDS_MAX) as page:
+        return page.read().decode()
+
+
+def drop_stores_from_page_cache(folder: Path, sync: bool = False) -> None:
+    """Of all nodes under the folder. Without `sync`, pages that are not written yet stay."""
+    for parent, _, names in os.walk(folder):
+        for name in names if "/data/store" in parent else []:
+            with contextlib.suppress(FileNotFoundError), open(Path(parent, name), "rb") as file:
+                if sync:
+                    os.fsync(file.fileno())
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
