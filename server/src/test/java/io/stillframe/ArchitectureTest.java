@@ -100,27 +100,8 @@ class ArchitectureTest {
     }
 
     @Test
-    void noBackupPackagesDependOnEachOtherInACircle() {
-        slices().matching("io.stillframe.backup.(*)..")
-                .should()
-                .beFreeOfCycles()
-                .check(PRODUCT);
-    }
-
-    @Test
-    void noMetaPackagesDependOnEachOtherInACircle() {
-        slices().matching("io.stillframe.(**)")
-                .should()
-                .beFreeOfCycles()
-                .check(PRODUCT.that(resideInAPackage("io.stillframe.meta..")));
-    }
-
-    @Test
-    void noStoragePackagesDependOnEachOtherInACircle() {
-        slices().matching("io.stillframe.storage.(*)..")
-                .should()
-                .beFreeOfCycles()
-                .check(PRODUCT);
+    void noPackagesDependOnEachOtherInACircle() {
+        slices().matching("io.(**)").should().beFreeOfCycles().check(PRODUCT);
     }
 
     @Test

@@ -52,7 +52,8 @@ final class Story {
             case "status" -> outcome(cluster.send(anyNode(), new Admin.GetStatus()), Story::waitsIn);
             case "declare-lost" -> outcome(cluster.send(anyNode(), new Admin.DeclareLost(number(rest))), _ -> "ok");
             case "waits" -> waits();
-            case "count-leases-for" -> leaseCounts(Duration.parse("PT" + rest.getFirst()));
+            case "count-leases-for" -> leaseCounts(time(rest));
+            case "leaseholders" -> leaseholders();
             case "id" -> Integer.toString(nodes.get(number(rest)).id());
             default -> {
                 act(words.getFirst(), rest);
@@ -67,11 +68,15 @@ final class Story {
                 form(rest.stream().map(zone -> zone.equals("-") ? "" : zone).toList());
             case "replicas" -> place(rest);
             case "lease-to" -> cluster.call(new Admin.MoveLease(KEY, number(rest)));
-            case "wait" -> cluster.runFor(Duration.parse("PT" + rest.getFirst()));
+            case "begin-lease-to" -> cluster.send(anyNode(), new Admin.MoveLease(KEY, number(rest)));
+            case "wait" -> cluster.runFor(time(rest));
             case "kill" -> each(rest, TestNode::kill);
             case "power-off" -> each(rest, TestNode::cutPower);
             case "start" -> each(rest, TestNode::start);
-            case "freeze" -> nodes.get(number(rest)).freeze(Duration.parse("PT" + rest.getLast()));
+            case "freeze" -> nodes.get(number(rest)).freeze(time(rest));
+            case "suspend" -> nodes.get(number(rest)).suspend(time(rest));
+            case "stall-disk" -> nodes.get(number(rest)).machine.stallDisk(time(rest).toNanos());
+            case "deafen" -> each(rest, this::deafen);
             case "snapshot" -> each(rest, node -> snapshots.put(node, node.disk.snapshot()));
             case "roll-back" -> each(rest, node -> node.disk = snapshots.get(node));
             case "cut" ->
@@ -99,6 +104,12 @@ final class Story {
                     cluster.simulator.network().block(one.machine, other.machine);
                     cluster.simulator.network().block(other.machine, one.machine);
                 }));
+    }
+
+    private void deafen(TestNode node) {
+        cluster.nodes.stream()
+                .filter(other -> other != node)
+                .forEach(other -> cluster.simulator.network().block(other.machine, node.machine));
     }
 
     /** With "at N", it starts at that node. */
@@ -145,6 +156,10 @@ final class Story {
         return joined(counts);
     }
 
+    private String leaseholders() {
+        return joined(running().stream().filter(Story::holdsLease).map(node -> "" + node.id()).toList());
+    }
+
     private static boolean holdsLease(TestNode node) {
         Ranges ranges = node.node.ranges();
         return ranges != null && !ranges.leaseTime().spans().isEmpty();
@@ -164,6 +179,10 @@ final class Story {
 
     private void each(List<String> ids, Consumer<TestNode> action) {
         ids.forEach(id -> action.accept(nodes.get(Integer.parseInt(id))));
+    }
+
+    private static Duration time(List<String> words) {
+        return Duration.parse("PT" + words.getLast());
     }
 
     private static int number(List<String> words) {

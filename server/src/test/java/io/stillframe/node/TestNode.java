@@ -80,6 +80,10 @@ final class TestNode implements NodeConfig.Listener {
         disk.onProcessEnded(true, simulator.random());
     }
 
+    void suspend(Duration duration) {
+        process.suspend(duration.toNanos());
+    }
+
     void freeze(Duration duration) {
         process.pause(duration.toNanos());
     }
