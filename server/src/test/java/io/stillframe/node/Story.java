@@ -75,7 +75,8 @@ final class Story {
             case "start" -> each(rest, TestNode::start);
             case "freeze" -> nodes.get(number(rest)).freeze(time(rest));
             case "suspend" -> nodes.get(number(rest)).suspend(time(rest));
-            case "stall-disk" -> nodes.get(number(rest)).machine.stallDisk(time(rest).toNanos());
+            case "stall-disk" ->
+                nodes.get(number(rest)).machine.stallDisk(time(rest).toNanos());
             case "deafen" -> each(rest, this::deafen);
             case "snapshot" -> each(rest, node -> snapshots.put(node, node.disk.snapshot()));
             case "roll-back" -> each(rest, node -> node.disk = snapshots.get(node));
@@ -157,7 +158,10 @@ final class Story {
     }
 
     private String leaseholders() {
-        return joined(running().stream().filter(Story::holdsLease).map(node -> "" + node.id()).toList());
+        return joined(running().stream()
+                .filter(Story::holdsLease)
+                .map(node -> "" + node.id())
+                .toList());
     }
 
     private static boolean holdsLease(TestNode node) {
