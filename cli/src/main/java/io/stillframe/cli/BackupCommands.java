@@ -271,7 +271,7 @@ final class BackupCommands extends Helpful {
         void run(Archive archive) {
             Set<String> named = ids.stream().map(String::strip).collect(Collectors.toCollection(TreeSet::new));
             if (!withoutManifest) {
-                archive.delete(named, Moment.nanosOf(Instant.now()));
+                archive.delete(named, Moment.nanosOf(Instant.now()), ReadThreads.POOL);
             } else if (archive.unfinished().containsAll(named)) {
                 named.forEach(archive::discard);
             } else {

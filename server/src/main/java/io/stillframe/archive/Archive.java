@@ -33,6 +33,7 @@ import io.stillframe.protocol.Version;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -40,6 +41,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -57,6 +59,7 @@ public final class Archive implements AutoCloseable {
     private final Manifests manifests;
     private final DataFiles files;
     private final Holds holds;
+    private final Intents intents;
     private final SharedReads sharedReads = new SharedReads();
 
     /** With a key, new backups are encrypted. Listing needs none. */
@@ -67,6 +70,7 @@ public final class Archive implements AutoCloseable {
         manifests = new Manifests(destination, keys);
         files = new DataFiles(destination, keys);
         holds = new Holds(destination);
+        intents = new Intents(destination);
     }
 
     public static Archive open(String uri, @Nullable Path keyFile) {
@@ -161,30 +165,21 @@ public final class Archive implements AutoCloseable {
      * @throws BackupRejected if a file is not there as it was written, or the cluster may no longer write here
      */
     public Manifest publish(BackupSpec spec, List<Section> lists, List<Piece> unlisted, RandomGenerator random) {
-        Manifest published = manifests.find(spec.id());
-        if (published == null) {
-            Manifest manifest = storeCatalog(spec, lists, unlisted, random);
-            ownership().requireMayPublish(spec.clusterId());
-            published = manifests.publish(manifest);
-        }
-        if (!published.clusterId().equals(spec.clusterId()) || published.asOf() != spec.asOf()) {
-            throw ArchiveException.refused("the collection already has a different backup with the id " + spec.id());
-        }
-        return published;
+        return complete(spec, lists, unlisted, random, manifests::publish);
     }
 
-    /** Throws {@link BackupRejected} if the incremental has no manifest yet, and nothing to follow any more. */
-    public void requireParentOf(BackupSpec incremental) {
-        if (manifests.find(incremental.id()) == null && !hasParentOf(incremental)) {
-            throw new BackupRejected(
-                    "a backup that this incremental follows was deleted or damaged while it ran. Take a full backup");
-        }
-    }
-
-    /** Whether the incremental's time could be restored if it were published now. It is cheap to ask again. */
-    public boolean hasParentOf(BackupSpec incremental) {
-        return new Timeline(manifests.readNew())
-                .coversPartOf(incremental.clusterId(), incremental.from(), incremental.asOf());
+    /**
+     * The same for a backup that must be restorable from the moment that it is listed, whatever is being deleted.
+     *
+     * @throws ChainBroken if it is an incremental with nothing to follow any more
+     */
+    public Manifest publishInChain(BackupSpec spec, List<Section> lists, List<Piece> unlisted, RandomGenerator random) {
+        return complete(
+                spec,
+                lists,
+                unlisted,
+                random,
+                manifest -> manifest.startsChain() ? manifests.publish(manifest) : extendChain(spec, manifest, random));
     }
 
     public Contents contents() {
@@ -348,18 +343,42 @@ public final class Archive implements AutoCloseable {
     }
 
     /** Deletes the cluster's backups that nothing needs, and returns their ids. The newest state always stays. */
-    public List<String> prune(Retention retention) {
-        return pruner().prune(list(), retention);
+    public List<String> prune(Retention retention, Evidence evidence) {
+        return new Pruner(manifests, holds, intents, eraser()).prune(retention, evidence);
     }
 
     /** Deletes backups, unless another needs one of them or a reader holds one. */
-    public void delete(Set<String> ids, long now) {
-        pruner().delete(ids, now);
+    public void delete(Set<String> ids, long now, Executor executor) {
+        NamedDeletion deletion = new NamedDeletion(manifests, holds, intents, eraser(), ids, now);
+        readingBackHere(executor, evidence -> {
+            deletion.run(evidence);
+            return ids;
+        });
+    }
+
+    /** Tries a deletion until it has all the evidence that it wants, which this process reads. */
+    public <T> T readingBackHere(Executor executor, Function<Evidence, T> deletion) {
+        Set<String> read = new HashSet<>();
+        while (true) {
+            Evidence evidence = new Evidence(read);
+            T deleted = deletion.apply(evidence);
+            if (evidence.wanted().isEmpty()) {
+                return deleted;
+            }
+            evidence.wanted()
+                    .forEach(id -> ReadBack.require(id, () -> readBack(id).checkAll(executor)));
+            read.addAll(evidence.wanted());
+        }
+    }
+
+    public ReadBack readBack(String id) {
+        // Not this archive's own files, whose remembered indexes would hide later damage.
+        return new ReadBack(new DataFiles(destination, keys), manifests.get(id));
     }
 
     /** Deletes the rounds of continuous backup that wider backups, which end by the time, have replaced. */
-    public List<String> deleteFoldedRounds(String clusterId, long endedBy) {
-        return new FoldedRounds(destination, manifests, keys, pruner()).delete(clusterId, endedBy);
+    public List<String> deleteFoldedRounds(String clusterId, long endedBy, Evidence evidence) {
+        return new FoldedRounds(destination, manifests, keys, intents, eraser()).delete(clusterId, endedBy, evidence);
     }
 
     /** Whether the cluster's backups have a chain to the time. It is cheap to ask again. */
@@ -369,22 +388,22 @@ public final class Archive implements AutoCloseable {
 
     /** Deletes the files of backups whose deletion was cut short. */
     public void finishDeleting() {
-        pruner().finishDeleting();
+        eraser().finishDeleting();
     }
 
     /** Deletes a complete backup's files that its manifest does not name, and counts them. */
     public int removeLeftovers(String backupId) {
-        return pruner().removeLeftovers(backupId);
+        return eraser().removeLeftovers(backupId);
     }
 
     /** Deletes the files of a job that has failed or was cancelled, and counts them. */
     public int discard(String backupId) {
-        return pruner().discard(backupId);
+        return eraser().discard(backupId);
     }
 
     /** Ids with files but no manifest: running and failed jobs, of any cluster, and backups half pruned. */
     public List<String> unfinished() {
-        return pruner().unfinished();
+        return eraser().unfinished();
     }
 
     @Override
@@ -400,6 +419,39 @@ public final class Archive implements AutoCloseable {
         }
         reads.awaitAll();
         return results;
+    }
+
+    private Manifest complete(
+            BackupSpec spec,
+            List<Section> lists,
+            List<Piece> unlisted,
+            RandomGenerator random,
+            UnaryOperator<Manifest> publish) {
+        Manifest published = manifests.find(spec.id());
+        if (published == null) {
+            Manifest manifest = storeCatalog(spec, lists, unlisted, random);
+            ownership().requireMayPublish(spec.clusterId());
+            published = publish.apply(manifest);
+        }
+        if (!published.clusterId().equals(spec.clusterId()) || published.asOf() != spec.asOf()) {
+            throw ArchiveException.refused("the collection already has a different backup with the id " + spec.id());
+        }
+        return published;
+    }
+
+    /** After any other failure the intent stays, since the manifest may still be on its way. */
+    private Manifest extendChain(BackupSpec spec, Manifest manifest, RandomGenerator random) {
+        List<String> intent = List.of(intents.announce(spec, random));
+        Set<String> going = intents.beingDeleted();
+        if (!new Timeline(manifests.readNew())
+                .without(going)
+                .coversPartOf(spec.clusterId(), spec.from(), spec.asOf())) {
+            intents.withdraw(intent);
+            throw new ChainBroken();
+        }
+        Manifest published = manifests.publish(manifest);
+        intents.withdraw(intent);
+        return published;
     }
 
     private Manifest storeCatalog(BackupSpec spec, List<Section> lists, List<Piece> unlisted, RandomGenerator random) {
@@ -462,11 +514,12 @@ public final class Archive implements AutoCloseable {
     }
 
     private Parents parents() {
-        return new Parents(new Timeline(list()), keys);
+        Set<String> going = intents.beingDeleted();
+        return new Parents(new Timeline(list()).without(going), keys);
     }
 
-    private Pruner pruner() {
-        return new Pruner(destination, manifests, files, holds);
+    private Eraser eraser() {
+        return new Eraser(destination, manifests, files, intents);
     }
 
     private Chain readable(Chain chain) {

@@ -11,16 +11,15 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Deletes the rounds that wider incrementals have replaced. A reader needs no hold against this: every chain to a time
+ * Deletes the rounds that wider incrementals have replaced, once those have been read back. A reader needs no hold against this: every chain to a time
  * gives the same state, so one that has lost a round is simply opened again. See journal/continuous-backup.md.
  */
-record FoldedRounds(Destination destination, Manifests manifests, Keyring keys, Pruner pruner) {
-    /** Less than before pruning, since this runs every few minutes. */
-    private static final long READ_BACK_BYTES_MAX = 64 << 20;
+record FoldedRounds(Destination destination, Manifests manifests, Keyring keys, Intents intents, Eraser eraser) {
 
     /** Uses only the incrementals that end by the time, which gives readers a while to finish. Returns what went. */
-    List<String> delete(String clusterId, long endedBy) {
-        Timeline timeline = new Timeline(manifests.readNew());
+    List<String> delete(String clusterId, long endedBy, Evidence evidence) {
+        Set<String> going = intents.beingDeleted();
+        Timeline timeline = new Timeline(manifests.readNew()).without(going);
         Timeline ended = new Timeline(timeline.backupsOf(clusterId).stream()
                 .filter(backup -> backup.asOf() <= endedBy)
                 .toList());
@@ -32,16 +31,14 @@ record FoldedRounds(Destination destination, Manifests manifests, Keyring keys, 
             // The key cannot check plain backups from before it, so their rounds wait for pruning.
             if (!wider.isEmpty()
                     && wider.stream().allMatch(keys::opens)
-                    && timeline.chainTo(wider.getFirst()) != null) {
+                    && timeline.chainTo(wider.getFirst()) != null
+                    && evidence.askFor(wider)) {
                 folded.add(id);
                 replacements.addAll(wider);
             }
         }
-        for (Manifest backup : replacements) {
-            // Not the remembered manifest, which could hide damage.
-            pruner.requireRestorable(manifests.get(backup.id()), READ_BACK_BYTES_MAX, "no rounds were deleted");
-        }
-        folded.reversed().forEach(pruner::erase);
-        return folded;
+        boolean erased = !folded.isEmpty()
+                && eraser.eraseInFavourOf(replacements, folded.reversed(), "fold-" + endedBy, () -> true);
+        return erased ? folded : List.of();
     }
 }

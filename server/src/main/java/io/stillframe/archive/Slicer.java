@@ -42,7 +42,12 @@ final class Slicer {
      * request costs, and each slice of a longer chain has more to open, so it is larger.
      */
     static List<Slice> forReading(DataFiles files, Chain chain, Span span) {
-        return cut(files, chain, span, READ_SLICE_BYTES * chain.backups().size(), false, REQUEST_BYTES);
+        return bySections(files, chain, span, READ_SLICE_BYTES * chain.backups().size());
+    }
+
+    /** The same with a size of the caller's. It reads only catalogs. */
+    static List<Slice> bySections(DataFiles files, Chain chain, Span span, long sliceBytes) {
+        return cut(files, chain, span, sliceBytes, false, REQUEST_BYTES);
     }
 
     private static List<Slice> cut(

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,11 @@ final class Timeline {
                     "the collection has no backup of cluster " + clusterId + ". It has those of " + clusters());
         }
         return new Timeline(backupsOf(clusterId));
+    }
+
+    Timeline without(Set<String> ids) {
+        return new Timeline(
+                backups.stream().filter(backup -> !ids.contains(backup.id())).toList());
     }
 
     /** The chain to the newest backup. If that is cut off, an older state is not offered in its place. */

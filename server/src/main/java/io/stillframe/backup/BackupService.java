@@ -11,6 +11,7 @@ import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.export.Exporter;
 import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.readback.PartChecker;
 import io.stillframe.backup.restore.Loader;
 import io.stillframe.backup.schedule.Scheduler;
 import io.stillframe.backup.work.Archives;
@@ -53,6 +54,7 @@ public final class BackupService implements AutoCloseable {
     private final Admission admission;
     private final Exporter exporter;
     private final Loader loader;
+    private final PartChecker checker;
     private final WorkHost work;
 
     private BackupService(
@@ -92,6 +94,11 @@ public final class BackupService implements AutoCloseable {
                 environment.memory().budget(Share.RESTORES),
                 governor.newFlow(Urgency.RESTORE));
         loader.acceptParcels(diskIsFull);
+        checker = new PartChecker(
+                cluster,
+                transfers,
+                governor.newFlow(Urgency.AUDIT),
+                environment.memory().budget(Share.RESTORES));
         work = new WorkHost(cluster, this::newWorker);
         ChangeSurvey.serve(cluster, ranges);
         DestinationCheck.serve(cluster, transfers);
@@ -186,6 +193,7 @@ public final class BackupService implements AutoCloseable {
 
     private void configure(Settings settings) {
         admission.configure(limits(settings));
+        checker.configure(settings.get(Setting.EXPORT_RATE), settings.get(Setting.EXPORT_ADAPTIVE));
         loader.configure(settings.get(Setting.RESTORE_RATE), settings.get(Setting.RESTORE_ADAPTIVE));
     }
 

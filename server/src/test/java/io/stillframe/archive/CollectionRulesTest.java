@@ -154,7 +154,7 @@ class CollectionRulesTest {
         destination.files().keySet().removeIf(name -> name.matches("data/full-200/.*data"));
 
         assertThatThrownBy(() -> History.prune(archive, History.CLUSTER, 300))
-                .hasMessageContaining("nothing was pruned");
+                .hasMessageContaining("nothing was deleted, because backup full-200");
         assertThat(archive.list()).hasSize(2);
     }
 

@@ -6,11 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.DataFileWriter;
 import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.format.Piece;
+import io.stillframe.archive.format.Positions;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.mvcc.Cursor;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -30,9 +37,9 @@ class FoldedRoundsTest {
         history.export(archive, round(0, 100, 120).id(), history.stateAt(50));
         history.backUp(archive, History.incremental(100, 170), round(1, 170, 220));
 
-        assertThat(archive.deleteFoldedRounds(History.CLUSTER, 219))
+        assertThat(History.fold(archive, 219))
                 .containsExactly(round(0, 100, 120).id(), round(0, 100, 150).id());
-        assertThat(archive.deleteFoldedRounds(History.CLUSTER, 220))
+        assertThat(History.fold(archive, 220))
                 .containsExactly(round(0, 150, 200).id());
 
         for (long moment = 100; moment <= 250; moment += 10) {
@@ -45,8 +52,30 @@ class FoldedRoundsTest {
         history.backUp(archive, History.incremental(100, 250));
         destination.files().keySet().removeIf(name -> name.matches("data/inc-100-250/.*data"));
 
-        assertThatThrownBy(() -> archive.deleteFoldedRounds(History.CLUSTER, 250))
-                .hasMessageContaining("no rounds were deleted");
+        assertThatThrownBy(() -> History.fold(archive, 250))
+                .hasMessageContaining("nothing was deleted, because backup inc-100-250");
+        assertThat(archive.list()).hasSize(5);
+    }
+
+    /** Version 0.4.0 read only every other section of a backup of this size. */
+    @Test
+    void oneFlippedBitInALargeReplacementIsFound() {
+        Random random = new Random(1);
+        BackupSpec wider = History.incremental(100, 250);
+        List<Piece> pieces = new ArrayList<>();
+        for (int number = 0; number < 70; number++) {
+            byte[] value = new byte[1 << 20];
+            random.nextBytes(value);
+            Cursor start = pieces.isEmpty() ? Positions.EDGE : pieces.getLast().end();
+            DataFileWriter file = archive.newFile(wider.id(), random);
+            file.add(new Version(Key.of("k%02d".formatted(number)), 200, value));
+            file.endPiece(start, number == 69 ? Positions.EDGE : Cursor.at(Key.of("k%02d".formatted(number + 1))));
+            pieces.addAll(file.upload());
+        }
+        archive.publish(wider, pieces, random);
+        destination.files().get(pieces.get(33).section().file())[1_000] ^= 1;
+
+        assertThatThrownBy(() -> History.fold(archive, 250)).hasMessageContaining("fails its checksum");
         assertThat(archive.list()).hasSize(5);
     }
 
@@ -56,7 +85,7 @@ class FoldedRoundsTest {
         Archive encrypted = new Archive(destination, History.KEY);
         history.backUp(encrypted, History.full(300), round(0, 300, 350), History.incremental(300, 400));
 
-        assertThat(encrypted.deleteFoldedRounds(History.CLUSTER, 400))
+        assertThat(History.fold(encrypted, 400))
                 .containsExactly(round(0, 300, 350).id());
     }
 
@@ -64,7 +93,7 @@ class FoldedRoundsTest {
     void aReaderThatLosesARoundOpensItsChainAgain() {
         Chain chosen = archive.chain(180L);
         history.backUp(archive, History.incremental(100, 250));
-        archive.deleteFoldedRounds(History.CLUSTER, 250);
+        History.fold(archive, 250);
 
         assertThatThrownBy(() -> History.drain(archive.liveKeys(chosen, Span.ALL)))
                 .isInstanceOfSatisfying(
@@ -78,7 +107,7 @@ class FoldedRoundsTest {
         List<String> ids = List.of(round(0, 150, 200).id());
         List<Version> changes = History.drain(archive.changes(archive.incrementals(ids), 150, Span.ALL));
         history.backUp(archive, History.incremental(100, 170), History.incremental(170, 250));
-        archive.deleteFoldedRounds(History.CLUSTER, 250);
+        History.fold(archive, 250);
 
         assertThat(History.drain(archive.changes(archive.incrementals(ids), 150, Span.ALL)))
                 .isNotEmpty()
@@ -92,7 +121,7 @@ class FoldedRoundsTest {
                 List.of(round(0, 150, 200).id(), History.incremental(200, 230).id());
         List<Version> changes = History.drain(archive.changes(archive.incrementals(ids), 150, Span.ALL));
         history.backUp(archive, History.incremental(100, 300));
-        archive.deleteFoldedRounds(History.CLUSTER, 300);
+        History.fold(archive, 300);
 
         assertThat(History.drain(archive.changes(archive.incrementals(ids), 150, Span.ALL)))
                 .isEqualTo(changes);
@@ -106,7 +135,7 @@ class FoldedRoundsTest {
         destination.beforeEachCall((_, name) -> {
             if (name.endsWith(".data")) {
                 destination.beforeEachCall(MemoryDestination.Fault.NONE);
-                archive.deleteFoldedRounds(History.CLUSTER, 250);
+                History.fold(archive, 250);
             }
         });
 

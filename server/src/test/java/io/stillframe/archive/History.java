@@ -119,7 +119,16 @@ public final class History {
     }
 
     public static List<String> prune(Archive archive, String clusterId, long keepFrom) {
-        return archive.prune(new Retention(clusterId, keepFrom, Set.of(), 0));
+        return prune(archive, new Retention(clusterId, keepFrom, Set.of(), 0));
+    }
+
+    public static List<String> prune(Archive archive, Retention retention) {
+        return archive.readingBackHere(Runnable::run, evidence -> archive.prune(retention, evidence));
+    }
+
+    static List<String> fold(Archive archive, long endedBy) {
+        return archive.readingBackHere(
+                Runnable::run, evidence -> archive.deleteFoldedRounds(CLUSTER, endedBy, evidence));
     }
 
     static List<Version> drain(Iterator<Version> versions) {

@@ -47,7 +47,7 @@ class RestorableTest {
         damage("full-200", content -> new byte[sameSize ? content.length : 0]);
 
         assertThatThrownBy(() -> History.prune(archive, History.CLUSTER, 300))
-                .hasMessageContaining("nothing was pruned");
+                .hasMessageContaining("nothing was deleted, because backup full-200");
         assertThat(History.restore(archive, 100L)).isEqualTo(history.stateAt(100));
     }
 
@@ -108,21 +108,21 @@ class RestorableTest {
 
         assertThatThrownBy(() -> archive.chain(null)).hasMessageContainingAll("--as-of", "20300103");
         assertThat(History.restore(archive, 200L)).isEqualTo(history.stateAt(200));
-        archive.delete(archive.contents().damaged().keySet(), 0);
+        archive.delete(archive.contents().damaged().keySet(), 0, Runnable::run);
         assertThat(destination.list("data")).containsExactly("20300102-000000-a-1");
     }
 
     @Test
     void aBackupIsDeletedOnlyIfNoOtherNeedsIt() {
         history.backUp(archive, History.full(100), History.incremental(100, 200), History.incremental(200, 300));
-        assertThatThrownBy(() -> archive.delete(Set.of("inc-100-200"), 0))
+        assertThatThrownBy(() -> archive.delete(Set.of("inc-100-200"), 0, Runnable::run))
                 .hasMessageContaining("inc-200-300 could no longer");
         history.backUp(archive, History.full(250));
         damage("inc-100-200", _ -> new byte[0]);
-        assertThatThrownBy(() -> archive.delete(Set.of("full-250"), 0))
+        assertThatThrownBy(() -> archive.delete(Set.of("full-250"), 0, Runnable::run))
                 .hasMessageContaining("inc-100-200 cannot be restored");
 
-        archive.delete(Set.of("full-100", "inc-100-200"), 0);
+        archive.delete(Set.of("full-100", "inc-100-200"), 0, Runnable::run);
 
         assertThat(destination.list("data")).containsExactly("full-250", "inc-200-300");
         assertThat(History.restore(archive, null)).isEqualTo(history.stateAt(300));
@@ -133,10 +133,11 @@ class RestorableTest {
         history.backUp(archive, History.full(100), History.incremental(100, 200), History.full(300));
         archive.hold("standby", History.CLUSTER, 150, 1000);
 
-        assertThat(archive.prune(new Retention(History.CLUSTER, 400, Set.of(), 999)))
+        assertThat(History.prune(archive, new Retention(History.CLUSTER, 400, Set.of(), 999)))
                 .isEmpty();
-        assertThatThrownBy(() -> archive.delete(Set.of("inc-100-200"), 999)).hasMessageContaining("standby");
-        assertThat(archive.prune(new Retention(History.CLUSTER, 400, Set.of(), 1000)))
+        assertThatThrownBy(() -> archive.delete(Set.of("inc-100-200"), 999, Runnable::run))
+                .hasMessageContaining("standby");
+        assertThat(History.prune(archive, new Retention(History.CLUSTER, 400, Set.of(), 1000)))
                 .hasSize(2);
     }
 

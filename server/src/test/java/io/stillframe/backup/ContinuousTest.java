@@ -211,7 +211,7 @@ class ContinuousTest extends ClusterFixture {
         begin(null);
         cluster.call(new ScheduleCalls.PauseSchedule(1));
         pass(3);
-        archive.delete(archive.list().stream().map(Manifest::id).collect(Collectors.toSet()), 0);
+        archive.delete(archive.list().stream().map(Manifest::id).collect(Collectors.toSet()), 0, Runnable::run);
         cluster.call(new ScheduleCalls.ResumeSchedule(1, false));
 
         for (int second = 0; second < 20; second++) {

@@ -89,7 +89,7 @@ class OwnershipTest extends ClusterFixture {
         cluster.set("export.rate", "1KiB");
         JobInfo slow = cluster.untilWaitingFor(cluster.startIncremental(), "export.rate");
 
-        archive.delete(Set.of(parent.id()), 0);
+        archive.delete(Set.of(parent.id()), 0, Runnable::run);
         cluster.set("export.rate", "unlimited");
 
         assertThat(cluster.ended(slow).error()).contains("Take a full backup");
@@ -135,7 +135,8 @@ class OwnershipTest extends ClusterFixture {
         pass(30);
         other.call(new JobCalls.ResumeJob(restore.job()));
 
-        assertThatThrownBy(() -> archive.delete(Set.of(read.id()), 0)).hasMessageContaining("is held");
+        assertThatThrownBy(() -> archive.delete(Set.of(read.id()), 0, Runnable::run))
+                .hasMessageContaining("is held");
         other.hurry(restore);
         assertThat(other.contents()).isEqualTo(cluster.contents());
     }

@@ -3,7 +3,7 @@ package io.stillframe.archive.format;
 import io.stillframe.archive.destination.ArchiveException;
 
 /** A backup has no manifest, and must never get one. */
-public final class BackupRejected extends ArchiveException {
+public class BackupRejected extends ArchiveException {
     private static final long serialVersionUID = 1;
 
     public BackupRejected(String message) {

@@ -1,17 +1,23 @@
 package io.stillframe.backup.continuous;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.stillframe.archive.Evidence;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.backup.jobs.ReadTimes;
 import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.readback.ReadBacks;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.OpenCollection;
 import io.stillframe.backup.work.RoundNumbers;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -108,8 +114,10 @@ public final class ContinuousBackup implements AutoCloseable {
     private final long foldNanos;
     private final LongSupplier serials;
     private final Host host;
+    private final ReadBacks readBacks;
     private final Level shortest;
     private final Level wider;
+    private boolean closed;
     private boolean deleting;
     private @Nullable String deletingTrouble;
     private long deletedAtFold;
@@ -131,6 +139,7 @@ public final class ContinuousBackup implements AutoCloseable {
         collection = new OpenCollection(term.archives(), location);
         // The geometric mean makes the longest chain shortest: as many rounds of each width as of the other.
         foldNanos = Math.min(BACKLOG_MAX.toNanos(), (long) Math.sqrt((double) PERIOD.toNanos() * incrementalGapNanos));
+        readBacks = new ReadBacks(term, schedule, "folding");
         shortest = new Level(0);
         wider = new Level(1);
     }
@@ -177,13 +186,18 @@ public final class ContinuousBackup implements AutoCloseable {
 
     /** Why rounds are piling up, if they are. */
     public @Nullable String foldingTrouble() {
-        return deletingTrouble != null ? deletingTrouble : wider.trouble;
+        return Stream.of(deletingTrouble, readBacks.trouble(), wider.trouble)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     @Override
     public void close() {
         shortest.stop();
         wider.stop();
+        closed = true;
+        readBacks.close();
         collection.close();
     }
 
@@ -192,11 +206,14 @@ public final class ContinuousBackup implements AutoCloseable {
         deleting = true;
         deletedAtFold = folded;
         String clusterId = term.cluster().clusterId();
-        collection
-                .call(archive -> {
-                    archive.deleteFoldedRounds(clusterId, folded - 1);
-                    return !archive.exists() || archive.covers(clusterId, folded);
-                })
+        Evidence evidence = readBacks.evidence();
+        deleteOn(evidence, folded)
+                .thenCompose(_ -> readBacks.supply(location(), evidence))
+                .thenCompose(
+                        more -> more && !closed ? deleteOn(readBacks.evidence(), folded) : CompletableFuture.allOf())
+                .thenCompose(_ -> closed
+                        ? completedFuture(true)
+                        : collection.call(archive -> !archive.exists() || archive.covers(clusterId, folded)))
                 .whenComplete((covered, failure) -> {
                     deleting = false;
                     deletingTrouble = noted(deletingTrouble, failure);
@@ -204,6 +221,11 @@ public final class ContinuousBackup implements AutoCloseable {
                         host.onGap();
                     }
                 });
+    }
+
+    private CompletableFuture<Void> deleteOn(Evidence evidence, long folded) {
+        String clusterId = term.cluster().clusterId();
+        return collection.run(archive -> archive.deleteFoldedRounds(clusterId, folded - 1, evidence));
     }
 
     private @Nullable String noted(@Nullable String earlier, @Nullable Throwable failure) {

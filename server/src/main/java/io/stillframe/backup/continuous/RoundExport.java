@@ -1,5 +1,6 @@
 package io.stillframe.backup.continuous;
 
+import io.stillframe.archive.ChainBroken;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Piece;
@@ -19,6 +20,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Futures;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -87,8 +89,15 @@ final class RoundExport {
                 })
                 .thenCompose(_ -> changed)
                 .thenCompose(spans -> export(portions, spans))
-                .thenCompose(_ -> requireParent(spec, onGap))
-                .thenCompose(_ -> collection.run(archive -> archive.publish(spec, pieces, random)));
+                .thenCompose(_ -> collection.run(archive -> archive.publishInChain(spec, List.of(), pieces, random)))
+                .exceptionallyCompose(failure -> {
+                    if (!(Futures.unwrap(failure) instanceof ChainBroken)) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    onGap.run();
+                    return Futures.failed(
+                            ErrorCode.UNAVAILABLE, "a backup to replace those that were deleted or damaged");
+                });
     }
 
     @Nullable
@@ -102,16 +111,6 @@ final class RoundExport {
         if (dispatcher != null) {
             dispatcher.stop();
         }
-    }
-
-    private CompletableFuture<Void> requireParent(BackupSpec spec, Runnable onGap) {
-        return collection.call(archive -> archive.hasParentOf(spec)).thenAccept(found -> {
-            if (!found) {
-                onGap.run();
-                throw new StillframeException(
-                        ErrorCode.UNAVAILABLE, "a backup to replace those that were deleted or damaged");
-            }
-        });
     }
 
     private CompletableFuture<Void> export(List<Portion> portions, List<Span> changed) {

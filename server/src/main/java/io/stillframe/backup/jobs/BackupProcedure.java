@@ -144,10 +144,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         return term.archives().call(job.order().collection(), archive -> {
             DestinationCheck.requireMark(archive, job.name());
             try {
-                if (spec.kind() == Kind.INCREMENTAL) {
-                    archive.requireParentOf(spec);
-                }
-                archive.publish(spec, lists, unlisted, random);
+                archive.publishInChain(spec, lists, unlisted, random);
                 return Optional.empty();
             } catch (BackupRejected rejection) {
                 // Files also look missing if the whole destination has just vanished, and that may pass.

@@ -1,12 +1,16 @@
 package io.stillframe.backup.schedule;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stillframe.archive.Archive;
+import io.stillframe.archive.Evidence;
 import io.stillframe.archive.Retention;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.jobs.Coordinator;
 import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.Phase;
 import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.readback.ReadBacks;
 import io.stillframe.backup.work.Trouble;
 import java.util.Collection;
 import java.util.HashMap;
@@ -14,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * matched with the collection by their backups' ids, never by its name, of which it may have many.
  */
 final class Pruning {
+    private static final String NOT_DELETED = "could not delete old backups: ";
+
     /** What a pass found out about the collection. */
     private record Findings(
             @Nullable String collectionId,
@@ -33,6 +40,7 @@ final class Pruning {
     private final ScheduleStore store;
     private final Set<Long> requested = new HashSet<>();
     private final Map<Long, String> troubles = new HashMap<>();
+    private final Map<Long, ReadBacks> readBacks = new TreeMap<>();
     private final Set<Long> running = new HashSet<>();
 
     Pruning(Term term, Coordinator coordinator, ScheduleStore store) {
@@ -48,7 +56,18 @@ final class Pruning {
     /** What the last pass could not do, or found damaged. */
     @Nullable
     String trouble(long schedule) {
-        return troubles.get(schedule);
+        ReadBacks reading = readBacks.get(schedule);
+        return reading == null || reading.trouble() == null ? troubles.get(schedule) : NOT_DELETED + reading.trouble();
+    }
+
+    /** Stops reading for the schedules that have been dropped. */
+    void forgetDropped() {
+        for (long id : List.copyOf(readBacks.keySet())) {
+            if (store.find(id) == null) {
+                requireNonNull(readBacks.remove(id)).close();
+                troubles.remove(id);
+            }
+        }
     }
 
     /** One pass at a time for each schedule, so that a hung destination takes one worker and holds up no other. */
@@ -65,11 +84,13 @@ final class Pruning {
         long now = term.time();
         // The next rounds, like a slow incremental, must have something to follow.
         long roundsFrom = schedule.continuous() ? store.reachOf(schedule).folded() : now;
+        ReadBacks reading = readBacks.computeIfAbsent(schedule.id(), id -> new ReadBacks(term, id, "pruning"));
+        Evidence evidence = reading.evidence();
         term.archives()
                 .call(schedule.location(), archive -> {
                     if (schedule.keepNanos() > 0) {
                         long keepFrom = keepFrom(Math.min(now - schedule.keepNanos(), roundsFrom), jobs, archive);
-                        archive.prune(new Retention(clusterId, keepFrom, beingRestored(jobs), now));
+                        archive.prune(new Retention(clusterId, keepFrom, beingRestored(jobs), now), evidence);
                     }
                     archive.finishDeleting();
                     archive.unfinished().stream().filter(abandoned::contains).forEach(archive::discard);
@@ -79,15 +100,20 @@ final class Pruning {
                             schedule.keepNanos() > 0 ? archive.whyDeletesFreeNothing() : null);
                 })
                 .whenComplete((findings, failure) -> {
-                    running.remove(schedule.id());
-                    troubles.keySet().removeIf(id -> id == schedule.id() || store.find(id) == null);
+                    troubles.remove(schedule.id());
                     if (failure == null) {
                         note(schedule.id(), findings);
                     } else {
                         troubles.put(
-                                schedule.id(),
-                                "could not delete old backups: "
-                                        + Trouble.of(failure).reason());
+                                schedule.id(), NOT_DELETED + Trouble.of(failure).reason());
+                    }
+                })
+                .thenCompose(_ -> reading.supply(schedule.location(), evidence))
+                .whenComplete((more, failure) -> {
+                    running.remove(schedule.id());
+                    // A new pass, since other jobs may need the old backups by now.
+                    if (failure == null && more) {
+                        request(schedule.id());
                     }
                 });
     }

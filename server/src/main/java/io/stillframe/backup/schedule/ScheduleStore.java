@@ -5,6 +5,7 @@ import io.stillframe.backup.continuous.Reach;
 import io.stillframe.backup.jobs.Counter;
 import io.stillframe.backup.jobs.SavedSchedules;
 import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.readback.ReadBacks;
 import io.stillframe.backup.work.Location;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.Protection;
@@ -90,9 +91,9 @@ final class ScheduleStore implements SavedSchedules {
     }
 
     void delete(long id) {
-        term.leader()
-                .changes()
-                .delete(schedules, Term.rowKey(id))
+        Changes changes = term.leader().changes();
+        ReadBacks.forget(term, id, changes);
+        changes.delete(schedules, Term.rowKey(id))
                 .delete(reaches, Term.rowKey(id))
                 .release(owner(id))
                 .commit();

@@ -50,9 +50,14 @@ public final class Scheduler {
         Scheduler scheduler = new Scheduler(term, coordinator, store);
         ScheduleView view =
                 new ScheduleView(term, coordinator, scheduler.store, scheduler.pruning, scheduler.continuous);
+        // The last coordinator may have been in the middle of it.
+        store.all().stream()
+                .filter(schedule -> schedule.lastSuccess() > 0)
+                .forEach(schedule -> scheduler.pruning.request(schedule.id()));
         coordinator.onJobEnd(scheduler::onJobEnd);
         Chore<Schedule> ticking = new Chore<>(schedule -> "schedule " + schedule.id(), scheduler::tick);
         term.leader().repeat(TICK, () -> ticking.runFor(store.all()));
+        term.leader().repeat(TICK, scheduler.pruning::forgetDropped);
         term.leader().repeat(ROUND_TICK, scheduler.continuous::advance);
         term.leader().reportBackupLag(view::lagSeconds);
         term.leader().addWarnings(ticking::warnings);

@@ -1,7 +1,7 @@
 package io.stillframe.sim.cluster;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Retention;
+import io.stillframe.archive.History;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.DataFileWriter;
@@ -16,7 +16,6 @@ import io.stillframe.sim.history.Ledger;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** Stands in for another cluster: it changes its keys, and keeps backing them up into the world's collection. */
@@ -90,7 +89,7 @@ final class ModelSource {
                 .forEach(file::add);
         file.endPiece(Cursor.at(Key.EMPTY), Cursor.at(Key.EMPTY));
         archive.publish(spec, file.upload(), simulator.random());
-        if (prunes && !archive.prune(new Retention(CLUSTER, time, Set.of(), 0)).isEmpty()) {
+        if (prunes && !History.prune(archive, CLUSTER, time).isEmpty()) {
             simulator.count("prunes by the source");
         }
         world.destination().files().clear();

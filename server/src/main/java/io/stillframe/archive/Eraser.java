@@ -1,0 +1,147 @@
+package io.stillframe.archive;
+
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.UploadLimits;
+import io.stillframe.archive.format.Catalog;
+import io.stillframe.archive.format.DataFiles;
+import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.Section;
+import io.stillframe.protocol.Span;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Removes backups and their files. Stopping at any point leaves every listed backup restorable.
+ *
+ * <p>Nothing is deleted because something looks absent, since a manifest can on NFS. A whole folder goes only on the
+ * word of its job, which knows that it failed, or of a tombstone, which is written before the manifest is deleted. See
+ * journal/collection-identity.md.
+ */
+record Eraser(Destination destination, Manifests manifests, DataFiles files, Intents intents) {
+    /**
+     * Erases the backups in the given order, unless the last check fails. That comes once others can see the
+     * {@linkplain Intents intent}, and is given the backups that others are deleting.
+     */
+    boolean eraseIf(List<String> ids, String deleter, Predicate<Set<String>> lastCheck) {
+        List<String> announced = new ArrayList<>();
+        boolean passed = false;
+        try {
+            ids.forEach(id -> announced.add(intents.announceDeleting(id, deleter)));
+            passed = lastCheck.test(intents.beingDeletedByOthersThan(deleter));
+        } finally {
+            if (!passed) {
+                intents.withdraw(announced);
+            }
+        }
+        if (passed) {
+            erase(ids);
+        }
+        return passed;
+    }
+
+    /**
+     * Erases the backups if they are still unwanted, and those that take their place are still there, with every file at its size. Their contents
+     * must have been read back, which may be hours ago.
+     */
+    boolean eraseInFavourOf(
+            Collection<Manifest> replacements, List<String> ids, String deleter, BooleanSupplier unwanted) {
+        replacements.forEach(this::requireFilesOf);
+        return eraseIf(
+                ids,
+                deleter,
+                going -> unwanted.getAsBoolean()
+                        && replacements.stream()
+                                .allMatch(
+                                        backup -> !going.contains(backup.id()) && manifests.find(backup.id()) != null));
+    }
+
+    /** Deletes what a complete backup's failed attempts left, and counts it. Without a manifest it deletes nothing. */
+    int removeLeftovers(String id) {
+        Listing folder = new Listing(destination, Layout.folderOf(id));
+        Manifest backup = manifests.find(id);
+        if (backup == null) {
+            return 0;
+        }
+        folder.keep(Layout.tombstoneOf(id));
+        folder.keep(Layout.fingerprintOf(id));
+        folder.keep(backup.catalog().file());
+        forEachSectionOf(backup, section -> folder.keep(section.file()));
+        return deleteDrafts(id) + folder.deleteRest();
+    }
+
+    /** Deletes the files of a job that failed, unless it has a manifest after all. */
+    int discard(String id) {
+        Listing folder = new Listing(destination, Layout.folderOf(id));
+        return manifests.find(id) != null ? removeLeftovers(id) : deleteDrafts(id) + folder.deleteRest();
+    }
+
+    /** Finishes deletions that were cut short. */
+    void finishDeleting() {
+        erase(unfinished().stream()
+                .filter(id -> destination.read(Layout.tombstoneOf(id), 0, 1) != null)
+                .toList());
+    }
+
+    List<String> unfinished() {
+        List<String> folders = destination.list(Layout.DATA);
+        Set<String> complete = new HashSet<>(manifests.ids());
+        return folders.stream()
+                .filter(id -> Layout.isId(id) && !complete.contains(id))
+                .toList();
+    }
+
+    private void requireFilesOf(Manifest backup) {
+        ReadBack.require(backup.id(), () -> {
+            FileCheck present = new FileCheck(destination, backup.id());
+            forEachSectionOf(backup, section -> {
+                String fault = present.faultOf(section);
+                if (fault != null) {
+                    throw ArchiveException.refused(fault + ". Replace it from a copy, or take a full backup");
+                }
+            });
+        });
+    }
+
+    private void erase(List<String> ids) {
+        Map<String, List<String>> intentsOf = intents.byBackup();
+        for (String id : ids) {
+            String tombstone = Layout.tombstoneOf(id);
+            Listing folder = new Listing(destination, Layout.folderOf(id));
+            if (!folder.isEmpty()) {
+                // Empty, so that a full disk takes it.
+                destination.putInExistingFolder(tombstone, List.of(), UploadLimits.patient(0));
+            }
+            destination.delete(List.of(Layout.manifestOf(id)));
+            intents.withdraw(intentsOf.getOrDefault(id, List.of()));
+            folder.keep(tombstone);
+            folder.deleteRest();
+            destination.delete(List.of(tombstone));
+        }
+    }
+
+    private int deleteDrafts(String id) {
+        intents.withdrawPublicationsOf(id);
+        List<String> drafts = destination.list(Layout.MANIFESTS).stream()
+                .map(name -> Layout.MANIFESTS + "/" + name)
+                .filter(name -> Layout.isManifestDraft(id, name))
+                .toList();
+        destination.delete(drafts);
+        return drafts.size();
+    }
+
+    private void forEachSectionOf(Manifest backup, Consumer<Section> action) {
+        Catalog catalog = new Catalog(files, backup, Span.ALL);
+        for (Section section = catalog.nextSection(); section != null; section = catalog.nextSection()) {
+            action.accept(section);
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package io.stillframe.archive;
+
+import io.stillframe.archive.format.Manifest;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The backups that have been read back whole, and so may take the place of others, and those that a deletion found
+ * it would need. Reading one can take many nodes hours, so that is left to the caller, who then tries again.
+ */
+public final class Evidence {
+    private final Set<String> readBack;
+    private final Set<String> wanted = new LinkedHashSet<>();
+
+    public Evidence(Collection<String> readBack) {
+        this.readBack = Set.copyOf(readBack);
+    }
+
+    /** The ids of the backups for want of which something was not deleted. */
+    public List<String> wanted() {
+        return List.copyOf(wanted);
+    }
+
+    boolean has(Manifest backup) {
+        return readBack.contains(backup.id());
+    }
+
+    /** Whether all have been read back. Any that has not is wanted from now on. */
+    boolean askFor(Collection<Manifest> backups) {
+        backups.stream().filter(backup -> !has(backup)).map(Manifest::id).forEach(wanted::add);
+        return backups.stream().allMatch(this::has);
+    }
+}

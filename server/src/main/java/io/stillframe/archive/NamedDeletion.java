@@ -1,0 +1,80 @@
+package io.stillframe.archive;
+
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.Holds;
+import io.stillframe.archive.format.Manifest;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Deletes the backups that an operator names, unless another backup or a reader needs one. A damaged one may always go. */
+record NamedDeletion(Manifests manifests, Holds holds, Intents intents, Eraser eraser, Set<String> ids, long now) {
+    /** Does nothing if the evidence lacks a backup that others would newly depend on. */
+    void run(Evidence evidence) {
+        Contents contents = manifests.readAll();
+        List<Manifest> going = ids.stream()
+                .filter(id -> !contents.damaged().containsKey(id))
+                .map(manifests::get)
+                .sorted(Manifests.OLDEST_FIRST.reversed())
+                .toList();
+        List<String> order = Stream.concat(
+                        going.stream().map(Manifest::id), ids.stream().filter(contents.damaged()::containsKey))
+                .toList();
+        Predicate<Set<String>> check = goingToo -> evidence.askFor(replacements(going, goingToo));
+        // First without an intent, which would keep new incrementals from backups that stay after all.
+        if (check.test(intents.beingDeleted())) {
+            eraser.eraseIf(order, "delete-" + now, check);
+        }
+    }
+
+    /** The backups that the remaining ones would newly depend on. Refuses if anything would be cut off. */
+    private Set<Manifest> replacements(List<Manifest> going, Set<String> goingToo) {
+        List<Intents.Publication> publications = intents.publications();
+        List<Manifest> backups = manifests.readNew();
+        Timeline before = new Timeline(backups);
+        Timeline after = before.without(ids).without(goingToo);
+        for (Manifest backup : going) {
+            requireNotHeld(backup, before);
+            publications.forEach(next -> requireParentStays(next, backup.clusterId(), before, after));
+        }
+        Set<Manifest> replacements = new LinkedHashSet<>();
+        for (Manifest backup : backups) {
+            Chain was = ids.contains(backup.id()) ? null : before.chainTo(backup);
+            if (was == null || Collections.disjoint(was.ids(), ids)) {
+                continue;
+            }
+            Chain becomes = after.chainTo(backup);
+            if (becomes == null) {
+                throw ArchiveException.refused("nothing was deleted, because backup " + backup.id()
+                        + " could no longer be restored. Delete that one first, or name it too");
+            }
+            Set<Manifest> used = Set.copyOf(was.backups());
+            becomes.backups().stream().filter(member -> !used.contains(member)).forEach(replacements::add);
+        }
+        return replacements;
+    }
+
+    private void requireParentStays(Intents.Publication next, String clusterId, Timeline before, Timeline after) {
+        if (!ids.contains(next.id())
+                && before.coversPartOf(clusterId, next.from(), next.asOf())
+                && !after.coversPartOf(clusterId, next.from(), next.asOf())) {
+            throw ArchiveException.refused("nothing was deleted, because backup " + next.id()
+                    + " is being completed and could not be restored. Pause its schedule and try again or, if its"
+                    + " cluster is gone, first delete that one with --without-manifest");
+        }
+    }
+
+    private void requireNotHeld(Manifest backup, Timeline timeline) {
+        holds.oldest(backup.clusterId(), now).ifPresent(hold -> {
+            Chain read = timeline.chainTo(backup.clusterId(), hold.from());
+            if (backup.asOf() >= hold.from() || (read != null && read.backups().contains(backup))) {
+                throw ArchiveException.refused("backup " + backup.id() + " is held by a restore, " + hold.reader()
+                        + ". Wait for it to end, or cancel it. Unless renewed, the hold expires at "
+                        + Timeline.describe(hold.expiresAt()));
+            }
+        });
+    }
+}

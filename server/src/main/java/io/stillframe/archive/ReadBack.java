@@ -1,0 +1,108 @@
+package io.stillframe.archive;
+
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.Catalog;
+import io.stillframe.archive.format.DataFiles;
+import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.Parallel;
+import io.stillframe.archive.format.Section;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one backup as a restore would, and keeps nothing. It goes by spans, so that many nodes can share it. A failure
+ * that cannot be retried means that the backup cannot be restored.
+ */
+public final class ReadBack {
+    private static final long PART_BYTES_MIN = 1 << 20;
+    private static final long PART_BYTES_MAX = 256 << 20;
+    /** So that a slow reader holds up the end by little. */
+    private static final int PARTS_PER_READER = 4;
+
+    /** The sections that hold some of a span, in order. One thread at a time may use it. */
+    public final class Part {
+        private final Catalog catalog;
+        private int sections;
+        private boolean done;
+
+        private Part(Span span, int skipped) {
+            catalog = new Catalog(files, backup, span);
+            while (sections < skipped && catalog.nextSection() != null) {
+                sections++;
+            }
+        }
+
+        /** Checks whole sections until they hold this many bytes of keys and values, and says how many they held. */
+        public long check(long bytesWanted) {
+            long bytes = 0;
+            while (bytes < bytesWanted && !done) {
+                Section section = catalog.nextSection();
+                done = section == null;
+                if (section != null) {
+                    files.read(section, Span.ALL, DataFiles.READ_AHEAD_BYTES_MAX)
+                            .offerTo(_ -> true);
+                    bytes += section.logicalBytes();
+                    sections++;
+                }
+            }
+            return bytes;
+        }
+
+        /** How many have been checked or skipped. */
+        public int sections() {
+            return sections;
+        }
+
+        public boolean isDone() {
+            return done;
+        }
+    }
+
+    private final DataFiles files;
+    private final Manifest backup;
+
+    ReadBack(DataFiles files, Manifest backup) {
+        this.files = files.of(backup);
+        this.backup = backup;
+    }
+
+    /** What to tell an operator who waits for a deletion on this backup's word. */
+    public static String refusal(String backupId, @Nullable String damage) {
+        return "nothing was deleted, because backup " + backupId + " cannot be restored: " + damage;
+    }
+
+    /** Runs a check of the backup, and says in a refusal what follows from it. */
+    static void require(String backupId, Runnable check) {
+        try {
+            check.run();
+        } catch (ArchiveException failure) {
+            throw failure.isRetryable() ? failure : ArchiveException.refused(refusal(backupId, failure.getMessage()));
+        }
+    }
+
+    /** Spans that tile the keys from this one on, and several for each reader if the backup is large enough. */
+    public List<Span> spans(Key from, int readers) {
+        long bytes = Math.clamp(
+                backup.logicalBytes() / PARTS_PER_READER / Math.max(1, readers), PART_BYTES_MIN, PART_BYTES_MAX);
+        return Slicer.bySections(files, new Chain(List.of(backup), backup.asOf()), Span.ALL.withStart(from), bytes)
+                .stream()
+                .map(Slice::span)
+                .toList();
+    }
+
+    /** Leaves out the first sections, which an earlier reader has checked. */
+    public Part part(Span span, int skipped) {
+        return new Part(span, skipped);
+    }
+
+    void checkAll(Executor executor) {
+        Parallel<Long> checks = new Parallel<>(executor, _ -> {});
+        for (Span span : spans(Key.EMPTY, Parallel.UNFINISHED_MAX)) {
+            checks.submit(() -> part(span, 0).check(Long.MAX_VALUE));
+        }
+        checks.awaitAll();
+    }
+}

@@ -1,0 +1,136 @@
+package io.stillframe.backup.readback;
+
+import io.stillframe.archive.Evidence;
+import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.work.Location;
+import io.stillframe.backup.work.Trouble;
+import io.stillframe.meta.Changes;
+import io.stillframe.meta.Table;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.runtime.Futures;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers the {@link Evidence} for one kind of deletion of one schedule.
+ *
+ * <p>A backup replaces others only once every byte of it has been read and checked, and that happens when they are due
+ * to go, not when it was written, since a month may lie between. One node would need a day for a full of 40 TB. So all
+ * nodes share it, each as fast as it writes a backup, and a row says how far they have come. A new coordinator goes on
+ * from there, and so does the next try after damage, which therefore costs little. journal/safe-deletion.md has the
+ * options that lost.
+ */
+public final class ReadBacks implements AutoCloseable {
+    /** Enough that an incremental is still known when the round that reaches into the next one is folded. */
+    private static final int REMEMBERED_MAX = 128;
+
+    record Progress(Key readUpTo) {}
+
+    private final Term term;
+    private final Table<Progress> rows;
+    private final String prefix;
+    private final SequencedSet<String> sound = new LinkedHashSet<>();
+    private CompletableFuture<Void> reading = CompletableFuture.allOf();
+    private @Nullable String trouble;
+    private boolean closed;
+
+    public ReadBacks(Term term, long schedule, String purpose) {
+        this.term = term;
+        this.rows = table(term);
+        this.prefix = prefixOf(schedule) + purpose + ".";
+    }
+
+    /** Adds to the commit that drops the schedule. */
+    public static void forget(Term term, long schedule, Changes changes) {
+        Table<Progress> rows = table(term);
+        rows.rows(prefixOf(schedule)).keySet().forEach(key -> changes.delete(rows, key));
+    }
+
+    public Evidence evidence() {
+        return new Evidence(sound);
+    }
+
+    /** Reads what a deletion has asked for, and says whether there is more evidence now. It never fails. */
+    public CompletableFuture<Boolean> supply(Location location, Evidence asked) {
+        List<String> wanted = asked.wanted();
+        keepProgressOf(wanted);
+        CompletableFuture<?> done = CompletableFuture.allOf();
+        List<String> troubles = new ArrayList<>();
+        for (String id : wanted) {
+            done = done.thenCompose(_ -> read(location, id))
+                    .handle((_, failure) -> failure == null
+                            ? remember(id)
+                            : troubles.add(Trouble.of(failure).reason()));
+        }
+        return done.thenApply(_ -> {
+            trouble = troubles.isEmpty() ? null : troubles.getFirst();
+            keepProgressOf(wanted.stream().filter(id -> !sound.contains(id)).toList());
+            return troubles.size() < wanted.size();
+        });
+    }
+
+    /** Why the last that was asked for could not all be supplied. */
+    public @Nullable String trouble() {
+        return trouble;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        reading.cancel(false);
+    }
+
+    private CompletableFuture<Void> read(Location location, String id) {
+        Progress progress = Objects.requireNonNullElse(rows.get(prefix + id), new Progress(Key.EMPTY));
+        int nodes = term.leader().nodes().size();
+        return term.archives()
+                .call(location, archive -> archive.readBack(id).spans(progress.readUpTo(), nodes))
+                .thenCompose(spans -> {
+                    if (isOver()) {
+                        return Futures.failed(ErrorCode.UNAVAILABLE, "the reading was stopped");
+                    }
+                    reading = new SpreadReading(term, location, id, spans, key -> save(id, new Progress(key))).start();
+                    return reading;
+                });
+    }
+
+    private boolean remember(String id) {
+        if (sound.size() == REMEMBERED_MAX) {
+            sound.removeFirst();
+        }
+        return sound.add(id);
+    }
+
+    private void save(String id, Progress progress) {
+        if (!progress.readUpTo().isEmpty() && !progress.equals(rows.get(prefix + id))) {
+            term.leader().changes().put(rows, prefix + id, progress).commit();
+        }
+    }
+
+    private void keepProgressOf(List<String> ids) {
+        for (String key :
+                isOver() ? List.<String>of() : List.copyOf(rows.rows(prefix).keySet())) {
+            if (!ids.contains(key.substring(prefix.length()))) {
+                term.leader().changes().delete(rows, key).commit();
+            }
+        }
+    }
+
+    private boolean isOver() {
+        return closed || term.leader().ended().isDone();
+    }
+
+    private static Table<Progress> table(Term term) {
+        return term.leader().table("read-backs.1", Progress.class);
+    }
+
+    private static String prefixOf(long schedule) {
+        return Term.rowKey(schedule) + ".";
+    }
+}

@@ -1,0 +1,123 @@
+package io.stillframe.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.Manifest;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Whichever call of one finds the other at work, no backup is ever listed that cannot be restored. */
+class DeletionRaceTest {
+    private static final BackupSpec NEXT = History.incremental(150, 200);
+
+    private final History history = History.random(1, 300, 20);
+    private final Random random = new Random(1);
+
+    @Test
+    void aDeletionAtAnyCallOfAnIncremental() {
+        assertThat(race(this::publishNext, archive -> delete(archive, "inc-100-150")))
+                .contains(List.of("full-100"), List.of("full-100", "inc-100-150", "inc-150-200"));
+    }
+
+    @Test
+    void anIncrementalAtAnyCallOfADeletion() {
+        assertThat(race(archive -> delete(archive, "full-100", "inc-100-150"), this::publishNext))
+                .contains(List.of(), List.of("full-100", "inc-100-150", "inc-150-200"));
+    }
+
+    @Test
+    void twoDeletionsNeverRelyOnEachOthersBackups() {
+        Consumer<Archive> prune = archive -> History.prune(archive, History.CLUSTER, 200);
+        Consumer<Archive> delete = archive -> delete(archive, "full-150");
+
+        assertThat(race(prune, delete, History.full(150), NEXT))
+                .contains(List.of("full-150", "inc-150-200"), List.of("full-100", "inc-100-150", "inc-150-200"));
+        assertThat(race(delete, prune, History.full(150), NEXT)).allMatch(ids -> ids.contains("inc-150-200"));
+    }
+
+    @Test
+    void aPublisherThatDiedHoldsItsParentOnlyUntilItsFilesAreDiscarded() {
+        MemoryDestination destination = new MemoryDestination();
+        Archive archive = new Archive(destination, null);
+        history.backUp(archive, History.full(150));
+        destination.beforeEachCall((_, name) -> {
+            if (name.equals(Layout.manifestOf(NEXT.id()))
+                    && destination.files().keySet().stream().anyMatch(file -> file.endsWith(".publishing"))) {
+                throw MemoryDestination.outage();
+            }
+        });
+        assertThatThrownBy(() -> publishNext(archive)).isInstanceOf(ArchiveException.class);
+        destination.beforeEachCall(MemoryDestination.Fault.NONE);
+
+        assertThatThrownBy(() -> delete(archive, "full-150")).hasMessageContainingAll(NEXT.id(), "--without-manifest");
+        archive.discard(NEXT.id());
+        delete(archive, "full-150");
+
+        assertThat(destination.files()).isEmpty();
+    }
+
+    /** Runs the second before each call of the first in turn, and gives the different listings that result. */
+    private Set<List<String>> race(Consumer<Archive> first, Consumer<Archive> second, BackupSpec... more) {
+        Set<List<String>> outcomes = new HashSet<>();
+        AtomicInteger left = new AtomicInteger(-1);
+        for (int call = 0; left.get() < 0; call++) {
+            MemoryDestination destination = new MemoryDestination();
+            Archive archive = new Archive(destination, null);
+            history.backUp(archive, History.full(100), History.incremental(100, 150));
+            history.backUp(archive, more);
+            left.set(call);
+            destination.beforeEachCall((_, _) -> {
+                assertAllListedRestore(destination);
+                if (left.getAndDecrement() == 0) {
+                    tryTo(second, new Archive(destination, null));
+                }
+            });
+
+            tryTo(first, archive);
+
+            assertAllListedRestore(destination);
+            assertThat(destination.files().keySet()).noneMatch(name -> name.endsWith("ing"));
+            outcomes.add(copyOf(destination).list().stream().map(Manifest::id).toList());
+        }
+        return outcomes;
+    }
+
+    private void assertAllListedRestore(MemoryDestination destination) {
+        Archive archive = copyOf(destination);
+        archive.list()
+                .forEach(backup ->
+                        assertThat(History.restore(archive, backup.asOf())).isEqualTo(history.stateAt(backup.asOf())));
+    }
+
+    private static Archive copyOf(MemoryDestination destination) {
+        MemoryDestination copy = new MemoryDestination();
+        copy.files().putAll(destination.files());
+        return new Archive(copy, null);
+    }
+
+    private static void tryTo(Consumer<Archive> action, Archive archive) {
+        try {
+            action.accept(archive);
+        } catch (ArchiveException refusal) {
+            assertThat(refusal.isRetryable()).isFalse();
+        }
+    }
+
+    private void publishNext(Archive archive) {
+        archive.publishInChain(NEXT, List.of(), history.export(archive, NEXT.id(), history.heldBy(NEXT)), random);
+    }
+
+    private static void delete(Archive archive, String... ids) {
+        archive.delete(Set.of(ids), 1, Runnable::run);
+    }
+}

@@ -1,0 +1,95 @@
+package io.stillframe.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.ScheduleCalls;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Old backups go only once the nodes have read all of the one that replaces them. Here that is 9 MB. */
+class ReadBackTest extends ClusterFixture {
+    private static final int KEYS = 3_000;
+
+    private JobInfo older;
+    private JobInfo base;
+
+    @BeforeEach
+    void takeTwoFullsAndLetThemAge() {
+        cluster.load(10, 10);
+        older = cluster.completed(cluster.startFull());
+        cluster.load(KEYS, 3_000);
+        cluster.splitEvery(KEYS, 50);
+        base = cluster.completed(cluster.startFull());
+        cluster.write(IntStream.range(0, KEYS).mapToObj(TestCluster::key).toList(), -1);
+        pass(1_000);
+    }
+
+    @Test
+    void oneFlippedBitKeepsTheOldBackupsUntilItIsMended() {
+        Map.Entry<String, byte[]> file = destination.files().entrySet().stream()
+                .filter(entry -> isDataOfBase(entry.getKey()))
+                .findFirst()
+                .orElseThrow();
+        file.getValue()[100] ^= 1;
+
+        startReading("unlimited");
+        pass(100);
+
+        assertThat(cluster.status().warnings())
+                .anyMatch(warning -> warning.contains("nothing was deleted") && warning.contains(file.getKey()));
+        assertThat(isListed(older)).isTrue();
+        file.getValue()[100] ^= 1;
+        pass(70);
+        assertThat(isListed(older)).isFalse();
+        assertThat(cluster.status().warnings()).isEmpty();
+    }
+
+    @Test
+    void theNodesShareTheReadingEachWithinTheRate() {
+        startReading("100KiB");
+
+        pass(20);
+        assertThat(isListed(older)).as("three nodes need 30 s").isTrue();
+        pass(30);
+        assertThat(isListed(older)).as("one node would need 90 s").isFalse();
+    }
+
+    @Test
+    void aNewCoordinatorGoesOnFromWhereTheLastWas() {
+        startReading("25KiB");
+        pass(95);
+        assertThat(isListed(older)).as("all of it takes 120 s").isTrue();
+
+        TestNode coordinator = cluster.coordinator();
+        coordinator.cutPower();
+        coordinator.start();
+        pass(90);
+
+        assertThat(isListed(older)).isFalse();
+    }
+
+    /** Returns once the first file of the base is being read. The schedule's own full stays too young to matter. */
+    private void startReading(String rate) {
+        AtomicBoolean reading = new AtomicBoolean();
+        destination.beforeEachCall((_, name) -> reading.compareAndSet(false, isDataOfBase(name)));
+        cluster.set("export.rate", rate);
+        long keepNanos = Duration.ofMinutes(15).toNanos();
+        cluster.call(
+                new ScheduleCalls.CreateSchedule(1, TestCluster.URI, null, "0 0 29 2 *", "0 * * * * *", keepNanos));
+        simulator.await("the reading", Duration.ofMinutes(5), reading::get);
+    }
+
+    private boolean isDataOfBase(String name) {
+        return name.startsWith("data/" + base.id() + "/") && name.endsWith(".data");
+    }
+
+    private boolean isListed(JobInfo backup) {
+        return destination.files().containsKey(Layout.manifestOf(backup.id()));
+    }
+}
