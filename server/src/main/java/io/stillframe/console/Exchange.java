@@ -46,12 +46,12 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
         }
         asked = true;
         if (request.decoderResult().isFailure()) {
-            send(context, Page.text(BAD_REQUEST, "The request is malformed or too large."));
+            send(context, HttpAnswer.text(BAD_REQUEST, "The request is malformed or too large."));
         } else if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
-            send(context, Page.text(METHOD_NOT_ALLOWED, "This port is read-only: use GET."));
+            send(context, HttpAnswer.text(METHOD_NOT_ALLOWED, "This port is read-only: use GET."));
         } else {
             site.get(new QueryStringDecoder(request.uri()).rawPath(), role(context))
-                    .exceptionally(failure -> Page.text(SERVICE_UNAVAILABLE, Futures.messageOf(failure)))
+                    .exceptionally(failure -> HttpAnswer.text(SERVICE_UNAVAILABLE, Futures.messageOf(failure)))
                     .thenAccept(page -> send(context, page));
         }
     }
@@ -71,7 +71,7 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    private static void send(ChannelHandlerContext context, Page page) {
+    private static void send(ChannelHandlerContext context, HttpAnswer page) {
         FullHttpResponse response =
                 new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, page.status(), Unpooled.wrappedBuffer(page.body()));
         response.headers()

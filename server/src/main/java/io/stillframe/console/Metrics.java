@@ -33,7 +33,7 @@ final class Metrics {
     }
 
     /** Without figures from the metadata leader, their metrics are left out rather than repeated stale. */
-    Page scrape(Description node, long scannedBytes, @Nullable Figures figures) {
+    HttpAnswer scrape(Description node, long scannedBytes, @Nullable Figures figures) {
         PrometheusRegistry registry = new PrometheusRegistry();
         writes.register(registry);
         ProcessMetrics.builder().register(registry);
@@ -66,7 +66,7 @@ final class Metrics {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return Page.ok(PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+        return HttpAnswer.ok(PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
     }
 
     private void addBudgets(PrometheusRegistry registry) {

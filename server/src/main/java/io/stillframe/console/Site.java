@@ -57,15 +57,15 @@ final class Site {
     }
 
     /** The role is null for a caller who showed no certificate, such as a load balancer's probe. */
-    CompletableFuture<Page> get(String path, @Nullable Role role) {
+    CompletableFuture<HttpAnswer> get(String path, @Nullable Role role) {
         if (path.equals("/healthz")) {
-            return completedFuture(Page.text(OK, "ok"));
+            return completedFuture(HttpAnswer.text(OK, "ok"));
         }
         if (path.equals("/readyz")) {
             return completedFuture(readiness(node.get(), role));
         }
         if (role == null) {
-            return completedFuture(Page.text(FORBIDDEN, "Connect with a client certificate of this cluster."));
+            return completedFuture(HttpAnswer.text(FORBIDDEN, "Connect with a client certificate of this cluster."));
         }
         return switch (path) {
             case "/metrics" -> scrape(node.get());
@@ -74,36 +74,37 @@ final class Site {
         };
     }
 
-    private static Page readiness(Description node, @Nullable Role role) {
+    private static HttpAnswer readiness(Description node, @Nullable Role role) {
         if (node.serving() && node.awaitedNodes().isEmpty()) {
-            return Page.text(OK, "ready");
+            return HttpAnswer.text(OK, "ready");
         }
         String reason = node.serving() ? PeerWait.describe(node.awaitedNodes()) : node.waitingFor();
-        return Page.text(SERVICE_UNAVAILABLE, role == null ? "not ready" : "not ready: waiting for " + reason);
+        return HttpAnswer.text(SERVICE_UNAVAILABLE, role == null ? "not ready" : "not ready: waiting for " + reason);
     }
 
-    private CompletableFuture<Page> scrape(Description node) {
+    private CompletableFuture<HttpAnswer> scrape(Description node) {
         return leader.ask(new ConsoleCalls.GetFigures(node.id()))
                 .exceptionally(_ -> null)
                 .thenCombineAsync(
                         scannedBytes.get(), (figures, scanned) -> metrics.scrape(node, scanned, figures), worker);
     }
 
-    private CompletableFuture<Page> overview(Role role) {
+    private CompletableFuture<HttpAnswer> overview(Role role) {
         boolean admin = role.compareTo(Role.ADMIN) >= 0;
         return leader.ask(new ConsoleCalls.GetOverview())
                 .thenApplyAsync(
-                        all -> Page.ok("application/json", Json.toBytes(admin ? all : all.withoutBackups())), worker);
+                        all -> HttpAnswer.ok("application/json", Json.toBytes(admin ? all : all.withoutBackups())),
+                        worker);
     }
 
-    private static Page file(String path) {
+    private static HttpAnswer file(String path) {
         String name = path.equals("/") ? "index.html" : path.replaceFirst("^/", "");
         String type = FILE_TYPES.get(name);
         if (type == null) {
-            return Page.text(NOT_FOUND, "No such page. Try /, /metrics, /healthz or /readyz.");
+            return HttpAnswer.text(NOT_FOUND, "No such page. Try /, /metrics, /healthz or /readyz.");
         }
         try (InputStream in = Objects.requireNonNull(Site.class.getResourceAsStream(name))) {
-            return Page.ok(type, in.readAllBytes());
+            return HttpAnswer.ok(type, in.readAllBytes());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -67,7 +67,7 @@ final class Doorman extends ChannelInboundHandlerAdapter {
     private void admit(ChannelHandlerContext context, Role role) {
         String peer = NetUtil.toSocketAddressString(
                 (InetSocketAddress) context.channel().remoteAddress());
-        Session session = new Session(gateway, role, peer);
+        RedisSession session = new RedisSession(gateway, role, peer);
         context.pipeline().replace(this, "redis", new RedisConnection(context.channel(), gateway, session, backend));
     }
 

@@ -25,8 +25,8 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
 
     private final Channel channel;
     private final ConnectionMemory memory;
-    private final Session session;
-    private final Scheduler scheduler;
+    private final RedisSession session;
+    private final Sequencer scheduler;
     private final RequestParser parser;
     private final ReplyQueue replies = new ReplyQueue();
     private final ArrayDeque<ByteBuf> unparsed = new ArrayDeque<>(1);
@@ -39,11 +39,11 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     private int checksWithoutSend;
 
     /** Serves a connection that is open, and whose peer's role is known. */
-    RedisConnection(Channel channel, GatewayState gateway, Session session, Backend backend) {
+    RedisConnection(Channel channel, GatewayState gateway, RedisSession session, Backend backend) {
         this.channel = channel;
         memory = session.memory();
         this.session = session;
-        scheduler = new Scheduler(backend);
+        scheduler = new Sequencer(backend);
         parser = new RequestParser(bytes -> memory.gather(session.heldBytes() + bytes));
         long periodNanos = gateway.limits().stallTimeout().toNanos() / CHECKS_PER_STALL_TIMEOUT;
         stallChecks = channel.eventLoop()
@@ -132,12 +132,12 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     private void start(Frame frame) {
         checksWithoutRequest = 0;
         long transactionBytes = session.heldBytes();
-        Operation operation = session.interpret(frame);
+        RedisOperation operation = session.interpret(frame);
         // EXEC takes over what its transaction held.
         long heldBytes = Math.max(0, transactionBytes - session.heldBytes())
                 + (frame instanceof Frame.Words words ? words.heldBytes() : 0);
         ReplyQueue.Slot slot = replies.add(session.encoder(), heldBytes);
-        if (operation instanceof Operation.Answer(Reply reply)) {
+        if (operation instanceof RedisOperation.Answer(Reply reply)) {
             complete(slot, affordable(operation, 0, reply));
             return;
         }
@@ -155,8 +155,9 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     }
 
     /** Commands that were started while replies were small may all turn out to return large values. */
-    private Reply affordable(Operation operation, long requestBytes, Reply reply) {
-        boolean writes = operation instanceof Operation.OrderedWrite || operation instanceof Operation.Deferred;
+    private Reply affordable(RedisOperation operation, long requestBytes, Reply reply) {
+        boolean writes =
+                operation instanceof RedisOperation.OrderedWrite || operation instanceof RedisOperation.Deferred;
         // A write cannot be made again, so its reply stays unless it holds much more than its request did.
         if (Reply.heldBytes(reply) <= ConnectionMemory.TINY_BYTES + (writes ? requestBytes : 0)) {
             return reply;

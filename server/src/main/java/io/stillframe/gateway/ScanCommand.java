@@ -18,7 +18,7 @@ final class ScanCommand {
         cursors = new ScanCursors(cursorBytesMax);
     }
 
-    Operation parse(Arguments arguments) {
+    RedisOperation parse(Arguments arguments) {
         ScanCursors.Position position = cursors.find(arguments.integerAtLeast(0, "invalid cursor"));
         Glob match = Glob.ANYTHING;
         long count = COUNT_DEFAULT;
@@ -37,7 +37,7 @@ final class ScanCommand {
         Key prefix = Key.of(match.prefix());
         Span matching = Span.ofPrefix(prefix);
         if (!wantsStrings || prefix.length() > Limits.KEY_BYTES_MAX || !matching.endsAfter(position.resume())) {
-            return new Operation.Answer(Reply.array(Reply.text("0"), Reply.array()));
+            return new RedisOperation.Answer(Reply.array(Reply.text("0"), Reply.array()));
         }
         Span span = matching.intersect(Span.ALL.withStart(position.resume()));
         return readPage(span, position.asOf(), (int) Math.min(count, VersionCommands.PAGE_ROWS_MAX), match);
@@ -51,8 +51,8 @@ final class ScanCommand {
         return type.equals("STRING");
     }
 
-    private Operation readPage(Span span, long asOf, int limit, Glob match) {
-        return new Operation.OnSpan(
+    private RedisOperation readPage(Span span, long asOf, int limit, Glob match) {
+        return new RedisOperation.OnSpan(
                 span,
                 backend -> backend.scan(span, asOf, limit).thenApply(page -> {
                     List<Reply> keys = page.rows().stream()

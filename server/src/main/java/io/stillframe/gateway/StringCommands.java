@@ -13,15 +13,15 @@ import java.util.List;
 final class StringCommands {
     private StringCommands() {}
 
-    static Operation get(Arguments arguments) {
-        return new Operation.Read(
+    static RedisOperation get(Arguments arguments) {
+        return new RedisOperation.Read(
                 List.of(arguments.key()),
                 Request.LATEST,
                 versions -> Reply.bulk(versions.getFirst().value()));
     }
 
-    static Operation mget(Arguments arguments) {
-        return new Operation.Read(
+    static RedisOperation mget(Arguments arguments) {
+        return new RedisOperation.Read(
                 arguments.remainingKeys(),
                 Request.LATEST,
                 versions -> new Reply.Array(versions.stream()
@@ -29,15 +29,15 @@ final class StringCommands {
                         .toList()));
     }
 
-    static Operation exists(Arguments arguments) {
-        return new Operation.Read(
+    static RedisOperation exists(Arguments arguments) {
+        return new RedisOperation.Read(
                 arguments.remainingKeys(),
                 Request.LATEST,
                 versions ->
                         new Reply.Int(versions.stream().filter(Version::isLive).count()));
     }
 
-    static Operation set(Arguments arguments) {
+    static RedisOperation set(Arguments arguments) {
         Key key = arguments.key();
         byte[] value = arguments.bytes();
         Step.When when = Step.When.ALWAYS;
@@ -60,19 +60,19 @@ final class StringCommands {
                 default -> throw Refusal.syntax();
             }
         }
-        return new Operation.Change(
+        return new RedisOperation.Change(
                 List.of(new Step.Set(key, value, when, expected, returnPrevious)),
                 returnPrevious
                         ? results -> Reply.bulk(results.getFirst().value())
                         : results -> isDone(results.getFirst()) ? Reply.OK : Reply.NIL);
     }
 
-    static Operation setnx(Arguments arguments) {
+    static RedisOperation setnx(Arguments arguments) {
         Step step = new Step.Set(arguments.key(), arguments.bytes(), Step.When.IF_ABSENT, null, false);
-        return new Operation.Change(List.of(step), StringCommands::countDone);
+        return new RedisOperation.Change(List.of(step), StringCommands::countDone);
     }
 
-    static Operation mset(Arguments arguments) {
+    static RedisOperation mset(Arguments arguments) {
         if (arguments.remaining() % 2 != 0) {
             throw Refusal.arity("mset");
         }
@@ -80,29 +80,29 @@ final class StringCommands {
         while (arguments.hasMore()) {
             steps.add(Step.put(arguments.key(), arguments.bytes()));
         }
-        return new Operation.Change(steps, _ -> Reply.OK);
+        return new RedisOperation.Change(steps, _ -> Reply.OK);
     }
 
-    static Operation del(Arguments arguments) {
+    static RedisOperation del(Arguments arguments) {
         List<Step> steps = arguments.remainingKeys().stream()
                 .<Step>map(key -> new Step.Set(key, null, Step.When.IF_PRESENT, null, false))
                 .toList();
-        return new Operation.Change(steps, StringCommands::countDone);
+        return new RedisOperation.Change(steps, StringCommands::countDone);
     }
 
-    static Operation incr(Arguments arguments) {
+    static RedisOperation incr(Arguments arguments) {
         return increment(arguments.key(), 1);
     }
 
-    static Operation decr(Arguments arguments) {
+    static RedisOperation decr(Arguments arguments) {
         return increment(arguments.key(), -1);
     }
 
-    static Operation incrby(Arguments arguments) {
+    static RedisOperation incrby(Arguments arguments) {
         return increment(arguments.key(), arguments.integer());
     }
 
-    static Operation decrby(Arguments arguments) {
+    static RedisOperation decrby(Arguments arguments) {
         Key key = arguments.key();
         long decrement = arguments.integer();
         if (decrement == Long.MIN_VALUE) {
@@ -122,8 +122,8 @@ final class StringCommands {
         return new Reply.Int(Long.parseLong(new String(sum, StandardCharsets.US_ASCII)));
     }
 
-    private static Operation increment(Key key, long delta) {
-        return new Operation.Change(
+    private static RedisOperation increment(Key key, long delta) {
+        return new RedisOperation.Change(
                 List.of(new Step.Increment(key, delta)), results -> incrementReply(results.getFirst()));
     }
 

@@ -11,11 +11,11 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** An operation on its way through the {@link Scheduler}, with the reads that take their answers through it. */
+/** An operation on its way through the {@link Sequencer}, with the reads that take their answers through it. */
 final class Task {
-    final Operation operation;
+    final RedisOperation operation;
     final List<Key> keys;
-    final List<Lane> lanes = new ArrayList<>(1);
+    final List<KeyLane> lanes = new ArrayList<>(1);
     int grantedLanes;
 
     private final Consumer<Reply> onReply;
@@ -26,24 +26,24 @@ final class Task {
     /** A read that came before this write. */
     private @Nullable Task passed;
 
-    Task(Operation operation, Consumer<Reply> onReply) {
+    Task(RedisOperation operation, Consumer<Reply> onReply) {
         this.operation = operation;
         this.keys = operation.keys();
         this.onReply = onReply;
     }
 
     boolean isOrderedWrite() {
-        return operation instanceof Operation.OrderedWrite;
+        return operation instanceof RedisOperation.OrderedWrite;
     }
 
     boolean canShareRead() {
-        return operation instanceof Operation.Read read && read.isNewestOfOneKey();
+        return operation instanceof RedisOperation.Read read && read.isNewestOfOneKey();
     }
 
     /** Only a write that gets a timestamp whatever the key holds. A failed increment in SF.TXN gets none. */
     boolean canPassRead() {
         return keys.size() == 1
-                && operation instanceof Operation.OrderedWrite ordered
+                && operation instanceof RedisOperation.OrderedWrite ordered
                 && (ordered.write().continueOnError() || ordered.write().steps().getFirst() instanceof Step.Set);
     }
 
@@ -60,7 +60,7 @@ final class Task {
     void run(Backend backend, Runnable whenDone) {
         if (canShareRead()) {
             read(backend, Request.LATEST, whenDone);
-        } else if (passed != null && operation instanceof Operation.OrderedWrite write) {
+        } else if (passed != null && operation instanceof RedisOperation.OrderedWrite write) {
             writeAndReadBefore(backend, write, passed, whenDone);
         } else {
             Futures.attempt(() -> operation.run(backend)).whenComplete((reply, failure) -> {
@@ -71,7 +71,7 @@ final class Task {
     }
 
     /** The instant before the write is after the read arrived, and after the connection's earlier writes of the key. */
-    private void writeAndReadBefore(Backend backend, Operation.OrderedWrite write, Task read, Runnable whenDone) {
+    private void writeAndReadBefore(Backend backend, RedisOperation.OrderedWrite write, Task read, Runnable whenDone) {
         Futures.attempt(() -> backend.write(write.write())).whenComplete((written, failure) -> {
             if (failure == null) {
                 onReply.accept(write.replyTo(written));
@@ -97,7 +97,7 @@ final class Task {
 
     private void answerReads(List<Version> versions) {
         for (Task read = this; read != null; read = read.sharer) {
-            read.onReply.accept(((Operation.Read) read.operation).reply().apply(versions));
+            read.onReply.accept(((RedisOperation.Read) read.operation).reply().apply(versions));
         }
     }
 

@@ -61,49 +61,49 @@ final class Transaction {
         heldBytes += bytes;
     }
 
-    Operation watch(List<Key> keys) {
+    RedisOperation watch(List<Key> keys) {
         Watch watch = new Watch(keys);
         watches.add(watch);
-        return new Operation.Read(keys, Request.LATEST, versions -> {
+        return new RedisOperation.Read(keys, Request.LATEST, versions -> {
             watch.timestamps = versions.stream().mapToLong(Version::timestamp).toArray();
             return Reply.OK;
         });
     }
 
-    void add(Operation operation) {
+    void add(RedisOperation operation) {
         if (aborted) {
             return;
         }
         switch (operation) {
-            case Operation.Answer(Reply reply) -> queued.add(new Queued(0, _ -> reply));
-            case Operation.Change change -> add(change.steps(), change.reply());
-            case Operation.Read read ->
+            case RedisOperation.Answer(Reply reply) -> queued.add(new Queued(0, _ -> reply));
+            case RedisOperation.Change change -> add(change.steps(), change.reply());
+            case RedisOperation.Read read ->
                 add(
                         read.keys().stream().<Step>map(Step.Read::new).toList(),
                         results -> read.reply().apply(asVersions(read.keys(), results)));
-            case Operation.Commit _, Operation.Deferred _, Operation.OnSpan _ ->
+            case RedisOperation.Commit _, RedisOperation.Deferred _, RedisOperation.OnSpan _ ->
                 throw new IllegalArgumentException("cannot be part of a transaction: " + operation);
         }
     }
 
-    Operation exec() {
+    RedisOperation exec() {
         if (aborted) {
-            return new Operation.Answer(
+            return new RedisOperation.Answer(
                     new Reply.Failure("EXECABORT Transaction discarded because of previous errors."));
         }
         List<Key> keys = new ArrayList<>(steps.stream().map(Step::key).toList());
         if (!watches.isEmpty()) {
             // A pipelined WATCH may still be reading. Taking a turn on its keys waits for it.
             watches.forEach(watch -> keys.addAll(watch.keys));
-            return new Operation.Deferred(keys, this::writeIfUnchanged);
+            return new RedisOperation.Deferred(keys, this::writeIfUnchanged);
         }
         if (steps.isEmpty()) {
-            return new Operation.Answer(replies(List.of()));
+            return new RedisOperation.Answer(replies(List.of()));
         }
         if (steps.stream().allMatch(Step.Read.class::isInstance)) {
-            return new Operation.Read(keys, Request.LATEST, versions -> replies(asResults(versions)));
+            return new RedisOperation.Read(keys, Request.LATEST, versions -> replies(asResults(versions)));
         }
-        return new Operation.Change(steps, this::replies);
+        return new RedisOperation.Change(steps, this::replies);
     }
 
     private void add(List<Step> own, Function<List<StepResult>, Reply> reply) {

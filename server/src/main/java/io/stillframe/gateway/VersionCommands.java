@@ -21,15 +21,15 @@ final class VersionCommands {
 
     private VersionCommands() {}
 
-    static Operation put(Arguments arguments) {
+    static RedisOperation put(Arguments arguments) {
         return writeOne(Step.put(arguments.key(), arguments.bytes()), arguments);
     }
 
-    static Operation del(Arguments arguments) {
+    static RedisOperation del(Arguments arguments) {
         return writeOne(Step.delete(arguments.key()), arguments);
     }
 
-    static Operation txn(Arguments arguments) {
+    static RedisOperation txn(Arguments arguments) {
         List<Condition> conditions = new ArrayList<>();
         List<Step> steps = new ArrayList<>();
         while (arguments.hasMore()) {
@@ -49,13 +49,13 @@ final class VersionCommands {
         if (steps.isEmpty()) {
             throw new Refusal("ERR SF.TXN needs at least one PUT, DEL or INCRBY");
         }
-        return new Operation.Commit(new Write(conditions, steps, false), written -> txnReply(steps, written));
+        return new RedisOperation.Commit(new Write(conditions, steps, false), written -> txnReply(steps, written));
     }
 
-    static Operation get(Arguments arguments) {
+    static RedisOperation get(Arguments arguments) {
         Key key = arguments.key();
         long asOf = hasLastOption("ASOF", arguments) ? asOf(arguments) : Request.LATEST;
-        return new Operation.Read(List.of(key), asOf, versions -> {
+        return new RedisOperation.Read(List.of(key), asOf, versions -> {
             Version version = versions.getFirst();
             return version.isLive()
                     ? Reply.array(Reply.bulk(version.value()), Reply.timestamp(version.timestamp()))
@@ -63,7 +63,7 @@ final class VersionCommands {
         });
     }
 
-    static Operation scan(Arguments arguments) {
+    static RedisOperation scan(Arguments arguments) {
         Span span = new Span(arguments.bound(), arguments.bound());
         long asOf = Request.LATEST;
         long limit = PAGE_ROWS_DEFAULT;
@@ -77,19 +77,19 @@ final class VersionCommands {
         return scanPage(span, asOf, (int) Math.min(limit, PAGE_ROWS_MAX));
     }
 
-    static Operation now() {
-        return new Operation.OnSpan(Span.ALL, backend -> backend.now().thenApply(Reply::timestamp));
+    static RedisOperation now() {
+        return new RedisOperation.OnSpan(Span.ALL, backend -> backend.now().thenApply(Reply::timestamp));
     }
 
-    private static Operation scanPage(Span span, long asOf, int limit) {
-        return new Operation.OnSpan(
+    private static RedisOperation scanPage(Span span, long asOf, int limit) {
+        return new RedisOperation.OnSpan(
                 span, backend -> backend.scan(span, asOf, limit).thenApply(VersionCommands::pageReply));
     }
 
-    private static Operation writeOne(Step step, Arguments arguments) {
+    private static RedisOperation writeOne(Step step, Arguments arguments) {
         List<Condition> conditions =
                 hasLastOption("IFVERSION", arguments) ? List.of(hasVersion(step.key(), arguments)) : List.of();
-        return new Operation.Commit(
+        return new RedisOperation.Commit(
                 new Write(conditions, List.of(step), false),
                 written -> written.applied() ? Reply.timestamp(written.timestamp()) : Reply.NIL);
     }

@@ -10,7 +10,7 @@ import io.stillframe.meta.DiskUse;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.olddisk.DiskAge;
-import io.stillframe.range.olddisk.Ownership;
+import io.stillframe.range.olddisk.DiskOwnership;
 import io.stillframe.runtime.Loop;
 import io.stillframe.storage.Store;
 import io.stillframe.storage.Stores;
@@ -42,7 +42,7 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
     /** Holds all that belongs to one node id, so that one rename sets it aside. */
     private final Path data;
 
-    private final Ownership ownership;
+    private final DiskOwnership ownership;
     private final long memoryBytes;
     private final FileChannel lock;
     private final FileStore disk;
@@ -54,7 +54,7 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
         this.disk = Files.getFileStore(root);
         this.ballast = new Ballast(root.resolve("ballast"));
         this.data = root.resolve("data");
-        this.ownership = new Ownership(data.resolve(OWNER), memoFolder);
+        this.ownership = new DiskOwnership(data.resolve(OWNER), memoFolder);
         this.memoryBytes = memoryBytes;
         this.lock = lock;
     }

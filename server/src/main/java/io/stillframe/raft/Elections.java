@@ -21,18 +21,18 @@ final class Elections {
     private final RaftLog log;
     private final RaftHost host;
     private final Promises promises;
-    private final Allegiance allegiance;
+    private final StickyLeader stickyLeader;
 
     private @Nullable Campaign campaign;
     private long standAtNanos;
     private int lostElections;
 
-    Elections(Raft raft, RaftLog log, RaftHost host, Promises promises, Allegiance allegiance) {
+    Elections(Raft raft, RaftLog log, RaftHost host, Promises promises, StickyLeader stickyLeader) {
         this.raft = raft;
         this.log = log;
         this.host = host;
         this.promises = promises;
-        this.allegiance = allegiance;
+        this.stickyLeader = stickyLeader;
         this.standAtNanos = host.nanoTime() + host.valueOf(ELECTION) + host.random(host.valueOf(EXPECT_LEADER));
     }
 
@@ -66,9 +66,9 @@ final class Elections {
             return;
         }
         if (request.ballot() == Ballot.HANDOVER) {
-            allegiance.onHandover(request.term());
+            stickyLeader.onHandover(request.term());
         }
-        if (allegiance.binds()) {
+        if (stickyLeader.binds()) {
             raft.doubtLeader();
             return;
         }
@@ -130,7 +130,7 @@ final class Elections {
 
     void onTakeOver(long term) {
         if (term == log.term() && raft.leadership() == null && mayStand()) {
-            allegiance.release();
+            stickyLeader.release();
             stand(Ballot.HANDOVER);
         }
     }

@@ -34,7 +34,7 @@ public final class Raft {
     private final RaftLog log;
     private final RaftHost host;
     private final Promises promises;
-    private final Allegiance allegiance;
+    private final StickyLeader stickyLeader;
     private final Elections elections;
 
     private Membership members;
@@ -51,11 +51,11 @@ public final class Raft {
         this.log = log;
         this.host = host;
         this.promises = promises;
-        this.allegiance = new Allegiance(host, promises);
+        this.stickyLeader = new StickyLeader(host, promises);
         this.members = latestMembers();
         this.commit = Math.max(host.appliedIndex(), log.savedCommit());
         this.urgentIndex = log.lastIndex();
-        this.elections = new Elections(this, log, host, promises, allegiance);
+        this.elections = new Elections(this, log, host, promises, stickyLeader);
     }
 
     public long term() {
@@ -103,7 +103,7 @@ public final class Raft {
 
     /** Makes a follower find out whether its leader still leads, as after that node's restart. */
     public void doubtLeader() {
-        allegiance.doubt();
+        stickyLeader.doubt();
         host.wake();
     }
 
@@ -159,8 +159,8 @@ public final class Raft {
         if (leadership != null) {
             return leadership.tick();
         }
-        if (allegiance.binds()) {
-            return allegiance.tick();
+        if (stickyLeader.binds()) {
+            return stickyLeader.tick();
         }
         if (leader != NO_NODE) {
             follow(NO_NODE);
@@ -179,7 +179,7 @@ public final class Raft {
             case TakeOver(long term) -> elections.onTakeOver(term);
             case LeaderCheck(long term) -> onLeaderCheck(from, term);
             case Resigned(long term) -> {
-                allegiance.onResigned(from, term);
+                stickyLeader.onResigned(from, term);
                 host.wake();
             }
         }
@@ -194,7 +194,7 @@ public final class Raft {
         check(leadership == null, "a term has one leader");
         follow(from);
         elections.resetBackoff();
-        long epoch = allegiance.pledge(from, append.term());
+        long epoch = stickyLeader.pledge(from, append.term());
         if (epoch == Promises.NO_EPOCH) {
             host.wake();
         }

@@ -19,7 +19,7 @@ final class Cleaner {
     private final Map<Long, RangeLog> logs;
     private final Witnesses witnesses;
     private final NodeNote note;
-    private final Segments segments;
+    private final LogSegments segments;
     private final GroupCommit commits;
     private final EntryReader reader;
     private boolean busy;
@@ -30,7 +30,7 @@ final class Cleaner {
             Map<Long, RangeLog> logs,
             Witnesses witnesses,
             NodeNote note,
-            Segments segments,
+            LogSegments segments,
             GroupCommit commits,
             EntryReader reader) {
         this.logs = logs;

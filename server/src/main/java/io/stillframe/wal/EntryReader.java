@@ -15,13 +15,13 @@ final class EntryReader {
     private static final int CHUNK_BYTES = 4096;
 
     private final LogThreads threads;
-    private final Segments segments;
+    private final LogSegments segments;
     private final int bytesMax;
 
     /** Where an entry is. */
     record Address(long rangeId, long index, long location) {}
 
-    EntryReader(LogThreads threads, Segments segments, int bytesMax) {
+    EntryReader(LogThreads threads, LogSegments segments, int bytesMax) {
         this.threads = threads;
         this.segments = segments;
         this.bytesMax = bytesMax;
@@ -29,7 +29,7 @@ final class EntryReader {
 
     /** Gives the loop the first of these durable entries, and as many more as fit the byte limit. */
     void read(List<Address> addresses, Consumer<List<Entry>> whenRead) {
-        List<Segment> holders = addresses.stream()
+        List<LogSegment> holders = addresses.stream()
                 .map(address -> segments.holding(address.location()))
                 .toList();
         threads.read(() -> {
@@ -38,12 +38,12 @@ final class EntryReader {
         });
     }
 
-    private List<Entry> readAll(List<Address> addresses, List<Segment> holders) throws IOException {
+    private List<Entry> readAll(List<Address> addresses, List<LogSegment> holders) throws IOException {
         Map<Long, FileWindow> windows = new HashMap<>();
         List<Entry> entries = new ArrayList<>();
         long bytes = 0;
         for (int i = 0; i < addresses.size() && bytes < bytesMax; i++) {
-            Segment segment = holders.get(i);
+            LogSegment segment = holders.get(i);
             FileWindow window = windows.computeIfAbsent(
                     segment.start(), _ -> new FileWindow(segment.source().file(), CHUNK_BYTES));
             Entry entry = readOne(addresses.get(i), segment, window);
@@ -53,7 +53,7 @@ final class EntryReader {
         return entries;
     }
 
-    private static Entry readOne(Address address, Segment segment, FileWindow window) throws IOException {
+    private static Entry readOne(Address address, LogSegment segment, FileWindow window) throws IOException {
         long offset = segment.offsetOf(address.location());
         ByteBuffer prefix = window.read(offset, Integer.BYTES);
         int length = prefix.limit() < Integer.BYTES ? 0 : Math.max(0, prefix.getInt());

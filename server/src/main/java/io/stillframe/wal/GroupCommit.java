@@ -16,7 +16,7 @@ final class GroupCommit {
 
     private final Loop loop;
     private final LogThreads threads;
-    private final Segments segments;
+    private final LogSegments segments;
     private final Listener listener;
     private ByteBuffer pending = newBuffer();
     private ByteBuffer idle = newBuffer();
@@ -38,7 +38,7 @@ final class GroupCommit {
         void afterBatch();
     }
 
-    GroupCommit(Loop loop, LogThreads threads, Segments segments, Recovery.Result found, Listener listener) {
+    GroupCommit(Loop loop, LogThreads threads, LogSegments segments, Recovery.Result found, Listener listener) {
         this.loop = loop;
         this.threads = threads;
         this.segments = segments;
@@ -126,7 +126,7 @@ final class GroupCommit {
         long batchKeptFrom = keptFrom;
         pending = idle;
         pendingLocation += batch.limit();
-        Segment segment = segments.forBatch(location, batch.limit());
+        LogSegment segment = segments.forBatch(location, batch.limit());
         threads.write(() -> {
             segment.write(batch, location, batchChanges, batchKeptFrom);
             return () -> onWritten(batch, batchChanges, callbacks);

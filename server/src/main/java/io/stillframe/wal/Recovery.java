@@ -13,14 +13,14 @@ final class Recovery {
 
     private final SegmentFiles files;
     private final ObjLongConsumer<LogRecord> replay;
-    private final List<Segment> segments = new ArrayList<>();
+    private final List<LogSegment> segments = new ArrayList<>();
     private long lastBatchStart;
     private long end;
     private long changes;
     private long keptFrom;
 
     /** What was found. The log goes on at {@code end}. */
-    record Result(List<Segment> segments, long end, long changes, long keptFrom) {}
+    record Result(List<LogSegment> segments, long end, long changes, long keptFrom) {}
 
     /** The consumer gets each record with its location. */
     Recovery(SegmentFiles files, ObjLongConsumer<LogRecord> replay) {
@@ -41,7 +41,7 @@ final class Recovery {
                 throw new DamagedLogException(
                         "a segment before " + segments.getFirst().source().name() + " is missing or unreadable");
             }
-            Segment last = segments.getLast();
+            LogSegment last = segments.getLast();
             requireNoBatchAfter(last.source(), last.offsetOf(end));
             // If only the process died, the last batch can be read without being on disk. No earlier one can.
             files.writeAgain(last.source(), last.offsetOf(lastBatchStart), Math.toIntExact(end - lastBatchStart));
@@ -62,7 +62,7 @@ final class Recovery {
         if (segments.isEmpty()) {
             end = batch.header().location();
         }
-        Segment segment = new Segment(file, end);
+        LogSegment segment = new LogSegment(file, end);
         segments.add(segment);
         for (; batch != null; batch = readBatch(file, window, segment.offsetOf(end))) {
             if (batch.header().location() != end) {

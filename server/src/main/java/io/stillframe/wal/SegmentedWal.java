@@ -40,7 +40,7 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
         cacheBytesMax = options.cacheBytes();
         firstLocation = found.segments().getFirst().start();
         threads = new LogThreads(environment, loop, directory);
-        Segments segments = new Segments(found.segments(), files, threads, options);
+        LogSegments segments = new LogSegments(found.segments(), files, threads, options);
         commits = new GroupCommit(loop, threads, segments, found, this);
         EntryReader reader = new EntryReader(threads, segments, Math.clamp(cacheBytesMax / 16, 1, READ_BYTES_MAX));
         oldEntries = new OldEntries(reader, commits, cacheBytesMax / 4);
@@ -153,9 +153,9 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
      * which is empty, records where the old segment ends.
      */
     private static Recovery.Result withNewSegment(Recovery.Result found, SegmentFile file) throws IOException {
-        Segment segment = new Segment(file, found.end());
+        LogSegment segment = new LogSegment(file, found.end());
         segment.write(ByteBuffer.allocate(BatchHeader.BYTES), found.end(), found.changes(), found.keptFrom());
-        List<Segment> segments = new ArrayList<>(found.segments());
+        List<LogSegment> segments = new ArrayList<>(found.segments());
         segments.add(segment);
         return new Recovery.Result(segments, found.end() + BatchHeader.BYTES, found.changes(), found.keptFrom());
     }

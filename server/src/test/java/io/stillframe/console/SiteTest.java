@@ -18,7 +18,7 @@ class SiteTest {
     void aServingNodeWhoseReplicasWaitForAPeerSaysSoWithoutAMetadataLeader() {
         Site site = siteOf(new Description(2, "cluster", true, null, List.of(1)));
 
-        Page readiness = site.get("/readyz", Role.READ).join();
+        HttpAnswer readiness = site.get("/readyz", Role.READ).join();
         assertThat(readiness.status().code()).isEqualTo(503);
         assertThat(new String(readiness.body(), UTF_8)).contains("stillframe node lost 1");
         assertThat(new String(site.get("/metrics", Role.READ).join().body(), UTF_8))

@@ -19,8 +19,8 @@ public final class RedisFuzzTarget {
         String text = new String(input, ISO_8859_1);
         assertThat(RequestParserTest.parse(text, 1)).isEqualTo(RequestParserTest.parse(text, Integer.MAX_VALUE));
 
-        Session session = new Session(STATE, Role.WRITE, "fuzz");
-        Scheduler scheduler = new Scheduler(new MemoryBackend());
+        RedisSession session = new RedisSession(STATE, Role.WRITE, "fuzz");
+        Sequencer scheduler = new Sequencer(new MemoryBackend());
         RequestParserTest.feed(text, Integer.MAX_VALUE, frame -> {
             List<Reply> replies = new ArrayList<>();
             scheduler.submit(session.interpret(frame), replies::add);

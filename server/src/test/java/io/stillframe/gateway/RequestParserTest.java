@@ -75,8 +75,8 @@ class RequestParserTest {
     @Test
     void anyWordsGetAReplyThatIsNotAnInternalError() {
         Random random = new Random(3);
-        Session session = new Session(new GatewayState(GatewayLimits.defaults()), Role.WRITE, "test");
-        Scheduler scheduler = new Scheduler(new MemoryBackend());
+        RedisSession session = new RedisSession(new GatewayState(GatewayLimits.defaults()), Role.WRITE, "test");
+        Sequencer scheduler = new Sequencer(new MemoryBackend());
         for (int round = 0; round < 100_000; round++) {
             String[] words = new String[1 + random.nextInt(6)];
             Arrays.setAll(words, _ -> WORDS[random.nextInt(WORDS.length)]);

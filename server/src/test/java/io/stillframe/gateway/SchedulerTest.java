@@ -167,11 +167,12 @@ class SchedulerTest {
 
     private static final class Pipeline {
         final List<String> replies = new ArrayList<>();
-        private final Session session = new Session(new GatewayState(GatewayLimits.defaults()), Role.WRITE, "test");
-        private final Scheduler scheduler;
+        private final RedisSession session =
+                new RedisSession(new GatewayState(GatewayLimits.defaults()), Role.WRITE, "test");
+        private final Sequencer scheduler;
 
         Pipeline(Backend backend) {
-            scheduler = new Scheduler(backend);
+            scheduler = new Sequencer(backend);
         }
 
         void send(String... commands) {

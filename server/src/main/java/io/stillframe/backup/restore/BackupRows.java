@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Rows that are read from a collection. */
-final class BackupRows implements RowSource {
+final class BackupRows implements RestoreRows {
     /** Counts for a row's objects and framing, so that a chunk of tiny rows is not huge. */
     private static final int ROW_OVERHEAD_BYTES = 32;
 

@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
  * The puts and deletes that turn the rows that are stored into those that are wanted. A key that already has its value
  * is left alone, so the work can be repeated from any point, and a small mistake is undone with a few writes.
  */
-final class Differences implements RowSource {
+final class Differences implements RestoreRows {
     private final Side wanted;
     private final Side stored;
 
-    Differences(RowSource wanted, RowSource stored) {
+    Differences(RestoreRows wanted, RestoreRows stored) {
         this.wanted = new Side(wanted);
         this.stored = new Side(stored);
     }
@@ -54,13 +54,13 @@ final class Differences implements RowSource {
     }
 
     private static final class Side {
-        private final RowSource source;
+        private final RestoreRows source;
         private final Deque<Version> rows = new ArrayDeque<>();
 
         /** The source has been read up to here; null once it has ended. */
         private @Nullable Key resume = Key.EMPTY;
 
-        Side(RowSource source) {
+        Side(RestoreRows source) {
             this.source = source;
         }
 

@@ -123,10 +123,10 @@ public final class Loader {
 
     public Worker start(Work.Erase erase, Assignment assignment) {
         Fence fence = new Fence(sender, erase.fence());
-        return undoing(assignment, span -> toward(RowSource.NONE, fence, span));
+        return undoing(assignment, span -> toward(RestoreRows.NONE, fence, span));
     }
 
-    private static Feed toward(RowSource wanted, Fence fence, Span span) {
+    private static Feed toward(RestoreRows wanted, Fence fence, Span span) {
         return new LogFeed(fence, new Differences(wanted, new StoredRows(fence, span, Request.LATEST)));
     }
 

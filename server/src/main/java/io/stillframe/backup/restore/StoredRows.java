@@ -4,7 +4,7 @@ import io.stillframe.protocol.Span;
 import java.util.concurrent.CompletableFuture;
 
 /** The live keys that the cluster holds behind a fence, now or at a timestamp. */
-final class StoredRows implements RowSource {
+final class StoredRows implements RestoreRows {
     /** Deletes for so many of the longest keys still fit in one request. */
     private static final int KEYS_PER_CHUNK = 1_000;
 

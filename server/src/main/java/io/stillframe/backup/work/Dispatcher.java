@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Hands out a job's extents, and moves no data. At every moment each extent is unassigned, with exactly one {@link
- * Crew}, or finished. A node that fails, freezes or falls behind loses its extents to other replicas.
+ * RemoteWorker}, or finished. A node that fails, freezes or falls behind loses its extents to other replicas.
  *
  * <p>Each range is looked at when it is handed out and when it is finished. The loop also serves splits and
  * lookups, so no turn of it takes on more than a slice of the ranges, and the rate of polls does not grow with the nodes.
@@ -38,12 +38,12 @@ public final class Dispatcher {
 
     private static final int RANGES_PER_SLICE = 1_000;
     private static final Duration SLICE_PAUSE = Duration.ofMillis(10);
-    private static final int CREWS_PER_TICK = 64;
+    private static final int WORKERS_PER_TICK = 64;
 
-    /** Each crew beyond this many lengthens the time between every crew's polls, which keeps them to about 300 a second. */
-    private static final int UNPACED_CREWS_MAX = 16;
+    /** Each worker beyond this many lengthens the time between every worker's polls, which keeps them to about 300 a second. */
+    private static final int UNPACED_WORKERS_MAX = 16;
 
-    private static final Duration POLL_PERIOD_PER_CREW = Duration.ofMillis(3);
+    private static final Duration POLL_PERIOD_PER_WORKER = Duration.ofMillis(3);
 
     /** Hears how the work goes. After {@code onFinished} or {@code onFailed} the dispatcher has stopped. */
     public interface Listener {
@@ -69,13 +69,13 @@ public final class Dispatcher {
     private final LongSupplier serials;
     private final Listener listener;
     private final ExtentSet unfinished = new ExtentSet();
-    private final Map<Integer, Crew> crews = new TreeMap<>();
-    private final Bench bench;
+    private final Map<Integer, RemoteWorker> workers = new TreeMap<>();
+    private final NodeBackoff backoff;
     private final Loop.Timer ticking;
     private final List<Unassigned> unassigned = new ArrayList<>();
     private final Round round;
 
-    private int busyCrews;
+    private int busyWorkers;
     private long ticks;
     private @Nullable String blockedBy;
     private boolean preferLeaders;
@@ -97,7 +97,7 @@ public final class Dispatcher {
         this.serials = serials;
         this.listener = listener;
         this.round = new Round(job, leader::route, this::handOutInRange);
-        this.bench = new Bench(cluster.loop());
+        this.backoff = new NodeBackoff(cluster.loop());
         extents.forEach(unfinished::add);
         release(extents, RangeDescriptor.NO_NODE);
         this.ticking = cluster.loop().repeat(TICK, this::tick);
@@ -106,13 +106,13 @@ public final class Dispatcher {
 
     /** What holds the work up, in words for an operator. */
     public @Nullable String waitingFor() {
-        String trouble = bench.reason();
+        String trouble = backoff.reason();
         if (trouble != null || blockedBy != null) {
             return trouble != null ? trouble : blockedBy;
         }
-        for (Crew crew : crews.values()) {
-            if (crew.waitingFor() != null) {
-                return "node " + crew.node() + ": " + crew.waitingFor();
+        for (RemoteWorker worker : workers.values()) {
+            if (worker.waitingFor() != null) {
+                return "node " + worker.node() + ": " + worker.waitingFor();
             }
         }
         return null;
@@ -120,14 +120,14 @@ public final class Dispatcher {
 
     /** At least one. */
     public int nodesAtWork() {
-        return Math.max(1, busyCrews);
+        return Math.max(1, busyWorkers);
     }
 
     public void stop() {
         stopped = true;
         ticking.cancel();
-        crews.values().forEach(Crew::dismiss);
-        crews.clear();
+        workers.values().forEach(RemoteWorker::dismiss);
+        workers.clear();
     }
 
     private void tick() {
@@ -135,9 +135,9 @@ public final class Dispatcher {
             return;
         }
         preferLeaders = work instanceof Work.Erase || !leader.settings().get(Setting.EXPORT_FROM_FOLLOWERS);
-        for (Crew crew : List.copyOf(crews.values())) {
-            if (!leader.isLive(crew.node())) {
-                dismiss(crew, "it has stopped reporting");
+        for (RemoteWorker worker : List.copyOf(workers.values())) {
+            if (!leader.isLive(worker.node())) {
+                dismiss(worker, "it has stopped reporting");
             }
         }
         ticks++;
@@ -147,12 +147,13 @@ public final class Dispatcher {
             blockedBy = null;
             handOutSlice();
         }
-        List<Crew> inTurn = crewsInTurn();
+        List<RemoteWorker> inTurn = workersInTurn();
         if (round.isOver()) {
             inTurn.forEach(this::relieveIfBehind);
         }
-        busyCrews = (int) crews.values().stream().filter(crew -> !crew.isIdle()).count();
-        inTurn.forEach(Crew::send);
+        busyWorkers = (int)
+                workers.values().stream().filter(worker -> !worker.isIdle()).count();
+        inTurn.forEach(RemoteWorker::send);
     }
 
     private boolean finishIfDone() {
@@ -168,10 +169,10 @@ public final class Dispatcher {
         extents.forEach(extent -> unassigned.add(new Unassigned(extent, avoid)));
     }
 
-    private void dismiss(Crew crew, String reason) {
-        crews.remove(crew.node());
-        bench.add(crew.node(), reason);
-        release(crew.dismiss(), crew.node());
+    private void dismiss(RemoteWorker worker, String reason) {
+        workers.remove(worker.node());
+        backoff.add(worker.node(), reason);
+        release(worker.dismiss(), worker.node());
     }
 
     private void handOutSlice() {
@@ -193,11 +194,12 @@ public final class Dispatcher {
             }
             return;
         }
-        crews.computeIfAbsent(node, this::newCrew).add(extent);
+        workers.computeIfAbsent(node, this::newWorker).add(extent);
     }
 
-    private Crew newCrew(int node) {
-        return new Crew(cluster, node, new AssignmentId(job, leader.term(), serials.getAsLong()), work, new News());
+    private RemoteWorker newWorker(int node) {
+        return new RemoteWorker(
+                cluster, node, new AssignmentId(job, leader.term(), serials.getAsLong()), work, new News());
     }
 
     private int cheapestReplica(Route route, int avoid) {
@@ -212,49 +214,49 @@ public final class Dispatcher {
     }
 
     private boolean isAble(int node, int avoid) {
-        return node != avoid && leader.isLive(node) && !bench.contains(node);
+        return node != avoid && leader.isLive(node) && !backoff.contains(node);
     }
 
     /** A restore sends its parcels to every replica, so any of them may as well pack them. */
     private long cost(int node, Route route) {
-        Crew crew = crews.get(node);
-        long load = crew == null ? 0 : crew.load();
+        RemoteWorker worker = workers.get(node);
+        long load = worker == null ? 0 : worker.load();
         boolean rightKind = work instanceof Work.Load || (node == route.leader()) == preferLeaders;
         return (load + 1) * (rightKind ? 1 : WRONG_KIND_COST);
     }
 
-    /** In a large cluster the crews take turns at being relieved and sent to. */
-    private List<Crew> crewsInTurn() {
-        int turns = Math.ceilDiv(crews.size(), CREWS_PER_TICK);
-        return crews.values().stream()
-                .filter(crew -> crew.node() % turns == ticks % turns)
+    /** In a large cluster the workers take turns at being relieved and sent to. */
+    private List<RemoteWorker> workersInTurn() {
+        int turns = Math.ceilDiv(workers.size(), WORKERS_PER_TICK);
+        return workers.values().stream()
+                .filter(worker -> worker.node() % turns == ticks % turns)
                 .toList();
     }
 
     /** Takes work back from a node when another replica of that work has run out, or nearly. */
-    private void relieveIfBehind(Crew crew) {
-        Extent spare = crew.spare();
+    private void relieveIfBehind(RemoteWorker worker) {
+        Extent spare = worker.spare();
         if (spare == null) {
             return;
         }
-        int other = cheapestReplica(leader.route(spare.start().key()), crew.node());
-        if (other != RangeDescriptor.NO_NODE && isFarAhead(other, crew)) {
-            crew.reclaimHalf();
+        int other = cheapestReplica(leader.route(spare.start().key()), worker.node());
+        if (other != RangeDescriptor.NO_NODE && isFarAhead(other, worker)) {
+            worker.reclaimHalf();
         }
     }
 
-    private boolean isFarAhead(int node, Crew behind) {
-        Crew crew = crews.get(node);
-        return (crew == null ? 0 : crew.load()) * FAR_AHEAD < behind.load();
+    private boolean isFarAhead(int node, RemoteWorker behind) {
+        RemoteWorker worker = workers.get(node);
+        return (worker == null ? 0 : worker.load()) * FAR_AHEAD < behind.load();
     }
 
-    private final class News implements Crew.Listener {
+    private final class News implements RemoteWorker.Listener {
         @Override
-        public void onReport(Crew crew, Report report) {
-            release(report.givenBack(), crew.node());
-            release(report.refused(), crew.node());
+        public void onReport(RemoteWorker worker, Report report) {
+            release(report.givenBack(), worker.node());
+            release(report.refused(), worker.node());
             if (!report.outputs().isEmpty()) {
-                bench.forgive(crew.node());
+                backoff.forgive(worker.node());
                 report.outputs().forEach(output -> output.extents().forEach(unfinished::remove));
                 listener.onOutputs(report.outputs());
                 finishIfDone();
@@ -262,13 +264,13 @@ public final class Dispatcher {
         }
 
         @Override
-        public void onTrouble(Crew crew, Trouble trouble) {
+        public void onTrouble(RemoteWorker worker, Trouble trouble) {
             if (trouble.fatal()) {
                 stop();
-                listener.onFailed("node " + crew.node() + ": " + trouble.reason());
+                listener.onFailed("node " + worker.node() + ": " + trouble.reason());
             } else {
-                listener.onTrouble("node " + crew.node() + ": " + trouble.reason());
-                dismiss(crew, trouble.reason());
+                listener.onTrouble("node " + worker.node() + ": " + trouble.reason());
+                dismiss(worker, trouble.reason());
             }
         }
 
@@ -282,11 +284,11 @@ public final class Dispatcher {
             return !round.isOver();
         }
 
-        /** As crews run out of work the others are heard sooner, so that the job's end is not held up. */
+        /** As workers run out of work the others are heard sooner, so that the job's end is not held up. */
         @Override
-        public Duration pollPeriod(Crew crew) {
-            int paced = (crew.isIdle() ? crews.size() : busyCrews) - UNPACED_CREWS_MAX;
-            long periodNanos = paced * POLL_PERIOD_PER_CREW.toNanos();
+        public Duration pollPeriod(RemoteWorker worker) {
+            int paced = (worker.isIdle() ? workers.size() : busyWorkers) - UNPACED_WORKERS_MAX;
+            long periodNanos = paced * POLL_PERIOD_PER_WORKER.toNanos();
             return Duration.ofNanos(Math.clamp(periodNanos, 0, WorkCalls.POLL_PERIOD_MAX.toNanos()));
         }
     }

@@ -19,7 +19,7 @@ import java.util.function.Function;
  * ranges before anyone knew how many later ones need it, and the job would end with a long tail.
  */
 final class Round {
-    /** An extent without a crew, and the node that has just let go of it, if any. */
+    /** An extent without a worker, and the node that has just let go of it, if any. */
     record Unassigned(Extent extent, int avoid) {}
 
     private final Function<Key, Route> routes;

@@ -14,11 +14,11 @@ final class Repairs {
 
     private final Topology topology;
     private final Copysets copysets;
-    private final Tally replicas;
+    private final NodeTally replicas;
     private final int dataVoters;
     private final int metaVoters;
 
-    Repairs(Topology topology, Copysets copysets, Tally replicas, Policy policy) {
+    Repairs(Topology topology, Copysets copysets, NodeTally replicas, Policy policy) {
         this.topology = topology;
         this.copysets = copysets;
         this.replicas = replicas;
@@ -36,7 +36,7 @@ final class Repairs {
         }
         List<Integer> target = new ArrayList<>(choose(state, size));
         // A voter that is leaving is better than none: it may be up, or come back.
-        Tally.without(range.voters(), target).stream()
+        NodeTally.without(range.voters(), target).stream()
                 .sorted(Comparator.comparing(id -> !topology.node(id).live()))
                 .limit(size - target.size())
                 .forEach(target::add);
@@ -101,6 +101,6 @@ final class Repairs {
     }
 
     private static int shared(List<Integer> set, List<Integer> others) {
-        return set.size() - Tally.without(set, others).size();
+        return set.size() - NodeTally.without(set, others).size();
     }
 }

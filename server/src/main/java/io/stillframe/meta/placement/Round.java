@@ -33,8 +33,8 @@ public final class Round {
     private final Copysets copysets;
     private final Policy policy;
     private final long nowNanos;
-    private final Tally replicas;
-    private final Tally leases;
+    private final NodeTally replicas;
+    private final NodeTally leases;
     private final Overlaps overlaps;
     private final Repairs repairs;
     private final long splitLoadMin;
@@ -64,8 +64,9 @@ public final class Round {
         List<Integer> nodes = topology.staying();
         List<Integer> live =
                 nodes.stream().filter(id -> topology.node(id).live()).toList();
-        replicas = new Tally(topology, nodes, id -> held(id).dataReplicas, id -> held(id).replicaLoad, HOT_REPLICAS);
-        leases = new Tally(topology, live, id -> held(id).leases, id -> held(id).leaseLoad, HOT_LEASES);
+        replicas =
+                new NodeTally(topology, nodes, id -> held(id).dataReplicas, id -> held(id).replicaLoad, HOT_REPLICAS);
+        leases = new NodeTally(topology, live, id -> held(id).leases, id -> held(id).leaseLoad, HOT_LEASES);
         overlaps = new Overlaps(directory, replicas.meanCount());
         emptiestFirst = receiversBy(replicas::count);
         coolestFirst = receiversBy(replicas::load);
@@ -132,7 +133,7 @@ public final class Round {
         overlaps.shift(state.range().members(), voters);
         fruitless.clear();
         // Cheaper than sorting again, and it gives the other idle nodes their turn.
-        for (int node : Tally.without(voters, state.range().members())) {
+        for (int node : NodeTally.without(voters, state.range().members())) {
             if (emptiestFirst.contains(node)) {
                 emptiestFirst.addLast(node);
                 coolestFirst.addLast(node);
@@ -228,7 +229,7 @@ public final class Round {
         List<Integer> best = null;
         double bestRelief = replicas.countMargin() * voters.size();
         for (int from : voters) {
-            for (int to : Tally.without(topology.receivers(), voters)) {
+            for (int to : NodeTally.without(topology.receivers(), voters)) {
                 List<Integer> set =
                         voters.stream().map(id -> id == from ? to : id).sorted().toList();
                 int relief = overlaps.relief(voters, set);

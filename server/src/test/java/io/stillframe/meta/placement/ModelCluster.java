@@ -51,7 +51,7 @@ final class ModelCluster {
                 lead(
                         state,
                         state.range(),
-                        Tally.without(state.voters(), List.of(id)).getFirst());
+                        NodeTally.without(state.voters(), List.of(id)).getFirst());
             }
         }
     }
@@ -119,7 +119,7 @@ final class ModelCluster {
         Map<List<Integer>, Integer> shared = new HashMap<>();
         for (RangeState state : ranges()) {
             for (int node : state.voters()) {
-                Tally.without(state.voters(), List.of(node))
+                NodeTally.without(state.voters(), List.of(node))
                         .forEach(other -> shared.merge(List.of(node, other), 1, Integer::sum));
             }
         }
@@ -139,7 +139,7 @@ final class ModelCluster {
         switch (move) {
             case Move.MoveLease(int node) -> lead(state, range, node);
             case Move.Relocate(List<Integer> voters, boolean _) -> {
-                copies += Tally.without(voters, range.voters()).size();
+                copies += NodeTally.without(voters, range.voters()).size();
                 lead(
                         state,
                         new RangeDescriptor(range.id(), range.generation() + 1, range.span(), voters, List.of(), true),

@@ -3,8 +3,8 @@ package io.stillframe.gateway;
 import io.stillframe.protocol.Key;
 import java.util.ArrayDeque;
 
-/** One key's turn-taking on one connection. See {@link Scheduler}. */
-final class Lane {
+/** One key's turn-taking on one connection. See {@link Sequencer}. */
+final class KeyLane {
     final Key key;
     final ArrayDeque<Task> waiting = new ArrayDeque<>(1);
 
@@ -14,7 +14,7 @@ final class Lane {
     int running;
     boolean runningWrites;
 
-    Lane(Key key) {
+    KeyLane(Key key) {
         this.key = key;
     }
 }

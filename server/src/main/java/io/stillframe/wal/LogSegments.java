@@ -8,17 +8,17 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The segments in use, and the next one, which is prepared in the background. */
-final class Segments {
+final class LogSegments {
     private final SegmentFiles files;
     private final LogThreads threads;
     private final WalOptions options;
-    private final NavigableMap<Long, Segment> byStart = new TreeMap<>();
-    private Segment active;
+    private final NavigableMap<Long, LogSegment> byStart = new TreeMap<>();
+    private LogSegment active;
     private long closedDiskBytes;
     private @Nullable SegmentFile next;
     private boolean preparing;
 
-    Segments(List<Segment> found, SegmentFiles files, LogThreads threads, WalOptions options) {
+    LogSegments(List<LogSegment> found, SegmentFiles files, LogThreads threads, WalOptions options) {
         this.files = files;
         this.threads = threads;
         this.options = options;
@@ -28,9 +28,9 @@ final class Segments {
     }
 
     /** Where the next batch goes. If it does not fit and no file is ready, the current one grows: writes never wait. */
-    Segment forBatch(long location, int bytes) {
+    LogSegment forBatch(long location, int bytes) {
         if (next != null && active.offsetOf(location + bytes) > active.source().bytes()) {
-            activate(new Segment(next, location));
+            activate(new LogSegment(next, location));
             next = null;
         }
         if (next == null
@@ -41,7 +41,7 @@ final class Segments {
         return active;
     }
 
-    Segment holding(long location) {
+    LogSegment holding(long location) {
         return requireNonNull(byStart.floorEntry(location)).getValue();
     }
 
@@ -56,7 +56,7 @@ final class Segments {
 
     void dropOldest(Runnable whenDone) {
         long end = oldestEnd();
-        Segment oldest = byStart.pollFirstEntry().getValue();
+        LogSegment oldest = byStart.pollFirstEntry().getValue();
         closedDiskBytes -= oldest.diskBytes(end);
         // Passing through the reading thread lets reads of this file finish first.
         threads.read(() -> () -> threads.manageFiles(() -> {
@@ -65,7 +65,7 @@ final class Segments {
         }));
     }
 
-    private void activate(Segment segment) {
+    private void activate(LogSegment segment) {
         closedDiskBytes += active.diskBytes(segment.start());
         active = segment;
         byStart.put(segment.start(), segment);

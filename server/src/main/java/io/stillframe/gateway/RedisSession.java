@@ -4,8 +4,8 @@ import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Limits;
 
 /** Turns one connection's requests into operations, in the order in which they arrived. */
-final class Session {
-    private static final Operation QUEUED = new Operation.Answer(new Reply.Status("QUEUED"));
+final class RedisSession {
+    private static final RedisOperation QUEUED = new RedisOperation.Answer(new Reply.Status("QUEUED"));
 
     /** About what a queued command's objects take, beyond its words. */
     private static final int QUEUED_OVERHEAD_BYTES = 64;
@@ -20,7 +20,7 @@ final class Session {
     private Transaction transaction = new Transaction();
     private boolean ended;
 
-    Session(GatewayState gateway, Role role, String peerAddress) {
+    RedisSession(GatewayState gateway, Role role, String peerAddress) {
         this.gateway = gateway;
         this.role = role;
         memory = new ConnectionMemory(gateway);
@@ -45,7 +45,7 @@ final class Session {
         return transaction.heldBytes();
     }
 
-    Operation interpret(Frame frame) {
+    RedisOperation interpret(Frame frame) {
         try {
             return switch (frame) {
                 case Frame.Words request -> interpret(new Arguments(request.words()), request.heldBytes());
@@ -56,11 +56,11 @@ final class Session {
             if (transaction.isOpen()) {
                 transaction.abort();
             }
-            return new Operation.Answer(refusal.reply());
+            return new RedisOperation.Answer(refusal.reply());
         }
     }
 
-    private Operation interpret(Arguments arguments, long heldBytes) {
+    private RedisOperation interpret(Arguments arguments, long heldBytes) {
         Command command = identify(arguments);
         if (command.access == Command.Access.WRITE && role == Role.READ) {
             throw new Refusal("NOPERM this certificate's role may only read; '" + command.label()
@@ -111,7 +111,7 @@ final class Session {
         transaction.hold(bytes);
     }
 
-    private Operation parse(Command command, Arguments arguments) {
+    private RedisOperation parse(Command command, Arguments arguments) {
         return switch (command) {
             case GET -> StringCommands.get(arguments);
             case MGET -> StringCommands.mget(arguments);
@@ -136,35 +136,35 @@ final class Session {
             case DISCARD -> discard();
             case WATCH -> transaction.watch(arguments.remainingKeys());
             case UNWATCH -> unwatch();
-            case PING -> new Operation.Answer(ConnectionCommands.ping(arguments));
-            case ECHO -> new Operation.Answer(Reply.bulk(arguments.bytes()));
-            case SELECT -> new Operation.Answer(ConnectionCommands.select(arguments));
-            case AUTH -> new Operation.Answer(ConnectionCommands.auth(arguments));
-            case HELLO -> new Operation.Answer(connection.hello(arguments));
-            case CLIENT -> new Operation.Answer(connection.client(arguments));
-            case INFO -> new Operation.Answer(ServerCommands.info(arguments, gateway));
-            case COMMAND -> new Operation.Answer(ServerCommands.command(arguments));
-            case CONFIG -> new Operation.Answer(ServerCommands.config(arguments));
+            case PING -> new RedisOperation.Answer(ConnectionCommands.ping(arguments));
+            case ECHO -> new RedisOperation.Answer(Reply.bulk(arguments.bytes()));
+            case SELECT -> new RedisOperation.Answer(ConnectionCommands.select(arguments));
+            case AUTH -> new RedisOperation.Answer(ConnectionCommands.auth(arguments));
+            case HELLO -> new RedisOperation.Answer(connection.hello(arguments));
+            case CLIENT -> new RedisOperation.Answer(connection.client(arguments));
+            case INFO -> new RedisOperation.Answer(ServerCommands.info(arguments, gateway));
+            case COMMAND -> new RedisOperation.Answer(ServerCommands.command(arguments));
+            case CONFIG -> new RedisOperation.Answer(ServerCommands.config(arguments));
             case QUIT -> end(Reply.OK);
         };
     }
 
-    private Operation multi() {
+    private RedisOperation multi() {
         transaction.open();
-        return Operation.Answer.OK;
+        return RedisOperation.Answer.OK;
     }
 
-    private Operation discard() {
+    private RedisOperation discard() {
         closeTransaction(Command.DISCARD);
-        return Operation.Answer.OK;
+        return RedisOperation.Answer.OK;
     }
 
     /** After MULTI it changes nothing: it would run only once the watches have been checked. */
-    private Operation unwatch() {
+    private RedisOperation unwatch() {
         if (!transaction.isOpen()) {
             transaction = new Transaction();
         }
-        return Operation.Answer.OK;
+        return RedisOperation.Answer.OK;
     }
 
     private Transaction closeTransaction(Command command) {
@@ -176,8 +176,8 @@ final class Session {
         return closed;
     }
 
-    private Operation end(Reply lastReply) {
+    private RedisOperation end(Reply lastReply) {
         ended = true;
-        return new Operation.Answer(lastReply);
+        return new RedisOperation.Answer(lastReply);
     }
 }

@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that have had trouble with a job. Each sits out for a while, and longer if it happens again. */
-final class Bench {
+final class NodeBackoff {
     private static final Duration FIRST_REST = Duration.ofMillis(500);
     private static final Duration LONGEST_REST = Duration.ofSeconds(8);
 
@@ -17,7 +17,7 @@ final class Bench {
     private final Loop loop;
     private final Map<Integer, Rest> rests = new TreeMap<>();
 
-    Bench(Loop loop) {
+    NodeBackoff(Loop loop) {
         this.loop = loop;
     }
 

@@ -17,14 +17,14 @@ import org.slf4j.LoggerFactory;
  * Tells whether a folder holds the very files that a node last ran on, as it left them. The owner file names its own
  * inode and time of birth, which no copy can have. A {@link PositionMemo} shows up a rollback that keeps both.
  */
-public final class Ownership {
-    private static final Logger LOG = LoggerFactory.getLogger(Ownership.class);
+public final class DiskOwnership {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskOwnership.class);
 
     private final Path owner;
     private final Path memoFolder;
     private volatile @Nullable PositionMemo memo;
 
-    public Ownership(Path owner, Path memoFolder) {
+    public DiskOwnership(Path owner, Path memoFolder) {
         this.owner = owner;
         this.memoFolder = memoFolder;
     }
@@ -51,7 +51,7 @@ public final class Ownership {
 
     public void claim() throws IOException {
         forgetMemo();
-        DurableFiles.replace(owner, Ownership::fileIdentity);
+        DurableFiles.replace(owner, DiskOwnership::fileIdentity);
         try {
             memo = PositionMemo.create(memoPath());
         } catch (IOException failure) {

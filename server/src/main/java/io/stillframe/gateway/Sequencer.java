@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
  * A read that still waits when a write of its key arrives gives up its place, and is answered from just before that
  * write. So reads and writes in turn on a hot key do not each wait for the one before.
  */
-final class Scheduler {
+final class Sequencer {
     /** Each operation is compared with all of them, and each may bring a large page. */
     private static final int SPANS_MAX = 16;
 
     private final Backend backend;
-    private final Map<Key, Lane> lanes = new HashMap<>();
+    private final Map<Key, KeyLane> lanes = new HashMap<>();
 
     /** The spans in use. */
     private final List<Span> spans = new ArrayList<>();
@@ -40,11 +40,11 @@ final class Scheduler {
 
     private boolean starting;
 
-    Scheduler(Backend backend) {
+    Sequencer(Backend backend) {
         this.backend = backend;
     }
 
-    void submit(Operation operation, Consumer<Reply> onReply) {
+    void submit(RedisOperation operation, Consumer<Reply> onReply) {
         Task task = new Task(operation, onReply);
         held.add(task.keys.size() > Limits.ORDINARY_KEYS_MAX ? new Task(alone(operation), onReply) : task);
         releaseHeld();
@@ -52,8 +52,8 @@ final class Scheduler {
     }
 
     /** A command of very many keys takes no lanes. It counts as one on every key, and runs on another loop. */
-    private static Operation alone(Operation large) {
-        return new Operation.OnSpan(Span.ALL, backend -> backend.aside(large::run));
+    private static RedisOperation alone(RedisOperation large) {
+        return new RedisOperation.OnSpan(Span.ALL, backend -> backend.aside(large::run));
     }
 
     private void releaseHeld() {
@@ -63,7 +63,7 @@ final class Scheduler {
     }
 
     private boolean mayAdmit(Task task) {
-        if (task.operation instanceof Operation.OnSpan wide) {
+        if (task.operation instanceof RedisOperation.OnSpan wide) {
             Span span = wide.span();
             return spans.size() < SPANS_MAX && spans.stream().noneMatch(span::overlaps) && !hasLaneIn(span);
         }
@@ -80,11 +80,11 @@ final class Scheduler {
 
     private void admit(Task task) {
         List<Key> keys = task.keys;
-        if (task.operation instanceof Operation.OnSpan wide) {
+        if (task.operation instanceof RedisOperation.OnSpan wide) {
             spans.add(wide.span());
         }
         for (Key key : keys) {
-            Lane lane = lanes.computeIfAbsent(key, Lane::new);
+            KeyLane lane = lanes.computeIfAbsent(key, KeyLane::new);
             Task last = lane.waiting.peekLast();
             if (last != null && last.canShareRead() && task.canShareRead()) {
                 last.addSharer(task);
@@ -105,7 +105,7 @@ final class Scheduler {
     }
 
     /** A task stays first in its lanes until it starts, so a later write cannot reach the backend before it. */
-    private void grantNext(Lane lane) {
+    private void grantNext(KeyLane lane) {
         Task next = lane.waiting.peekFirst();
         if (next == null || lane.granted || (lane.running > 0 && !(lane.runningWrites && next.isOrderedWrite()))) {
             return;
@@ -130,7 +130,7 @@ final class Scheduler {
     }
 
     private void start(Task task) {
-        for (Lane lane : task.lanes) {
+        for (KeyLane lane : task.lanes) {
             lane.waiting.removeFirst();
             lane.granted = false;
             lane.running++;
@@ -141,7 +141,7 @@ final class Scheduler {
     }
 
     private void finish(Task task) {
-        for (Lane lane : task.lanes) {
+        for (KeyLane lane : task.lanes) {
             lane.running--;
             if (lane.running == 0 && lane.waiting.isEmpty()) {
                 lanes.remove(lane.key);
@@ -149,7 +149,7 @@ final class Scheduler {
                 grantNext(lane);
             }
         }
-        if (task.operation instanceof Operation.OnSpan wide) {
+        if (task.operation instanceof RedisOperation.OnSpan wide) {
             spans.remove(wide.span());
         }
         releaseHeld();

@@ -18,15 +18,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinator's end of one node's {@link Assignment}. Until it is dismissed, only it may finish its extents. */
-final class Crew {
+final class RemoteWorker {
     interface Listener {
-        /** The report's extents are no longer the crew's. */
-        void onReport(Crew crew, Report report);
+        /** The report's extents are no longer the worker's. */
+        void onReport(RemoteWorker worker, Report report);
 
-        void onTrouble(Crew crew, Trouble trouble);
+        void onTrouble(RemoteWorker worker, Trouble trouble);
 
         /** The least time from one poll of the node to the next. */
-        Duration pollPeriod(Crew crew);
+        Duration pollPeriod(RemoteWorker worker);
 
         JobRate rate();
 
@@ -52,7 +52,7 @@ final class Crew {
     private boolean sending;
     private boolean dismissed;
 
-    Crew(Cluster cluster, int node, AssignmentId id, Work work, Listener listener) {
+    RemoteWorker(Cluster cluster, int node, AssignmentId id, Work work, Listener listener) {
         this.cluster = cluster;
         this.node = node;
         this.id = id;

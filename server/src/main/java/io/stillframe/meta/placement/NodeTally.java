@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * <p>A move is chosen either because it cools a hot node, or because it evens out the counts without making any node
  * hot. Each needs a clear margin, and the second cannot undo the first, so placement comes to rest.
  */
-final class Tally {
+final class NodeTally {
     /** Below this many requests a second, a node is not worth relieving. */
     private static final long QUIET_LOAD = 1_000;
 
@@ -32,7 +32,7 @@ final class Tally {
     private final double hotLoad;
 
     /** A node is hot if its load is over {@code hot} times the mean of {@code nodes}. */
-    Tally(Topology topology, List<Integer> nodes, IntToLongFunction countOf, IntToLongFunction loadOf, double hot) {
+    NodeTally(Topology topology, List<Integer> nodes, IntToLongFunction countOf, IntToLongFunction loadOf, double hot) {
         this.nodes = nodes;
         counts = IntStream.range(0, topology.idLimit()).mapToLong(countOf).toArray();
         loads = IntStream.range(0, topology.idLimit()).mapToLong(loadOf).toArray();

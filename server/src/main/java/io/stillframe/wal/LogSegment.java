@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /** A file that holds the log's batches from one location on. */
-record Segment(SegmentFile source, long start) {
+record LogSegment(SegmentFile source, long start) {
     long offsetOf(long location) {
         return location - start + SegmentFile.HEADER_BYTES;
     }

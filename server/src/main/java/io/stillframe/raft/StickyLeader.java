@@ -9,7 +9,7 @@ import java.time.Duration;
  * The leader whose lease may rest on this follower. While the node's promise to it lasts, the follower neither votes
  * nor stands. It is kept apart from the term, since a stray message can raise that without ending the lease.
  */
-final class Allegiance {
+final class StickyLeader {
     private static final Knob CHECK_EVERY = Knob.time("check on a leader", Duration.ofMillis(150));
 
     private final RaftHost host;
@@ -20,7 +20,7 @@ final class Allegiance {
     private boolean inDoubt;
     private long nextCheckNanos;
 
-    Allegiance(RaftHost host, Promises promises) {
+    StickyLeader(RaftHost host, Promises promises) {
         this.host = host;
         this.promises = promises;
     }

@@ -15,14 +15,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** What a command asks of the store, and how the outcome becomes its reply. */
-sealed interface Operation {
+sealed interface RedisOperation {
     /** The keys on which it must keep its place among the connection's other commands. */
     List<Key> keys();
 
     CompletableFuture<Reply> run(Backend backend);
 
     /** Needs nothing from the store. */
-    record Answer(Reply reply) implements Operation {
+    record Answer(Reply reply) implements RedisOperation {
         static final Answer OK = new Answer(Reply.OK);
 
         @Override
@@ -36,7 +36,7 @@ sealed interface Operation {
         }
     }
 
-    record Read(List<Key> keys, long asOf, Function<List<Version>, Reply> reply) implements Operation {
+    record Read(List<Key> keys, long asOf, Function<List<Version>, Reply> reply) implements RedisOperation {
         boolean isNewestOfOneKey() {
             return keys.size() == 1 && asOf == Request.LATEST;
         }
@@ -48,7 +48,7 @@ sealed interface Operation {
     }
 
     /** A write that the backend keeps in order with others on its keys, so that they can be in flight together. */
-    sealed interface OrderedWrite extends Operation {
+    sealed interface OrderedWrite extends RedisOperation {
         Write write();
 
         Reply replyTo(Response.Written written);
@@ -101,7 +101,7 @@ sealed interface Operation {
     }
 
     /** Decides what to do only when its turn comes, and runs alone on its keys. */
-    record Deferred(List<Key> keys, Function<Backend, CompletableFuture<Reply>> action) implements Operation {
+    record Deferred(List<Key> keys, Function<Backend, CompletableFuture<Reply>> action) implements RedisOperation {
         @Override
         public CompletableFuture<Reply> run(Backend backend) {
             return action.apply(backend);
@@ -109,7 +109,7 @@ sealed interface Operation {
     }
 
     /** Uses a span, so it keeps its place among the commands on any key in there. */
-    record OnSpan(Span span, Function<Backend, CompletableFuture<Reply>> action) implements Operation {
+    record OnSpan(Span span, Function<Backend, CompletableFuture<Reply>> action) implements RedisOperation {
         @Override
         public List<Key> keys() {
             return List.of();

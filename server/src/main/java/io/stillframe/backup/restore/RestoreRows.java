@@ -10,8 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Rows of one span, in key order. */
-interface RowSource {
-    RowSource NONE = _ -> completedFuture(Chunk.of(List.of(), null));
+interface RestoreRows {
+    RestoreRows NONE = _ -> completedFuture(Chunk.of(List.of(), null));
 
     /** The next rows, of about this many bytes. */
     CompletableFuture<Chunk> next(int bytes);
