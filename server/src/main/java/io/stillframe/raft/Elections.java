@@ -10,7 +10,14 @@ import io.stillframe.raft.RaftMessage.Weight;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** How one member of a group votes, and when it stands. */
+/**
+ * How one member of a group votes, and when it stands.
+ *
+ * <p>A pre-vote comes first, so that a member which was cut off disturbs no leader. Nobody votes while bound to a
+ * {@link StickyLeader}, which is what makes leases safe. A member without data still votes, but never stands. When a
+ * node dies, thousands of groups elect at once and the slowest sets the outage, so equal candidates settle a tie by id
+ * and not by another random wait. See {@code journal/raft-core.md}.
+ */
 final class Elections {
     private static final Knob FIRST_STAND = Knob.time("first stand", Duration.ofMillis(60));
     private static final Knob ELECTION = Knob.time("election", Duration.ofMillis(100));

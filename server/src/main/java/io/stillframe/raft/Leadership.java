@@ -14,7 +14,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One term as leader: proposing, committing, holding the lease and handing over. */
+/**
+ * One term as leader: proposing, committing, holding the lease and handing over.
+ *
+ * <p>The lease counts a follower only in the epoch in which it answered this term, so new promises alone never revive a
+ * leader that was replaced meanwhile. A leader that stays without a lease resigns, since its node's heartbeats would
+ * bind the followers for ever. Members change when their entry is appended, one at a time, and only after this term has
+ * committed. See {@code journal/raft-core.md}.
+ */
 public final class Leadership {
     /** A leader that cannot hear its followers must go, or their promises would bind them to it for ever. */
     private static final Knob NO_LEASE = Knob.time("leading without a lease", Duration.ofSeconds(1));

@@ -18,11 +18,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One member of a Raft group: its term, its log and whom it follows. Voting and standing are in {@link Elections},
- * and leading is in {@link Leadership}.
+ * One member of a Raft group: its term, its log and whom it follows. Voting and standing are in {@link Elections}, and
+ * leading is in {@link Leadership}.
  *
  * <p>A group has no heartbeat. A follower trusts its leader for as long as its node's promise to the leader's node
- * lasts, so the host must call {@link #tick()} again whenever a promise to or from a member begins or ends.
+ * lasts, so the host must call {@link #tick()} again whenever a promise to or from a member begins or ends. See
+ * {@code journal/raft-core.md}.
  */
 public final class Raft {
     /** The term of a new group. Elections start above it, so only {@link #leadFirstTerm()} can lead in it. */

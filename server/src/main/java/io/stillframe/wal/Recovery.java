@@ -7,7 +7,13 @@ import java.util.List;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Replays the segments on disk, and tells a torn last batch from damage. */
+/**
+ * Replays the segments on disk, and tells a torn last batch from damage.
+ *
+ * <p>A batch is written only after the one before it is synced, so only the last can be torn. A valid header behind an
+ * unreadable batch therefore proves damage. Each use of a file has a salt of its own, so that neither an earlier use
+ * nor a client's value can pass for a header. See {@code journal/write-ahead-log.md}.
+ */
 final class Recovery {
     private static final int CHUNK_BYTES = 1 << 20;
 

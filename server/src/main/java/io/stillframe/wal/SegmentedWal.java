@@ -13,7 +13,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Recovers the log, and connects its parts. */
+/**
+ * Recovers the log, and connects its parts.
+ *
+ * <p>All of a node's ranges share one stream of records, so that one fsync serves them all. {@link GroupCommit} writes
+ * it, {@link LogIndex} finds a range's entries in it, and {@link Cleaner} keeps a quiet range from pinning old files.
+ * See {@code journal/write-ahead-log.md}.
+ */
 final class SegmentedWal implements Wal, GroupCommit.Listener {
     private static final int READ_BYTES_MAX = 1 << 20;
 

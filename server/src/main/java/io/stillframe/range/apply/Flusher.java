@@ -13,7 +13,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 
-/** Flushes the store, and then lets the log drop the entries whose effects are on disk. */
+/**
+ * Flushes the store, and then lets the log drop the entries whose effects are on disk.
+ *
+ * <p>The store has no log of its own, so after a crash each range replays from its last flushed entry. The applied
+ * indexes are noted before a flush begins and released when it ends, unless the replica's state was replaced meanwhile.
+ * Whatever else must not run ahead of the disk, such as freeing a buried range's log, waits for the same flush. See
+ * {@code journal/write-ahead-log.md}.
+ */
 public final class Flusher {
     public static final Duration TICK = Duration.ofMillis(200);
 

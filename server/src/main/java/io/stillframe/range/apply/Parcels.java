@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The parcels on this node that have not been ingested. A file stays, through restarts too, for as long as an entry
- * could ask for it: until the replica that has its key has durably seen its restore's fence end, or is gone.
+ * could ask for it: until the replica that has its key has durably seen its restore's fence end, or is gone. See
+ * {@code journal/restore-speed.md}.
  */
 public final class Parcels implements ParcelPost {
     public static final Duration TICK = Duration.ofSeconds(1);

@@ -42,8 +42,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Builds replicas from copies. The replica is hollow until the whole copy is on disk: it claims its span and keeps its
- * log, so it still votes, but it serves and exports nothing. Files go into the store one by one, and
- * rows as small ordinary batches.
+ * log, so it still votes, but it serves and exports nothing. Files go into the store one by one, and rows as small
+ * ordinary batches.
+ *
+ * <p>A copy never takes a replica back: not to an earlier generation, and not behind entries that its log has dropped.
+ * A refusal therefore says what is newer, or a leader that needs this node to commit would offer the same state
+ * for ever. See {@code journal/copying-files.md}.
  */
 public final class CopyReceiver {
     private static final Knob RECEIVING_MAX = Knob.limit("copies received", 8);

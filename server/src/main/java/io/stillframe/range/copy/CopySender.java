@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies replicas to members that have no data, or are behind the start of the log. It has its own queue, rate and
- * connections, so healing never waits for an export. A part that goes unanswered is sent again, so a copy goes on
- * from where it was after a broken connection, and it outlasts a change of leader.
+ * connections, so healing never waits for an export. A part that goes unanswered is sent again, so a copy goes on from
+ * where it was after a broken connection, and it outlasts a change of leader. See {@code journal/copying-files.md}.
  */
 public final class CopySender {
     /** Copies that are reading and sending. Many more may wait for their receiver's flush. */

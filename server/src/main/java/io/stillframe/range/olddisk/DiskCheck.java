@@ -7,7 +7,8 @@ import java.util.function.Consumer;
 
 /**
  * Compares this node's log with how far its peers remember it to have been, and keeps that memory for them. A peer is
- * told nothing of this node's position until it has vouched, so its first answer can only speak of earlier runs.
+ * told nothing of this node's position until it has vouched, so its first answer can only speak of earlier runs. See
+ * {@code journal/old-disks.md}.
  */
 public final class DiskCheck {
     /** None is dropped, since a peer's vouching must be asked for only once. */

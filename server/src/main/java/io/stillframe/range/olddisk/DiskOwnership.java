@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells whether a folder holds the very files that a node last ran on, as it left them. The owner file names its own
- * inode and time of birth, which no copy can have. A {@link PositionMemo} shows up a rollback that keeps both.
+ * inode and time of birth, which no copy can have. A {@link PositionMemo} shows up a rollback that keeps both. See
+ * {@code journal/old-disks.md}.
  */
 public final class DiskOwnership {
     private static final Logger LOG = LoggerFactory.getLogger(DiskOwnership.class);

@@ -11,7 +11,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** One node's standing with its peers: whom it deals with, which replicas still wait, and whether its disk is in doubt. */
+/**
+ * One node's standing with its peers: whom it deals with, which replicas still wait, and whether its disk is in doubt.
+ * See {@code journal/reboots.md}.
+ */
 public final class Vouching {
     public static final int WITNESSES_MIN = Lockouts.WITNESSES_MIN;
 

@@ -18,6 +18,14 @@ import java.util.Set;
 /**
  * Heartbeats between nodes that share a range. They renew {@link Promises}, feed the {@link DiskCheck}, and carry the
  * readings of the {@link TimeExchange}.
+ *
+ * <p>A heartbeat for each group would cost thousands of messages a second on an idle node, so leases rest on these. The
+ * answer to a heartbeat promises not to vote against its sender's leaders. The giver counts the promise from when it
+ * heard, and the holder from when it asked, less a margin. So the holder always lets go first, whatever the delay, and
+ * no two clocks are ever compared.
+ *
+ * <p>A promise that has lapsed comes back in a new epoch, since its giver may have voted meanwhile. A restarted node
+ * has forgotten its promises, and so waits one out before it votes. See {@code journal/raft-core.md}.
  */
 public final class Liveness implements Promises, Heartbeats {
     public static final Duration TICK = Duration.ofMillis(50);

@@ -27,7 +27,17 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One range on this node: its Raft member, and what the range loop knows of its applied state. */
+/**
+ * One range on this node: its Raft member, and what the range loop knows of its applied state.
+ *
+ * <p>An entry passes four marks, in order. It is committed, then dispatched to the store's writer, then applied, and at
+ * last released, once the store has flushed it and the log may drop it. The writer owns the {@link RangeState}, and the
+ * loop learns of changes only from {@link Applied}. Other threads see only the {@link ReplicaView}, which is replaced
+ * whole, so a replica has no lock for anyone to hold.
+ *
+ * <p>A replica without data is <i>hollow</i>. It keeps its log and its vote and claims its span, but serves nothing
+ * until a copy comes. An idle replica is in no queue and has no timer. See {@code journal/raft-core.md}.
+ */
 public final class Replica {
     /** The answer to a proposal that another leader may yet commit or overwrite. */
     public static final Response UNSETTLED =

@@ -11,7 +11,7 @@ import java.util.function.LongConsumer;
 /**
  * Does the work of all replicas in rounds. A round runs after whatever the loop had queued, so under load it gathers
  * many proposals into one frame for each peer and one log write. One timer ticks the replicas that are awake; an idle
- * replica is in no list here.
+ * replica is in no list here. See {@code journal/pacing-and-collector.md}.
  */
 public final class ReplicaScheduler {
     private static final Duration TICK = Duration.ofMillis(10);

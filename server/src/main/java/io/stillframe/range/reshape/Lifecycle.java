@@ -22,7 +22,17 @@ import io.stillframe.range.state.Tombstone;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes and unmakes this node's replicas: at start-up, by splits and merges, for copies, and on removal. */
+/**
+ * Makes and unmakes this node's replicas: at start-up, by splits and merges, for copies, and on removal.
+ *
+ * <p>A key has at most one replica on a node, and keys without one are empty in the store. Every step keeps that true:
+ * the loop changes its table first, and the writer then does the same to the store, in the same order and in one batch.
+ *
+ * <p>A replica is deleted only on proof, which is a descriptor of a later generation that leaves this node out, or that
+ * covers the replica's start. A frozen replica outlives even that while its left neighbour here has yet to apply the
+ * merge, which needs its keys. A replica that cannot apply an entry turns hollow, and is copied again. See
+ * {@code journal/merges.md}.
+ */
 public final class Lifecycle implements Applier.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Lifecycle.class);
 

@@ -16,7 +16,8 @@ import java.time.Duration;
 /**
  * Carries merges through. Whoever leads the left range asks the right one to freeze, and proposes the merge once every
  * right-hand replica knows of the freeze. If that takes long it gives up, and asks for a thaw until it has one. Both
- * ranges have the same members, and each step is in a log, so a new leader of either simply goes on.
+ * ranges have the same members, and each step is in a log, so a new leader of either simply goes on. See
+ * {@code journal/merges.md}.
  */
 public final class Merges {
     private static final Knob ASK_EVERY = Knob.time("asking for a freeze", Duration.ofMillis(50));

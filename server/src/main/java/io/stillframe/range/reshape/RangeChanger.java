@@ -29,7 +29,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** One {@link RangeChange}: it waits for its turn at the leader, proposes, and finishes when the range shows it. */
+/**
+ * One {@link RangeChange}: it waits for its turn at the leader, proposes, and finishes when the range shows it.
+ *
+ * <p>The caller decided on a directory that may lag, and may be asking for the second time. So every condition is
+ * checked again here, against the range's own state, and a change that has already happened is a success. Only one
+ * change is in a log at a time, so what was checked still holds when the entry is applied. See
+ * {@code journal/bugs-found-by-simulation.md}.
+ */
 public final class RangeChanger implements Waiter {
     public static final Duration PATIENCE = Duration.ofSeconds(3);
 

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds each answer back until cluster time has passed every write that it reveals; see {@link ClusterClock}. A write's
  * answer waits for its own entry, which covers a failed condition and an answer repeated from a receipt too: what those
- * tell of lies earlier in the log. Most answers are due by the time they get here. Nothing of a range's is held,
- * and a request counts against the node's memory until it is answered.
+ * tell of lies earlier in the log. Most answers are due by the time they get here. Nothing of a range's is held, and a
+ * request counts against the node's memory until it is answered. See {@code journal/cluster-clock.md}.
  */
 final class CommitWait {
     private static final long PATIENCE_NANOS = Duration.ofSeconds(4).toNanos();

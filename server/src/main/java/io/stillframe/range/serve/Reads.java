@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers reads from a {@link ReplicaView}, without the range loop. A read of the newest state needs the lease, which
- * is checked before the store is: the store can only be newer by then. A read of the past needs only a seal.
+ * is checked before the store is: the store can only be newer by then. A read of the past needs only a seal. See
+ * {@code journal/scans-and-multi-gets.md}.
  */
 public final class Reads {
     /** Each reader of scans and multi-gets may hold a page of the largest values, and their blocks. */

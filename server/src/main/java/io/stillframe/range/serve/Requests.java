@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The way in for clients' requests. Most reads are answered at once by {@link Reads}. The rest, and all writes, go to
- * the range loop, where they wait briefly if their range is in the middle of an election, a split or a handover.
- * Their memory has been admitted already, where they arrived.
+ * the range loop, where they wait briefly if their range is in the middle of an election, a split or a handover. Their
+ * memory has been admitted already, where they arrived. See {@code journal/overload.md}.
  */
 public final class Requests {
     private static final Knob PATIENCE = Knob.time("wait of a request", Duration.ofMillis(400));

@@ -26,7 +26,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** {@link SealedData} on this node's replicas. A reader uses only published views, so no range can wait for it. */
+/**
+ * {@link SealedData} on this node's replicas. A reader uses only published views, so no range can wait for it.
+ *
+ * <p>Timestamps rise in log order, so a replica that has applied an entry stamped T or later holds all that it ever
+ * will up to T. An export first waits for that, holding nothing. It then pins a snapshot, and only afterwards checks
+ * that the replica still has the same shape. A split or a removal in between costs the reader a retry, and the range
+ * nothing. See {@code journal/export-order.md}.
+ */
 public final class SealedReplicas implements SealedData {
     private static final Knob PATIENCE = Knob.time("wait for a seal", Duration.ofSeconds(3));
     private static final Knob ASK_EVERY = Knob.time("asking for a seal", Duration.ofMillis(100));

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * leads. One thread at a time uses it.
  *
  * <p>It first tries each key's newest version, which is usually cached. For the past, those are the answer if none is
- * later than the timestamp. For the newest state, they are if all had been applied before the first was read.
+ * later than the timestamp. For the newest state, they are if all had been applied before the first was read. See
+ * {@code journal/scans-and-multi-gets.md}.
  */
 final class SnapshotGet {
     /** Copying more would hold up the caller's loop, and be wasted if a later key has changed. */

@@ -20,7 +20,14 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Applies one {@link ApplyTask} to its range's state and to a batch. */
+/**
+ * Applies one {@link ApplyTask} to its range's state and to a batch.
+ *
+ * <p>Every replica must reach the same result, so nothing here may depend on the node: not its clock, its cache, or how
+ * far its GC has come. An entry that was valid when proposed may no longer be, after a split or a freeze, and then has
+ * no effect. A write whose keys are not in memory stops the task, since the writer never waits for the disk. See
+ * {@code journal/at-most-once-writes.md}.
+ */
 final class EntryApplier {
     /** The keys left the range, or it froze, after the entry was proposed. */
     private static final Response NOT_SERVED = new Response.Redirect(null);

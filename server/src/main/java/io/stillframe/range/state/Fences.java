@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The restores that hold, or once held, parts of a range. A lifted fence is kept, both to refuse reads from the middle
- * of its restore and to refuse that job's late requests. A job takes its own fence over with a later {@link FenceToken}.
+ * of its restore and to refuse that job's late requests. A job takes its own fence over with a later
+ * {@link FenceToken}. See {@code journal/backups-beside-restores.md}.
  */
 public final class Fences {
     public static final Fences NONE = new Fences(List.of());

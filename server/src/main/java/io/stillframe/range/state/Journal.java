@@ -19,7 +19,8 @@ import java.util.TreeMap;
  *
  * <p>A range's whole state is saved seldom. Each batch adds one numbered page, with the applied positions and receipts
  * of all the ranges in it. Recovery reads the saved states and replays the pages that came after each. A row for each
- * range and each receipt would instead double the store's work for a small write.
+ * range and each receipt would instead double the store's work for a small write. See
+ * {@code journal/at-most-once-writes.md}.
  */
 final class Journal {
     private static final int FORMAT = 1;

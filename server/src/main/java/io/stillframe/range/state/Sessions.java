@@ -13,9 +13,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The receipts that make retries safe. A receipt goes when its client has settled the write, or when the log's time
- * has passed the retry window, after which any retry is refused. An expired session acts as absent whether or not it
- * has been swept, so replicas that sweep at different moments still agree.
+ * The receipts that make retries safe. A receipt goes when its client has settled the write, or when the log's time has
+ * passed the retry window, after which any retry is refused. An expired session acts as absent whether or not it has
+ * been swept, so replicas that sweep at different moments still agree. See {@code journal/at-most-once-writes.md}.
  */
 final class Sessions {
     private static final Response EXPIRED =
