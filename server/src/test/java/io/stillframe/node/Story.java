@@ -69,6 +69,7 @@ final class Story {
             case "replicas" -> place(rest);
             case "lease-to" -> cluster.call(new Admin.MoveLease(KEY, number(rest)));
             case "begin-lease-to" -> cluster.send(anyNode(), new Admin.MoveLease(KEY, number(rest)));
+            case "begin-put" -> client(rest).put(KEY, rest.getFirst().getBytes(StandardCharsets.UTF_8));
             case "wait" -> cluster.runFor(time(rest));
             case "kill" -> each(rest, TestNode::kill);
             case "power-off" -> each(rest, TestNode::cutPower);
