@@ -43,6 +43,33 @@ releases.
 | After a reboot, a peer's answer takes one fsync to count. If the peer began to share a range during that fsync, it was written down as owing another answer, which was never recorded. At its next start the node took its good disk for an old one, and set it aside | A peer that has answered in this run is not asked again. `Doubts` has since replaced that note | `DiskCheckTest` |
 | After an upgrade, a step back to the first release and another upgrade, a peer that was met in between still owed an answer to the first doubt. It had seen the log go further, so the node set its good disk aside | A peer's position that was witnessed without a note in `Doubts` counts as its answer | `DiskCheckTest` |
 
+## Where the features of 0.4.0 meet
+
+A third reading took continuous backup, folding, the standby, `--replace`, key changes, take-over and pruning in pairs.
+Each fault below had a failing test before its fix. All lie in what the simulator does not draw: a collection that looks
+empty, a scan that takes seconds, a second owner, or a key file that is replaced.
+
+| Fault | Fix | Test |
+|---|---|---|
+| An unmounted share lists no manifests, so a standby saw nothing newer, and `job promote` opened it without the newest backups. A damaged newest manifest did the same, and so did later backups by a cluster that had taken the collection over | The standby has caught up only if the collection reaches its own time, and cannot be hiding a later one. Otherwise it says why, and only `--at-once` opens it | `StalePromotionTest` |
+| A restore checked its span again whenever a backup had chosen a later time meanwhile. Rounds do that every three seconds, and the check passes every deleted key. With scans of 4 s the restore had not begun after two minutes, and never would | It takes that backup's time as its own start, and seals the span above it before the first row | `SlowCheckTest` |
+| A restore's hold named only its time. A full that had been running when the restore chose its chain then served that time too, and the owner pruned the chain under the other cluster | Until its load ends, the hold reaches back to the chain's own full | `OwnershipTest` |
+| Rounds kept the key that they first read. If `change-key` put the new key at the old one's path, they were refused until the metadata leader changed | A collection that stays open is opened again after a refusal | `ContinuousTest` |
+| A standby's step took its end from the newest backup that it could open. If an hourly incremental had replaced one of the step's rounds, that was later than the time that the standby reported | The end is that of the step's last backup | `FoldedRoundsTest` |
+| `init --restore`, repeated with another `--cluster`, answered that the first restore was complete | It is refused | `DisasterTest` |
+
+For the second, sealing again after the slow check and retrying only if that was overtaken would have been the smaller
+change. But it still never ends on a span of so many ranges that sealing takes three seconds.
+
+The same reading covered parked writes, commit wait, timelines, copies as files, parcels, compaction and GC, and found
+nothing there. Three things were judged and left:
+
+- A coordinator that freezes between checking a round's files and writing its manifest, for longer than two folds, can
+  publish a round whose files are gone. On a directory the missing folder stops it; on S3 only `backup verify` would tell.
+- The warning about a replica that differs names jobs' backups, and not rounds. Rounds are exported again within the hour,
+  but a standby keeps what it applied.
+- If a share is unmounted in the instant between a round's first two calls, the round makes folders under the bare mount point.
+
 ## Judged, and left
 
 **A fenced restore of one prefix holds up all new backups.** A backup could take the half-loaded rows as they are, and
