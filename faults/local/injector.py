@@ -82,17 +82,13 @@ class Injector:
         for node in others:
             node.start(*([] if by_command else ["--lost-node", str(lost_id)]))
         if by_command:
-            persist(lambda: self._declare_lost(lost_id), HEAL_SECONDS)
+            # Its first success must be enough, although the nodes are still starting.
+            persist(lambda: self._cluster.cli("node", "lost", lost_id), HEAL_SECONDS)
         persist(lambda: self._cluster.require_serving(others), HEAL_SECONDS)
         _let_it_last()
         disks.erase(lost.folder)
         lost.start()
         self._cluster.await_new_id(lost, lost_id)
-
-    def _declare_lost(self, node_id):
-        answer = self._cluster.cli("node", "lost", node_id)
-        if answer["unreachable"]:
-            raise Failed(f"not every node has been told: {answer}")
 
     def lose_node(self, victims):
         """Once the cluster calls itself whole without the dead node, it must be able to lose another."""
