@@ -32,7 +32,7 @@ final class LeaderSurvey {
         }
     }
 
-    /** A node that is down, or too old to know the call, leaves its ranges to the searches' own turns. */
+    /** A node that is down leaves its ranges to the searches' own turns. */
     void ask(Nodes nodes, Consumer<LeaderSearch> onElected) {
         questionsByNode.forEach((node, question) -> {
             List<Key> keys = question.searches.stream().map(LeaderSearch::key).toList();

@@ -8,7 +8,7 @@ import java.util.function.Function;
 
 /**
  * A get of keys in several ranges that one node is thought to lead. It has one attempt. If that does not settle it, as
- * after a lease has moved or with a node too old for such gets, its result is a redirect.
+ * after a lease has moved, its result is a redirect.
  */
 final class SpanningGet extends Operation<Response> {
     private final Request.Get get;

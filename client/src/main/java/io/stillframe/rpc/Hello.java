@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Hello(Support protocol, Support format, String clusterId, int nodeId, int linkTo, long clock) {
     public static final Support PROTOCOL = new Support(1, 1);
-    public static final Support FORMAT = new Support(2, 1);
+    public static final Support FORMAT = new Support(2, 2);
 
     /** The version that a build uses, and the oldest that it can still work with. */
     public record Support(int version, int oldest) {

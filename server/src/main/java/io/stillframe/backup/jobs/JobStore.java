@@ -1,6 +1,5 @@
 package io.stillframe.backup.jobs;
 
-import io.stillframe.backup.work.ExtentSet;
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Totals;
 import io.stillframe.meta.Changes;
@@ -42,7 +41,6 @@ final class JobStore {
         this.summaries = term.leader().table("summaries.1", Summary.class);
         this.roundTimes = term.leader().table("round-time.1", RoundTime.class);
         this.ids = new Counter(term.leader(), "job-ids.1");
-        unfinished().forEach(job -> dropSummariesIfRedone(job.id()));
     }
 
     /** Oldest first. */
@@ -128,26 +126,13 @@ final class JobStore {
     /** Deletes some of an ended job's checkpoints. False if none were left. */
     boolean deleteCheckpoints(long job) {
         totalsByJob.remove(job);
-        return deleteSome(checkpoints, job, DELETES_PER_COMMIT) || deleteSome(summaries, job, DELETES_PER_COMMIT);
+        return deleteSome(checkpoints, job) || deleteSome(summaries, job);
     }
 
-    /**
-     * During an upgrade, a coordinator of the first release may have had the job. It does not see summaries, and so does
-     * their work again. The other checkpoints are right by themselves.
-     */
-    private void dropSummariesIfRedone(long job) {
-        ExtentSet summarised = new ExtentSet();
-        summaries(job).forEach(summary -> summary.sum().extents().forEach(summarised::add));
-        if (checkpointRows(job).values().stream()
-                .flatMap(output -> output.extents().stream())
-                .anyMatch(summarised::overlaps)) {
-            deleteSome(summaries, job, Integer.MAX_VALUE);
-        }
-    }
-
-    private boolean deleteSome(Table<?> table, long job, int most) {
-        List<String> keys =
-                table.rows(prefix(job)).keySet().stream().limit(most).toList();
+    private boolean deleteSome(Table<?> table, long job) {
+        List<String> keys = table.rows(prefix(job)).keySet().stream()
+                .limit(DELETES_PER_COMMIT)
+                .toList();
         if (!keys.isEmpty()) {
             Changes changes = term.leader().changes();
             keys.forEach(key -> changes.delete(table, key));

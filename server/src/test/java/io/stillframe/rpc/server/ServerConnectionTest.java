@@ -148,6 +148,13 @@ class ServerConnectionTest implements AutoCloseable {
     }
 
     @Example
+    void aNodeOfTheFirstReleaseIsRefused() {
+        Hello first = new Hello(Hello.PROTOCOL, new Hello.Support(1, 1), "blue", 2, 0, 0);
+
+        assertThatThrownBy(() -> new Wire(Role.NODE).greet(first)).hasMessageContaining("upgrade the older one");
+    }
+
+    @Example
     void aNewerCallerThatStillSupportsThisVersionIsWelcome() {
         Hello.Support newer = new Hello.Support(2, 1);
 
