@@ -57,6 +57,9 @@ public interface Ranges {
     /** The requests that the present replicas have had. It is only an estimate, but far cheaper than listing them. */
     long requestCount();
 
+    /** Of about the last second. */
+    ApplyDelays applyDelays();
+
     /**
      * Offers the directory's descriptor for the start key of one of this node's replicas (or the metadata group's).
      * If that proves the replica removed or merged away, its data is deleted.

@@ -336,7 +336,8 @@ public final class Agent implements Cluster, AutoCloseable {
                 config.host().diskUse(),
                 !refusingLeases,
                 Release.CURRENT,
-                warningSources.stream().flatMap(source -> source.get().stream()).toList());
+                warningSources.stream().flatMap(source -> source.get().stream()).toList(),
+                ranges.applyDelays());
     }
 
     private void hear(Internal.News news) {

@@ -12,6 +12,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Now;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Route;
+import io.stillframe.range.ApplyDelays;
 import io.stillframe.range.RangeChange;
 import io.stillframe.range.Ranges;
 import java.util.List;
@@ -78,13 +79,15 @@ public final class Internal {
             DiskUse disk,
             boolean takesLeases,
             int release,
-            List<String> warnings) {
-        public static final NodeFigures NONE =
-                new NodeFigures(0, 0, 0, NodeStatus.Exports.NONE, DiskUse.UNKNOWN, false, 0, List.of());
+            List<String> warnings,
+            ApplyDelays applyDelays) {
+        public static final NodeFigures NONE = new NodeFigures(
+                0, 0, 0, NodeStatus.Exports.NONE, DiskUse.UNKNOWN, false, 0, List.of(), ApplyDelays.NONE);
 
-        /** A node of release 0.3.0 sends no warnings. */
+        /** A node of release 0.3.0 sends no warnings, and one of 0.4.0 no delays. */
         public NodeFigures {
             warnings = Objects.requireNonNullElse(warnings, List.of());
+            applyDelays = Objects.requireNonNullElse(applyDelays, ApplyDelays.NONE);
         }
     }
 

@@ -11,6 +11,7 @@ import io.stillframe.meta.calls.ReportPeriod;
 import io.stillframe.meta.placement.Topology;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.range.ApplyDelays;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.BitSet;
@@ -19,16 +20,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The leader's record of which nodes belong to the cluster, and which of them it hears from. */
 final class Members {
     /** How late a report may be before its node counts as down. */
     private static final long GRACE_NANOS = Duration.ofSeconds(3).toNanos();
-
-    /** A node that has just come back is still catching up, and may be about to go again. */
-    private static final long SETTLE_NANOS = Duration.ofSeconds(2).toNanos();
-
-    private static final long LEASE_DOUBLING_NANOS = Duration.ofSeconds(2).toNanos();
 
     private final Rows rows;
     private final Loop loop;
@@ -38,7 +35,7 @@ final class Members {
     private final Map<Integer, Heard> heard = new HashMap<>();
     private final long termStartNanos;
 
-    private record Heard(long lastNanos, long readySinceNanos, Internal.NodeFigures figures) {}
+    private record Heard(long lastNanos, Internal.NodeFigures figures) {}
 
     Members(Rows rows, Loop loop) {
         this.rows = rows;
@@ -76,7 +73,7 @@ final class Members {
         }
         int id = byId.lastKey() + 1;
         settleAt(new Member(id, request.token(), request.address(), request.zone(), NodeStatus.State.ACTIVE, 0));
-        heard.put(id, new Heard(loop.nanoTime(), loop.nanoTime(), Internal.NodeFigures.NONE));
+        heard.put(id, new Heard(loop.nanoTime(), Internal.NodeFigures.NONE));
         return get(id);
     }
 
@@ -96,10 +93,7 @@ final class Members {
             NodeStatus.State state = back ? NodeStatus.State.ACTIVE : known.state();
             settleAt(new Member(known.id(), known.token(), report.address(), report.zone(), state, 0));
         }
-        Heard last = heard.get(known.id());
-        boolean wasReady = figures(known.id()).takesLeases();
-        long readySinceNanos = last != null && wasReady ? last.readySinceNanos() : loop.nanoTime();
-        heard.put(known.id(), new Heard(loop.nanoTime(), readySinceNanos, report.figures()));
+        heard.put(known.id(), new Heard(loop.nanoTime(), report.figures()));
     }
 
     void setState(int id, NodeStatus.State state) {
@@ -127,13 +121,19 @@ final class Members {
         return last != null && isLive(id) ? last.figures() : Internal.NodeFigures.NONE;
     }
 
-    Topology topology(Duration deadAfter) {
-        return new Topology(all().stream().map(m -> placed(m, deadAfter)).toList());
+    /** What each live node last reported. */
+    Map<Integer, ApplyDelays> applyDelays() {
+        return live().stream()
+                .boxed()
+                .collect(Collectors.toMap(id -> id, id -> figures(id).applyDelays()));
     }
 
-    private Topology.Node placed(Member member, Duration deadAfter) {
+    Topology topology(Duration deadAfter, LeaseRamp ramp) {
+        return new Topology(all().stream().map(m -> placed(m, deadAfter, ramp)).toList());
+    }
+
+    private Topology.Node placed(Member member, Duration deadAfter, LeaseRamp ramp) {
         int id = member.id();
-        Heard last = heard.get(id);
         Internal.NodeFigures figures = figures(id);
         boolean leaving = member.state() != NodeStatus.State.ACTIVE
                 || silentNanos(id) > deadAfter.toNanos()
@@ -145,13 +145,7 @@ final class Members {
                 isLive(id),
                 leaving,
                 willing && !figures.disk().nearlyFull(),
-                willing && last != null ? leasesMax(loop.nanoTime() - last.readySinceNanos()) : 0);
-    }
-
-    /** A process that has just started runs cold code, so it is given one lease at first, and then twice as many. */
-    private static long leasesMax(long readyNanos) {
-        long doublings = Math.floorDiv(readyNanos - SETTLE_NANOS, LEASE_DOUBLING_NANOS);
-        return doublings < 0 ? 0 : 1L << Math.min(doublings, Integer.SIZE);
+                willing ? ramp.leasesMax(id) : 0);
     }
 
     /** Saves a member at its address. One address has one node, so whichever had it before is gone. */

@@ -2,6 +2,7 @@ package io.stillframe.meta.leader;
 
 import io.stillframe.meta.Setting;
 import io.stillframe.meta.Settings;
+import io.stillframe.meta.calls.ReportPeriod;
 import io.stillframe.meta.placement.Directory;
 import io.stillframe.meta.placement.Move;
 import io.stillframe.meta.placement.Planner;
@@ -57,16 +58,18 @@ final class Placer {
     private final BooleanSupplier leading;
     private final Planner planner;
     private final MoveBudget budget = new MoveBudget();
+    private final LeaseRamp ramp = new LeaseRamp();
     private final SequencedSet<Long> news = new LinkedHashSet<>();
     private final Map<Long, Running> running = new LinkedHashMap<>();
     private final Map<Long, Rest> resting = new HashMap<>();
     private Key sweepAt = Key.EMPTY;
     private long lastRoundNanos;
     private long lastBusyNanos;
+    private long nextRampNanos;
     private int balanceHolds;
     private boolean planningSoon;
 
-    private record Running(Move move, CompletableFuture<Void> done) {
+    private record Running(Move move, boolean commanded, CompletableFuture<Void> done) {
         void end(String reason) {
             done.completeExceptionally(new StillframeException(ErrorCode.ERR, reason));
         }
@@ -91,6 +94,7 @@ final class Placer {
         planner = new Planner(directory);
         lastRoundNanos = loop.nanoTime();
         lastBusyNanos = lastRoundNanos;
+        nextRampNanos = lastRoundNanos;
         catalog.onNews(rangeId -> {
             news.add(rangeId);
             planSoon();
@@ -101,9 +105,17 @@ final class Placer {
     void tick() {
         long elapsedNanos = Math.min(loop.nanoTime() - lastRoundNanos, IDLE_PAUSE.toNanos());
         lastRoundNanos = loop.nanoTime();
+        reviewRampIfDue();
         planRound((int) (elapsedNanos * sweptPerSecond() / 1_000_000_000));
         if (!running.isEmpty() || !news.isEmpty()) {
             planSoon();
+        }
+    }
+
+    private void reviewRampIfDue() {
+        if (loop.nanoTime() - nextRampNanos >= 0) {
+            nextRampNanos = loop.nanoTime() + ReportPeriod.nanos(members.all().size());
+            ramp.review(members.applyDelays(), node -> directory.holdings(node).leases());
         }
     }
 
@@ -143,7 +155,7 @@ final class Placer {
     /** Runs an operator's move in place of any other, and keeps balancing from undoing it for a while. */
     CompletableFuture<Void> command(RangeState state, Move move) {
         involved(state, move).forEach(this::standAside);
-        return start(state, move, () -> {}, REST_AFTER_OPERATOR);
+        return start(state, move, true, () -> {}, REST_AFTER_OPERATOR);
     }
 
     /** Ends any move of the range, and starts none for balance for a while. */
@@ -162,7 +174,7 @@ final class Placer {
                 now.get(Setting.RANGE_MAX_SIZE),
                 now.get(Setting.RANGE_MERGE_AFTER),
                 now.get(Setting.BALANCE) && balanceHolds == 0);
-        Round round = planner.round(members.topology(now.get(Setting.DEAD_AFTER)), policy, loop.nanoTime());
+        Round round = planner.round(members.topology(now.get(Setting.DEAD_AFTER), ramp), policy, loop.nanoTime());
         for (long id : List.copyOf(running.keySet())) {
             review(id, round);
         }
@@ -194,6 +206,9 @@ final class Placer {
         }
         if (round.isOutdated(state, current.move())) {
             current.end("range " + rangeId + " was moving to a node that is now leaving");
+        } else if (!current.commanded() && round.isUnwelcome(state, current.move())) {
+            // Such moves would wait, and all land on the node in the moment that it came back.
+            current.end("range " + rangeId + " was moving its lease to a node that is not ready for it");
         } else {
             round.expect(state, current.move());
         }
@@ -214,7 +229,7 @@ final class Placer {
             round.expect(state, move);
             // The rest lets a range's load be measured anew, so an idle one needs none.
             boolean rests = !(move instanceof Move.Split) && state.figures().load() > 0;
-            start(state, move, giveBack, rests ? REST_AFTER_MOVE : Duration.ZERO);
+            start(state, move, false, giveBack, rests ? REST_AFTER_MOVE : Duration.ZERO);
         }
     }
 
@@ -225,10 +240,10 @@ final class Placer {
         return left == null ? List.of(state.id()) : List.of(state.id(), left.id());
     }
 
-    private CompletableFuture<Void> start(RangeState state, Move move, Runnable giveBack, Duration restAfter) {
+    private CompletableFuture<Void> start(RangeState state, Move move, boolean commanded, Runnable giveBack, Duration restAfter) {
         CompletableFuture<Void> done = operations.run(state, move);
         List<Long> ids = involved(state, move);
-        ids.forEach(id -> running.put(id, new Running(move, done)));
+        ids.forEach(id -> running.put(id, new Running(move, commanded, done)));
         return done.whenComplete((_, failure) -> {
             ids.forEach(running::remove);
             giveBack.run();

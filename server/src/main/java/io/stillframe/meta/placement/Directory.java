@@ -43,8 +43,8 @@ public final class Directory {
             return List.of();
         }
         RangeState next = known != null && known.span().equals(range.span())
-                ? new RangeState(route, known.figures(), known.settledSinceNanos())
-                : new RangeState(route, RangeFigures.UNKNOWN, nowNanos);
+                ? new RangeState(route, known.figures(), known.settledSinceNanos(), known.unused())
+                : new RangeState(route, RangeFigures.UNKNOWN, nowNanos, route.leader() != RangeDescriptor.NO_NODE);
         return put(next);
     }
 
@@ -53,7 +53,8 @@ public final class Directory {
         RangeState known = byId.get(route.range().id());
         if (known != null && known.span().equals(route.range().span()) && known.leader() == route.leader()) {
             boolean busy = Math.max(figures.load(), known.figures().load()) > COLD_LOAD_MAX;
-            put(new RangeState(known.route(), figures, busy ? nowNanos : known.settledSinceNanos()));
+            boolean unused = known.unused() && figures.load() == 0;
+            put(new RangeState(known.route(), figures, busy ? nowNanos : known.settledSinceNanos(), unused));
         }
     }
 
@@ -119,7 +120,7 @@ public final class Directory {
     private void offerLeader(RangeState known, Route route) {
         Route next = new Route(known.range(), route.leader(), route.term());
         if (known.range().hasMember(next.leader()) && !next.equals(known.route())) {
-            put(new RangeState(next, known.figures(), known.settledSinceNanos()));
+            put(new RangeState(next, known.figures(), known.settledSinceNanos(), known.unused()));
         }
     }
 

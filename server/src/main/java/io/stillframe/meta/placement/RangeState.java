@@ -9,8 +9,10 @@ import java.util.List;
  * The directory's entry for one range.
  *
  * @param settledSinceNanos when its bounds last changed, or it was last seen busy
+ * @param unused whether it was seen to be made, and has had no request since. A load of 0 does not show that, since each
+ *     new leaseholder reports that at first
  */
-public record RangeState(Route route, RangeFigures figures, long settledSinceNanos) {
+public record RangeState(Route route, RangeFigures figures, long settledSinceNanos, boolean unused) {
     public RangeDescriptor range() {
         return route.range();
     }

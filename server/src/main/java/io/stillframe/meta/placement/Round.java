@@ -113,6 +113,11 @@ public final class Round {
         return better != null && countLeaving(better) < leaving;
     }
 
+    /** Whether a lease is on its way to a node that may no longer be given it, such as one that has since died. */
+    public boolean isUnwelcome(RangeState state, Move move) {
+        return move instanceof Move.MoveLease(int node) && state.leader() != node && !isReadyFor(state, node);
+    }
+
     private long countLeaving(List<Integer> nodes) {
         return nodes.stream().filter(id -> topology.node(id).leaving()).count();
     }
@@ -290,7 +295,7 @@ public final class Round {
     private boolean isReadyFor(RangeState state, int node) {
         long leasesMax = topology.node(node).leasesMax();
         boolean newAndIdle = state.figures().measured()
-                && state.figures().load() == 0
+                && state.unused()
                 && nowNanos - state.settledSinceNanos() < NEW_RANGE_NANOS;
         return newAndIdle ? leasesMax > 0 : leases.count(node) < leasesMax;
     }

@@ -68,6 +68,7 @@ public final class Applier {
     private final StoreWriter writer;
     private final ReplicaScheduler scheduler;
     private final Stopwatch writerBusy;
+    private final ApplyMeter meter;
     private final Parcels parcels;
     private final Listener listener;
     private final ReplicaQueue ready = new ReplicaQueue(ReplicaQueue.Purpose.APPLY);
@@ -87,6 +88,7 @@ public final class Applier {
             StoreWriter writer,
             ReplicaScheduler scheduler,
             Stopwatch writerBusy,
+            ApplyMeter meter,
             ColdKeys coldKeys,
             Parcels parcels,
             Listener listener) {
@@ -96,6 +98,7 @@ public final class Applier {
         this.writer = writer;
         this.scheduler = scheduler;
         this.writerBusy = writerBusy;
+        this.meter = meter;
         this.parcels = parcels;
         this.listener = listener;
         this.backlog = new Stopwatch(node.loop());
@@ -263,6 +266,7 @@ public final class Applier {
         if (!result.outcomes().isEmpty()) {
             replica.countWritten(
                     bytesOf(task.entries().subList(0, result.outcomes().size())));
+            meter.onApplied(task.entries().getFirst().timestamp(), replica.raft.leadership() != null);
             listener.onApplied(replica, task, result);
         }
     }

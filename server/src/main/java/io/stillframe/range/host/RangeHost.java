@@ -11,6 +11,7 @@ import io.stillframe.protocol.Route;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.Activity;
+import io.stillframe.range.ApplyDelays;
 import io.stillframe.range.ExportTrail;
 import io.stillframe.range.Integrity;
 import io.stillframe.range.ParcelPost;
@@ -19,6 +20,7 @@ import io.stillframe.range.Ranges;
 import io.stillframe.range.ReplicaStatus;
 import io.stillframe.range.SealedData;
 import io.stillframe.range.TimelinePort;
+import io.stillframe.range.apply.ApplyMeter;
 import io.stillframe.range.apply.Flusher;
 import io.stillframe.range.apply.Parcels;
 import io.stillframe.range.clock.ClusterClock;
@@ -99,6 +101,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
         scheduler.onEachRound(parts.applier::dispatch);
         parts.lifecycle.recover(recovered);
         timers.add(node.loop().repeat(Liveness.TICK, this::tick));
+        timers.add(node.loop().repeat(ApplyMeter.WINDOW, parts.applyMeter::endWindow));
         timers.add(node.loop().repeat(Flusher.TICK, parts.flusher::tick));
         timers.add(node.loop().repeat(Parcels.TICK, parts.parcels::tick));
         // What peers have reported of their logs reaches the disk with the next sync, so an idle node needs one too.
@@ -208,6 +211,11 @@ public final class RangeHost implements Ranges, AutoCloseable {
     public CompletableFuture<List<ReplicaStatus>> replicas() {
         return CompletableFuture.supplyAsync(
                 () -> replicas.all().stream().map(Replica::status).toList(), node.loop());
+    }
+
+    @Override
+    public ApplyDelays applyDelays() {
+        return parts.applyMeter.delays();
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.stillframe.range.DamageWatch;
 import io.stillframe.range.RangeChange;
 import io.stillframe.range.SealedData;
 import io.stillframe.range.apply.Applier;
+import io.stillframe.range.apply.ApplyMeter;
 import io.stillframe.range.apply.ColdKeys;
 import io.stillframe.range.apply.Flusher;
 import io.stillframe.range.apply.LogHolds;
@@ -76,6 +77,7 @@ final class RangeParts implements Replica.Events {
     final LogRoom room;
     final Flusher flusher;
     final Parcels parcels;
+    final ApplyMeter applyMeter;
     final Applier applier;
     final Lifecycle lifecycle;
     final LeaseShedder leaseShedder;
@@ -129,8 +131,9 @@ final class RangeParts implements Replica.Events {
         tombstones = new Tombstones(replicas, wal, writer, scheduler, flusher);
         lifecycle = new Lifecycle(services, this, replicas, writer, merges, tombstones, earlyProbes);
         ColdKeys coldKeys = new ColdKeys(node, store, lookups);
-        applier =
-                new Applier(node, replicas, store, writer, scheduler, health.writerBusy, coldKeys, parcels, lifecycle);
+        applyMeter = new ApplyMeter(clock::now);
+        applier = new Applier(
+                node, replicas, store, writer, scheduler, health.writerBusy, applyMeter, coldKeys, parcels, lifecycle);
         leaseShedder = new LeaseShedder(node, replicas, liveness, health);
 
         copySender = new CopySender(
