@@ -78,6 +78,14 @@ public final class AsyncClient implements AutoCloseable {
         return onLoop(() -> attachment.dispatcher().locator.fetchFrom(Key.EMPTY));
     }
 
+    /**
+     * For a proxy that has just turned a large request away for lack of memory. The large ones that wait here for their
+     * nodes then count as overloaded too, so they are refused after a short wait and not after seconds.
+     */
+    public void shedLargeRequests() {
+        loop.execute(() -> attachment.dispatcher().shedLarge());
+    }
+
     /** See {@link StillframeClient#get}. */
     public CompletableFuture<Version> get(Key key) {
         return getAsOf(key, Request.LATEST);

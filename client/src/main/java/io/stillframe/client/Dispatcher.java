@@ -143,6 +143,10 @@ final class Dispatcher {
         }
     }
 
+    void shedLarge() {
+        windowsByNode.values().forEach(windows -> windows.large().onTurnedAway());
+    }
+
     void remove(Operation<?> operation) {
         oldestFirst.remove(operation.serial);
         budget.release(operation.bytes);

@@ -61,6 +61,7 @@ final class NodeWindow {
     private long periodStartNanos;
     private long answeredNanos;
     private long refusedNanos;
+    private long turnedAwayNanos;
     private long shedNanos;
     private long newWorkNanos;
 
@@ -76,6 +77,7 @@ final class NodeWindow {
         answeredNanos = periodStartNanos;
         keptUpNanos = periodStartNanos;
         refusedNanos = periodStartNanos - QUIET_NANOS;
+        turnedAwayNanos = refusedNanos;
         shedNanos = refusedNanos;
         newWorkNanos = refusedNanos;
     }
@@ -150,6 +152,12 @@ final class NodeWindow {
         }
     }
 
+    /** New work was refused before it got here, so the overload is a lasting one though none is seen to come. */
+    void onTurnedAway() {
+        turnedAwayNanos = loop.nanoTime();
+        shedNanos = turnedAwayNanos;
+    }
+
     /** Whether an operation that the node has not taken is to be refused now. */
     boolean sheds(Operation<?> operation) {
         long nowNanos = loop.nanoTime();
@@ -159,7 +167,7 @@ final class NodeWindow {
         if (waitedNanos < limitNanos || waitedNanos > patienceNanos + PERIOD_NANOS || operation.isUnsettled()) {
             return false;
         }
-        boolean refusing = nowNanos - refusedNanos < PERIOD_NANOS;
+        boolean refusing = nowNanos - refusedNanos < PERIOD_NANOS || nowNanos - turnedAwayNanos < PERIOD_NANOS;
         // Only new work pushes old work out, so a large batch is left to finish.
         boolean behind = nowNanos - keptUpNanos >= limitNanos
                 && nowNanos - newWorkNanos < SHORT_WAIT_NANOS

@@ -30,6 +30,9 @@ interface Backend {
         return work.apply(this);
     }
 
+    /** Says that large commands are being refused, so that those that only wait for their nodes give up soon. */
+    default void shedLarge() {}
+
     /** Gets ready for the first request, in the background. */
     default void warmUp() {}
 

@@ -81,6 +81,11 @@ record ClientBackend(
     }
 
     @Override
+    public void shedLarge() {
+        client.shedLargeRequests();
+    }
+
+    @Override
     public void warmUp() {
         client.prefetchRoutes();
     }

@@ -37,6 +37,7 @@ final class ConnectionMemory {
 
     private long runningSmallBytes;
     private long runningLargeBytes;
+    private boolean refusedLarge;
 
     /** What a running command holds. */
     record Charge(long bytes, boolean large) {}
@@ -67,7 +68,11 @@ final class ConnectionMemory {
         }
         reportCommands(bytes);
         MemoryBudget budget = isLarge(bytes) ? gateway.largeCommands() : gateway.smallCommands();
-        return budget.heldBytes() - bytes < budget.limitBytes() ? null : Refusal.outOfMemory();
+        if (budget.heldBytes() - bytes < budget.limitBytes()) {
+            return null;
+        }
+        refusedLarge |= isLarge(bytes);
+        return Refusal.outOfMemory();
     }
 
     /** Charges a command for its words, their copy in a frame, and its keys. Throws {@link Refusal}. */
@@ -82,10 +87,18 @@ final class ConnectionMemory {
         }
         reportCommands(stillGatheredBytes);
         if (!large.tryTake(bytes)) {
+            refusedLarge = true;
             throw Refusal.outOfMemory();
         }
         runningLargeBytes += bytes;
         return new Charge(bytes, true);
+    }
+
+    /** Whether a large command has been refused for lack of memory since this was last asked. */
+    boolean takeRefusedLarge() {
+        boolean refused = refusedLarge;
+        refusedLarge = false;
+        return refused;
     }
 
     /** A command holds its memory until it ends, even if its connection has closed. */

@@ -27,6 +27,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     private final ConnectionMemory memory;
     private final RedisSession session;
     private final Sequencer scheduler;
+    private final Backend backend;
     private final RequestParser parser;
     private final ReplyQueue replies = new ReplyQueue();
     private final ArrayDeque<ByteBuf> unparsed = new ArrayDeque<>(1);
@@ -44,6 +45,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         memory = session.memory();
         this.session = session;
         scheduler = new Sequencer(backend);
+        this.backend = backend;
         parser = new RequestParser(bytes -> memory.gather(session.heldBytes() + bytes));
         long periodNanos = gateway.limits().stallTimeout().toNanos() / CHECKS_PER_STALL_TIMEOUT;
         stallChecks = channel.eventLoop()
@@ -115,6 +117,10 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
             if (frame != null) {
                 start(frame);
             }
+        }
+        // A refusal leaves only after the replies before it, so those commands must not wait long either.
+        if (memory.takeRefusedLarge()) {
+            backend.shedLarge();
         }
         if (session.hasEnded()) {
             discardInput();

@@ -161,6 +161,26 @@ class OverloadTest extends ModelTestBase {
         assertThat(small).isCompleted();
     }
 
+    @Test
+    void largeWritesThatOnlyWaitAreRefusedSoonOnceAProxyTurnsNewOnesAway() {
+        List<Runnable> answers = new ArrayList<>();
+        cluster.interceptor = (node, request, reply) -> answers.add(() -> reply.accept(cluster.answer(node, request)));
+        AsyncClient proxy = clients.getFirst();
+        IntStream.range(0, 40).forEach(i -> track(proxy.put(Key.of(startOf(0) + i), new byte[256 << 10]), true));
+        simulator.runFor(Duration.ofMillis(300));
+        int taken = answers.size();
+        assertThat(refused).isZero();
+
+        proxy.shedLargeRequests();
+        simulator.runFor(Duration.ofMillis(150));
+        assertThat(refused).isPositive().isEqualTo(40 - taken);
+
+        answers.forEach(Runnable::run);
+        simulator.runFor(Duration.ofSeconds(1));
+        assertThat(served).isEqualTo(taken);
+        assertThat(cluster.history).as("a refused write wrote nothing").hasSize(taken);
+    }
+
     private void serveInTurn(int node, Request request, Consumer<Response> reply) {
         if (admitted[node] >= admittedMax) {
             reply.accept(new Response.Failure(ErrorCode.OVERLOADED, "the node is full"));

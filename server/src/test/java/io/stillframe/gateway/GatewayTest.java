@@ -116,6 +116,7 @@ class GatewayTest {
     void largeWritesCountUntilTheyEndEvenIfTheirClientsHaveLeftAndSmallOnesStillPass() throws Exception {
         CompletableFuture<Response.Written> stuck = new CompletableFuture<>();
         AtomicInteger started = new AtomicInteger();
+        AtomicInteger shed = new AtomicInteger();
         Backend holding = new MemoryBackend() {
             @Override
             public synchronized CompletableFuture<Response.Written> write(Write write) {
@@ -124,6 +125,11 @@ class GatewayTest {
                 }
                 started.incrementAndGet();
                 return stuck;
+            }
+
+            @Override
+            public void shedLarge() {
+                shed.incrementAndGet();
             }
         };
         try (TestGateway server = new TestGateway(holding, limits(100, Duration.ofMinutes(1)), null)) {
@@ -136,8 +142,10 @@ class GatewayTest {
                 }
                 await(() -> server.gateway.connections() == 0);
             }
+            assertThat(shed).hasValue(0);
             try (RawClient client = server.connect()) {
                 assertThat(client.call("SET", "large", LARGEST_VALUE)).startsWith("-OVERLOADED");
+                assertThat(shed).hasPositiveValue();
                 assertThat(client.call("SET", "small", "x".repeat(50_000))).isEqualTo("+OK");
             }
         }
