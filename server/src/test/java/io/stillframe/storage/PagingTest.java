@@ -48,6 +48,24 @@ class PagingTest {
     }
 
     @Test
+    void aHotKeyInManyRunsDoesNotTakeAPageFarPastItsLimit() {
+        try (TestStore subject = new TestStore(Kind.MEMORY)) {
+            long timestamp = 0;
+            for (int run = 0; run < 12; run++) {
+                for (int i = 0; i < 20; i++) {
+                    subject.put(new Version(key(0), ++timestamp, new byte[10]));
+                }
+                subject.store.flush();
+            }
+
+            List<Page> pages = subject.pages(Selection.stateAt(timestamp), new PageLimits(100, 10_000));
+
+            assertThat(TestStore.versions(pages)).containsExactly(new Version(key(0), timestamp, new byte[10]));
+            assertThat(pages).allMatch(page -> page.scannedBytes() < 200);
+        }
+    }
+
+    @Test
     void aKeyRefilledWithOlderVersionsAfterAClearIsPagedInOrder() {
         try (TestStore subject = new TestStore(Kind.MEMORY)) {
             subject.put(LongStream.rangeClosed(11, 20)

@@ -144,7 +144,8 @@ public final class PageScan {
     private void addNewest(long bound) {
         candidate.truncate(0);
         while (isAt(bound)) {
-            scannedBytes += rows.skipOverwritten(bound);
+            // A page cannot end here. Past its limit this is a seek, of one block a run, and no seek is charged for.
+            scannedBytes += Math.min(rows.skipOverwritten(bound), Math.max(0, limits.scannedBytes() - scannedBytes));
             RowSource row = rows.whole();
             candidate.truncate(0);
             candidate.append(row.data(), row.at(), row.rowBytes());
