@@ -27,8 +27,8 @@ final class LeaseRamp {
     private static final long PROMPT_MICROS = Duration.ofMillis(25).toNanos() / 1_000;
 
     private record Step(int held, int leasesMax) {
- static final Step NONE = new Step(0, 0);
- }
+        static final Step NONE = new Step(0, 0);
+    }
 
     private Map<Integer, Step> steps = Map.of();
 
@@ -53,7 +53,8 @@ final class LeaseRamp {
 
     /** A node that applied nothing has no say. */
     private static long toleratedMicros(Collection<ApplyDelays> all, ToLongFunction<ApplyDelays> figure) {
-        long[] micros = all.stream().mapToLong(figure).filter(m -> m > 0).sorted().toArray();
+        long[] micros =
+                all.stream().mapToLong(figure).filter(m -> m > 0).sorted().toArray();
         long median = micros.length == 0 ? 0 : micros[(micros.length - 1) / 2];
         return Math.max(PROMPT_MICROS, TOLERATED_TIMES_MEDIAN * median);
     }

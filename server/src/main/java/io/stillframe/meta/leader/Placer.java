@@ -240,7 +240,8 @@ final class Placer {
         return left == null ? List.of(state.id()) : List.of(state.id(), left.id());
     }
 
-    private CompletableFuture<Void> start(RangeState state, Move move, boolean commanded, Runnable giveBack, Duration restAfter) {
+    private CompletableFuture<Void> start(
+            RangeState state, Move move, boolean commanded, Runnable giveBack, Duration restAfter) {
         CompletableFuture<Void> done = operations.run(state, move);
         List<Long> ids = involved(state, move);
         ids.forEach(id -> running.put(id, new Running(move, commanded, done)));

@@ -294,9 +294,8 @@ public final class Round {
     /** A new, idle range asks nothing of a cold node, and a new cluster must spread such ranges at once. */
     private boolean isReadyFor(RangeState state, int node) {
         long leasesMax = topology.node(node).leasesMax();
-        boolean newAndIdle = state.figures().measured()
-                && state.unused()
-                && nowNanos - state.settledSinceNanos() < NEW_RANGE_NANOS;
+        boolean newAndIdle =
+                state.figures().measured() && state.unused() && nowNanos - state.settledSinceNanos() < NEW_RANGE_NANOS;
         return newAndIdle ? leasesMax > 0 : leases.count(node) < leasesMax;
     }
 
