@@ -61,6 +61,17 @@ class ArchitectureTest {
                 .check(PRODUCT);
     }
 
+    /** A future would turn a plain exception into one more retry, where {@code Invariants} stops the node first. */
+    @Test
+    void backupsReportBrokenInvariantsAsSuch() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.stillframe.backup..")
+                .should()
+                .callConstructorWhere(target(owner(assignableTo(IllegalStateException.class))))
+                .check(PRODUCT);
+    }
+
     @Test
     void onlyAdmissionMakesPermits() {
         constructors()

@@ -228,7 +228,8 @@ final class S3Destination implements Destination {
             return request.apply(client());
         } catch (S3Exception e) {
             throw S3Errors.refusal(what, e);
-        } catch (SdkException | UncheckedIOException e) {
+        } catch (SdkException | UncheckedIOException | IllegalStateException e) {
+ // The last is how the SDK reports a credential process that failed, or a closed connection pool.
             throw new ArchiveException(what + e.getMessage(), true, e);
         }
     }

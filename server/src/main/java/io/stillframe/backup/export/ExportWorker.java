@@ -10,6 +10,7 @@ import io.stillframe.backup.work.Worker;
 import io.stillframe.flow.Reservation;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Span;
+import io.stillframe.runtime.Invariants;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -162,7 +163,7 @@ final class ExportWorker implements Worker {
     @Nullable
     Batch tryOpenBatch() {
         if (sinks == null) {
-            throw new IllegalStateException("no lane starts before the sinks are ready");
+            throw Invariants.broken("no lane starts before the sinks are ready");
         }
         Reservation memory = node.tryReserve(uploads.fileBytes() * Batch.MEMORY_PER_FILE_BYTE);
         return memory == null

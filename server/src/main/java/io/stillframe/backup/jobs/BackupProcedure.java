@@ -19,6 +19,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
 import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.runtime.Invariants;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -49,7 +50,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                                 .map(why -> failed(job, why))
                                 .orElse(job)
                                 .in(Phase.ENDED));
-            default -> throw new IllegalStateException("a backup is never " + job.phase());
+            default -> throw Invariants.broken("a backup is never " + job.phase());
         };
     }
 

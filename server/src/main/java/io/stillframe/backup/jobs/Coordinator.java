@@ -1,6 +1,7 @@
 package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.Configuration;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.work.Trouble;
@@ -45,6 +46,7 @@ public final class Coordinator {
     private final ReadTimes times;
     private final Provenance provenance;
     private final Summariser summariser;
+    private final Inheritance inheritance;
     private final Procedure backups;
     private final Procedure restores;
     private final Procedure fingerprints;
@@ -59,7 +61,7 @@ public final class Coordinator {
         this.times = new ReadTimes(store);
         this.provenance = new Provenance(term, store);
         this.summariser = new Summariser(term, store);
-        Inheritance inheritance = new Inheritance(term, schedules);
+        this.inheritance = new Inheritance(term, schedules);
         this.backups = new BackupProcedure(term, store, times, inheritance);
         this.restores = new RestoreProcedure(term, store, times, provenance, inheritance);
         this.fingerprints = new FingerprintProcedure(term, store, times);
@@ -89,6 +91,11 @@ public final class Coordinator {
 
     public ReadTimes times() {
         return times;
+    }
+
+    /** What a backup saves besides the keys. */
+    public Configuration configuration() {
+        return inheritance.own();
     }
 
     public List<Job> unfinished() {
@@ -212,6 +219,10 @@ public final class Coordinator {
     }
 
     private void onFailure(Job job, Run run, Throwable failure) {
+        if (Defects.isDefect(failure)) {
+            onDefect(job, run, failure);
+            return;
+        }
         Trouble trouble = Trouble.of(failure);
         if ((trouble.fatal() || isForOperatorToMend(job, run, failure))
                 && job.phase().mayFail()) {
@@ -224,6 +235,18 @@ public final class Coordinator {
         run.setBack(trouble.reason());
         Duration pause = failure instanceof ArchiveException ? run.outage().note(trouble.reason()) : RETRY_PAUSE;
         term.cluster().loop().schedule(pause, () -> attempt(job, run));
+    }
+
+    /** A job that can no longer fail stays as it is, until an operator steers it or another coordinator takes it up. */
+    private void onDefect(Job job, Run run, Throwable defect) {
+        LOG.error("Job {} ({}) met an internal error", job.id(), job.kind(), defect);
+        String reason = "an internal error, which the log of node " + term.cluster().nodeId() + " shows: " + defect;
+        if (job.phase().mayFail()) {
+            giveUp(job, JobState.FAILED, reason);
+        } else {
+            run.setBack(reason);
+            run.outage().note(reason);
+        }
     }
 
     /** A restore, a job that has begun its work, and one that a schedule started wait out an outage instead. */

@@ -5,6 +5,7 @@ import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Work;
 import io.stillframe.mvcc.Selection;
+import io.stillframe.runtime.Invariants;
 import java.util.concurrent.CompletableFuture;
 
 /** A fingerprint: an export that hashes its pages and stores none of them. */
@@ -22,7 +23,7 @@ record FingerprintProcedure(Term term, JobStore store, ReadTimes times) implemen
                         .thenCompose(done -> record(job, run).thenApply(_ -> done))
                         .thenApply(done -> job.with(new Outcome(done.state(), done.at(), done.totals(), null, sum(job)))
                                 .in(Phase.ENDED));
-            default -> throw new IllegalStateException("a fingerprint is never " + job.phase());
+            default -> throw Invariants.broken("a fingerprint is never " + job.phase());
         };
     }
 

@@ -5,6 +5,7 @@ import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.work.Location;
 import io.stillframe.protocol.Span;
+import io.stillframe.runtime.Invariants;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -58,13 +59,17 @@ public record Order(
                 : Optional.empty();
     }
 
+    Order withKeyFile(String path) {
+        return new Order(requestId, kind, collection().withKeyFile(path), asOf, withHistory, span, schedule, mode);
+    }
+
     public boolean restoresAllKeys() {
         return kind == JobKind.RESTORE && span.equals(Span.ALL);
     }
 
     public Location collection() {
         if (location == null) {
-            throw new IllegalStateException("a " + kind + " job has no collection");
+            throw Invariants.broken("a " + kind + " job has no collection");
         }
         return location;
     }
