@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: "The standby is {{ $value | humanizeDuration }} behind"
           description: "The limit suits continuous backup. If 'stillframe status' has no warning, look at the source."
+      - alert: StillframeStandbyNeedsKey
+        expr: max by (job) (stillframe_cluster_standby_needs_key) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The standby has stopped, because its collection has a new key"
+          description: "Put that key on every node of the standby. 'stillframe status' gives its id and the path."
       - alert: StillframeBackupsStopped
         expr: max by (job) (stillframe_cluster_backups_stopped) > 0
         for: 15m

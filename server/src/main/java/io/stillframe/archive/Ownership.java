@@ -7,9 +7,13 @@ import io.stillframe.archive.format.Identities;
 import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -53,7 +57,7 @@ public final class Ownership {
     }
 
     /** Afterwards the new key alone opens every encrypted backup. It may be repeated. Returns the collection's id. */
-    public String changeKey(String clusterId, EncryptionKey next, RandomGenerator random) {
+    public String changeKey(String clusterId, EncryptionKey next, @Nullable String nextFile, RandomGenerator random) {
         return change(clusterId, random, identity -> {
             requireOwner(identity, clusterId);
             EncryptionKey old = keys.given();
@@ -69,8 +73,35 @@ public final class Ownership {
                 identity.openEarlierKeys(changed ? next : old).forEach(key -> earlier.put(key.id(), key));
             }
             earlier.remove(next.id());
-            return identity.withKeys(next, earlier.values());
+            return identity.withKeys(next, nextFile, earlier.values());
         });
+    }
+
+    /** Empty if the given key is the present one, or never was the collection's. */
+    public Optional<KeyChange> keyChange() {
+        Identity identity = identities.newest().identity();
+        if (identity == null
+                || identity.keyId() == null
+                || (keys.given() != null && !identity.hadKey(keys.givenId()))) {
+            return Optional.empty();
+        }
+        return Optional.of(new KeyChange(identity.keyId(), identity.keyFile(), hasKeyOf(identity)));
+    }
+
+    /** Anyone who can write to the collection can name a path, so the key there must also hold the given one. */
+    private boolean hasKeyOf(Identity identity) {
+        try {
+            if (identity.keyFile() == null || !Files.isRegularFile(Path.of(identity.keyFile()))) {
+                return false;
+            }
+            EncryptionKey found = EncryptionKey.read(Path.of(identity.keyFile()));
+            return found.id().equals(identity.keyId())
+                    && (keys.given() == null
+                            || identity.openEarlierKeys(found).stream()
+                                    .anyMatch(earlier -> earlier.id().equals(keys.givenId())));
+        } catch (ArchiveException | InvalidPathException unusable) {
+            return false;
+        }
     }
 
     /** A backup that began before a change of key may still complete, since the new key opens it. */
@@ -104,11 +135,11 @@ public final class Ownership {
         List<Manifest> backups = manifests.readAll().backups();
         String given = keys.givenId();
         if (backups.isEmpty()) {
-            return new Identity(Identity.FORMAT, id, clusterId, given, List.of());
+            return new Identity(Identity.FORMAT, id, clusterId, given, null, List.of());
         }
         Manifest newest = backups.getLast();
         boolean inUse = given != null && backups.stream().anyMatch(backup -> given.equals(backup.keyId()));
-        return new Identity(Identity.FORMAT, id, newest.clusterId(), inUse ? given : newest.keyId(), List.of());
+        return new Identity(Identity.FORMAT, id, newest.clusterId(), inUse ? given : newest.keyId(), null, List.of());
     }
 
     private static void requireOwner(Identity identity, String clusterId) {

@@ -60,7 +60,8 @@ final class ConsoleCalls {
             List<JobCount> jobs,
             List<ScheduleFigures> schedules,
             boolean backupsStopped,
-            double standbyLagSeconds) {}
+            double standbyLagSeconds,
+            boolean standbyNeedsKey) {}
 
     record JobCount(String state, long count) {}
 

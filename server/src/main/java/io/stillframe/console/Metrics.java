@@ -130,6 +130,8 @@ final class Metrics {
                 .set(figures.backupsStopped() ? 1 : 0);
         gauge(registry, "cluster_standby_lag_seconds", "Age of the state that a standby holds, or 0")
                 .set(figures.standbyLagSeconds());
+        gauge(registry, "cluster_standby_needs_key", "Whether a standby lacks its collection's new key")
+                .set(figures.standbyNeedsKey() ? 1 : 0);
         Gauge missed = gauge(registry, "cluster_schedule_missed", "Whether a due backup was not made", "schedule");
         Gauge lastSuccess = gauge(
                 registry,

@@ -153,7 +153,8 @@ final class Observer {
                         .map(JobInfo::lagSeconds)
                         .filter(Objects::nonNull)
                         .max(Comparator.naturalOrder())
-                        .orElse(0.0));
+                        .orElse(0.0),
+                now.jobs().stream().anyMatch(JobInfo::needsKey));
     }
 
     private static JobCount count(List<JobInfo> jobs, JobState state) {

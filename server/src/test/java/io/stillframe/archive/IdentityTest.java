@@ -48,10 +48,10 @@ class IdentityTest {
     @Test
     void theNewestKeyOpensAChainOfSeveralKeysAndAnOldOneOpensNothingNewer() {
         history.backUp(with(History.KEY), History.full(100));
-        with(History.KEY).ownership().changeKey(History.CLUSTER, SECOND, random);
+        with(History.KEY).ownership().changeKey(History.CLUSTER, SECOND, null, random);
         history.backUp(with(SECOND), History.incremental(100, 200));
-        with(SECOND).ownership().changeKey(History.CLUSTER, THIRD, random);
-        with(SECOND).ownership().changeKey(History.CLUSTER, THIRD, random);
+        with(SECOND).ownership().changeKey(History.CLUSTER, THIRD, null, random);
+        with(SECOND).ownership().changeKey(History.CLUSTER, THIRD, null, random);
         history.backUp(with(THIRD), History.incremental(200, 300));
 
         assertThat(History.restore(with(THIRD), null)).isEqualTo(history.stateAt(300));
@@ -65,10 +65,10 @@ class IdentityTest {
     @Test
     void aBackupThatBeganUnderTheOldKeyCompletesButAPlainOneDoesNot() {
         claim(null);
-        with(null).ownership().changeKey(History.CLUSTER, History.KEY, random);
+        with(null).ownership().changeKey(History.CLUSTER, History.KEY, null, random);
         assertThatThrownBy(() -> history.backUp(with(null), History.full(50))).isInstanceOf(BackupRejected.class);
 
-        with(History.KEY).ownership().changeKey(History.CLUSTER, SECOND, random);
+        with(History.KEY).ownership().changeKey(History.CLUSTER, SECOND, null, random);
         history.backUp(with(History.KEY), History.full(100));
 
         assertThat(History.restore(with(SECOND), null)).isEqualTo(history.stateAt(100));
@@ -77,11 +77,11 @@ class IdentityTest {
     @Test
     void aLostIdentityIsRebuiltFromTheOldKeys() {
         history.backUp(with(History.KEY), History.full(100));
-        with(History.KEY).ownership().changeKey(History.CLUSTER, SECOND, random);
+        with(History.KEY).ownership().changeKey(History.CLUSTER, SECOND, null, random);
         history.backUp(with(SECOND), History.incremental(100, 200));
         destination.files().keySet().removeIf(name -> name.startsWith("identity/"));
 
-        with(History.KEY).ownership().changeKey(History.CLUSTER, SECOND, random);
+        with(History.KEY).ownership().changeKey(History.CLUSTER, SECOND, null, random);
 
         assertThat(History.restore(with(SECOND), null)).isEqualTo(history.stateAt(200));
     }

@@ -51,6 +51,6 @@ class PlainAfterEncryptionTest {
     }
 
     private void startEncrypting() {
-        plain.ownership().changeKey(History.CLUSTER, History.KEY, random);
+        plain.ownership().changeKey(History.CLUSTER, History.KEY, null, random);
     }
 }

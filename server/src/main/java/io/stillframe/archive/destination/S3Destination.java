@@ -229,7 +229,7 @@ final class S3Destination implements Destination {
         } catch (S3Exception e) {
             throw S3Errors.refusal(what, e);
         } catch (SdkException | UncheckedIOException | IllegalStateException e) {
- // The last is how the SDK reports a credential process that failed, or a closed connection pool.
+            // The last is how the SDK reports a credential process that failed, or a closed connection pool.
             throw new ArchiveException(what + e.getMessage(), true, e);
         }
     }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import java.util.List;
@@ -72,11 +73,18 @@ public final class CheckedJson {
         }
     }
 
-    /** Null if there is no such file. */
-    static <T> @Nullable T read(Destination destination, String name, int newestFormat, Class<T> type) {
+    /** Null if there is no such file. The later fields are null in the files of releases that did not have them. */
+    static <T> @Nullable T read(
+            Destination destination, String name, int newestFormat, Class<T> type, String... laterFields) {
         byte[] content = destination.read(name, 0, BYTES_MAX);
-        return content == null
-                ? null
-                : bind(name, parse(name, lines(name, content).getFirst(), newestFormat), type);
+        if (content == null) {
+            return null;
+        }
+        // Only an object has a format.
+        ObjectNode tree = (ObjectNode) parse(name, lines(name, content).getFirst(), newestFormat);
+        for (String field : laterFields) {
+            tree.putIfAbsent(field, tree.nullNode());
+        }
+        return bind(name, tree, type);
     }
 }

@@ -60,7 +60,7 @@ public final class Identities {
     }
 
     private Identity read(long number) {
-        Identity identity = CheckedJson.read(destination, nameOf(number), Identity.FORMAT, Identity.class);
+        Identity identity = CheckedJson.read(destination, nameOf(number), Identity.FORMAT, Identity.class, "key_file");
         if (identity == null) {
             throw new ArchiveException(nameOf(number) + " is listed, but cannot be read yet", true, null);
         }

@@ -10,23 +10,29 @@ import org.jspecify.annotations.Nullable;
  * Which collection this is, whatever path leads to it; the one cluster that may write to it; and its key.
  *
  * @param keyId the key of new backups, or null if they are not encrypted
+ * @param keyFile where the owner's nodes found that key when it was changed, for those who follow them; else null
  * @param earlierKeys the keys of older backups, each encrypted with the present one
  */
 public record Identity(
-        int format, String id, String owner, @Nullable String keyId, List<EarlierKey> earlierKeys) {
+        int format,
+        String id,
+        String owner,
+        @Nullable String keyId,
+        @Nullable String keyFile,
+        List<EarlierKey> earlierKeys) {
     public static final int FORMAT = 1;
 
     record EarlierKey(String keyId, Key sealed) {}
 
     public Identity withOwner(String clusterId) {
-        return new Identity(FORMAT, id, clusterId, keyId, earlierKeys);
+        return new Identity(FORMAT, id, clusterId, keyId, keyFile, earlierKeys);
     }
 
-    public Identity withKeys(EncryptionKey present, Collection<EncryptionKey> earlier) {
+    public Identity withKeys(EncryptionKey present, @Nullable String presentFile, Collection<EncryptionKey> earlier) {
         List<EarlierKey> sealed = earlier.stream()
                 .map(key -> new EarlierKey(key.id(), key.sealedWith(present, Layout.IDENTITY)))
                 .toList();
-        return new Identity(FORMAT, id, owner, present.id(), sealed);
+        return new Identity(FORMAT, id, owner, present.id(), presentFile, sealed);
     }
 
     /** The key must be this identity's. */

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint the result of a complete fingerprint job, whose {@code keys} counts the live keys
  * @param schedule the schedule that started the job
  * @param lagSeconds for a standby that follows, the age of the state that it holds
+ * @param needsKey whether it is a standby that cannot go on without its collection's new key
  */
 public record JobInfo(
         long job,
@@ -46,4 +47,5 @@ public record JobInfo(
         @Nullable String fingerprint,
         @Nullable Long keys,
         @Nullable Long schedule,
-        @Nullable Double lagSeconds) {}
+        @Nullable Double lagSeconds,
+        boolean needsKey) {}

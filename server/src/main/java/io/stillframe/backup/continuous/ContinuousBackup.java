@@ -3,6 +3,7 @@ package io.stillframe.backup.continuous;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.archive.Evidence;
+import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.backup.jobs.ReadTimes;
 import io.stillframe.backup.jobs.Term;
@@ -52,6 +53,8 @@ public final class ContinuousBackup implements AutoCloseable {
 
         void save(Reach reach);
 
+        Configuration configuration();
+
         /** The collection cannot restore the newest round, which an incremental or a full backup must mend. */
         void onGap();
     }
@@ -79,7 +82,8 @@ public final class ContinuousBackup implements AutoCloseable {
             startedAtNanos = nowNanos();
             Futures.attempt(() -> first.get()
                             .thenComposeAsync(
-                                    _ -> round.run(host::onGap), term.cluster().loop()))
+                                    _ -> round.run(host.configuration(), host::onGap),
+                                    term.cluster().loop()))
                     .whenCompleteAsync(
                             (_, failure) -> {
                                 if (running == round) {

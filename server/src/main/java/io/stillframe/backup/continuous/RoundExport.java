@@ -2,6 +2,7 @@ package io.stillframe.backup.continuous;
 
 import io.stillframe.archive.ChainBroken;
 import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.RoundId;
@@ -69,7 +70,7 @@ final class RoundExport {
      * Completes once the manifest is stored. Its time must have been {@linkplain ReadTimes#useForRound committed}. A
      * round that has nothing to follow could not be restored, so it calls {@code onGap} and fails instead.
      */
-    CompletableFuture<Void> run(Runnable onGap) {
+    CompletableFuture<Void> run(Configuration configuration, Runnable onGap) {
         RandomGenerator random = new SplittableRandom(term.random().nextLong());
         List<Portion> portions = times.portions(Selection.changes(id.from(), id.asOf()));
         BackupSpec spec = new BackupSpec(
@@ -78,7 +79,8 @@ final class RoundExport {
                 Kind.INCREMENTAL,
                 id.from(),
                 id.asOf(),
-                times.restoresDuring(id.from(), id.asOf()));
+                times.restoresDuring(id.from(), id.asOf()),
+                configuration);
         CompletableFuture<List<Span>> changed =
                 ChangeSurvey.changedSpans(term, id.from(), id.asOf()).thenApply(RoundExport::withAnchor);
         return collection

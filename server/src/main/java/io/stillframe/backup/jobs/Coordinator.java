@@ -240,7 +240,8 @@ public final class Coordinator {
     /** A job that can no longer fail stays as it is, until an operator steers it or another coordinator takes it up. */
     private void onDefect(Job job, Run run, Throwable defect) {
         LOG.error("Job {} ({}) met an internal error", job.id(), job.kind(), defect);
-        String reason = "an internal error, which the log of node " + term.cluster().nodeId() + " shows: " + defect;
+        String reason =
+                "an internal error, which the log of node " + term.cluster().nodeId() + " shows: " + defect;
         if (job.phase().mayFail()) {
             giveUp(job, JobState.FAILED, reason);
         } else {

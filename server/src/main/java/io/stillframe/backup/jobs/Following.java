@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param rounds how many rounds it has begun
  * @param round the one that it has begun and not finished. While there is none, its keys are exact
  * @param problem why it last failed to go on, until it has gone on
+ * @param needsKey whether the problem is a key that this cluster lacks
  * @param failures how many rounds in a row have failed
  */
 public record Following(
@@ -16,8 +17,9 @@ public record Following(
         @Nullable Round round,
         Promotion promotion,
         @Nullable String problem,
+        boolean needsKey,
         int failures) {
-    static final Following START = new Following(0, null, Promotion.NONE, null, 0);
+    static final Following START = new Following(0, null, Promotion.NONE, null, false, 0);
 
     /** What an operator has asked for. It only ever moves down this list. */
     public enum Promotion {
@@ -47,20 +49,21 @@ public record Following(
     public record Round(Way way, List<String> chain, long asOf, boolean last) {}
 
     Following beginning(Round next) {
-        return new Following(rounds + 1, next, promotion, problem, failures);
+        return new Following(rounds + 1, next, promotion, problem, needsKey, failures);
     }
 
     Following caughtUp() {
-        return new Following(rounds, null, promotion, null, 0);
+        return new Following(rounds, null, promotion, null, false, 0);
     }
 
-    Following stoppedBy(String reason) {
+    Following stoppedBy(String reason, boolean forKey) {
         Round unplanned = round == null ? null : new Round(Way.UNPLANNED, List.of(), round.asOf(), false);
         boolean roundFailed = round != null && round.way() != Way.UNPLANNED;
-        return new Following(rounds, unplanned, promotion, reason, roundFailed ? failures + 1 : failures);
+        return new Following(rounds, unplanned, promotion, reason, forKey, roundFailed ? failures + 1 : failures);
     }
 
     Following promoted(Promotion asked) {
-        return new Following(rounds, round, asked.compareTo(promotion) > 0 ? asked : promotion, problem, failures);
+        return new Following(
+                rounds, round, asked.compareTo(promotion) > 0 ? asked : promotion, problem, needsKey, failures);
     }
 }

@@ -63,7 +63,8 @@ final class Inheritance {
     /** Safe to repeat. */
     CompletableFuture<?> take(Job restore) {
         Configuration source = expected(restore);
-        source.schedules().forEach(schedules::adopt);
+        source.schedules()
+                .forEach(saved -> schedules.adopt(saved, restore.order().collection()));
         return takeSettings(source.settings());
     }
 

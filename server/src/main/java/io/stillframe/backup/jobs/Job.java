@@ -67,6 +67,10 @@ public record Job(
         return new Job(id, name, order, startedAt, phase, paused, plan, newOutcome, swept);
     }
 
+    Job withKeyFile(String path) {
+        return new Job(id, name, order.withKeyFile(path), startedAt, phase, paused, plan, outcome, swept);
+    }
+
     Job withPaused(boolean pause) {
         return new Job(id, name, order, startedAt, phase, pause, plan, outcome, swept);
     }

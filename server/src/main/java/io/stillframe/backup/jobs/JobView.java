@@ -50,7 +50,8 @@ final class JobView {
                 fingerprint == null ? null : fingerprint.hex(),
                 fingerprint == null ? null : (Long) fingerprint.keys(),
                 schedule == Order.BY_OPERATOR ? null : (Long) schedule,
-                lagSeconds(job));
+                lagSeconds(job),
+                job.phase() == Phase.FOLLOWING && job.plan().standby().needsKey());
     }
 
     private @Nullable Double lagSeconds(Job job) {

@@ -1,7 +1,9 @@
 package io.stillframe.backup.jobs;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.stillframe.archive.KeyChange;
 import io.stillframe.backup.jobs.Following.Promotion;
 import io.stillframe.backup.jobs.Following.Round;
 import io.stillframe.backup.jobs.Following.Way;
@@ -33,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * a frozen node sends late cannot put an older value over a newer one.
  *
  * <p>Nothing fails a standby, since that would erase it. After a gap or a damaged incremental it waits, says why, and
- * goes on from the next full backup by comparing every key. The designs that lost are in journal/standby.md.
+ * goes on from the next full backup by comparing every key. It takes up a
+ * changed key from the path that its source uses. The designs that lost are in journal/standby.md.
  */
 final class Standby {
     private static final Duration POLL_PAUSE = Duration.ofSeconds(1);
@@ -70,9 +73,36 @@ final class Standby {
         }
         CompletableFuture<Job> next =
                 round == null || round.way() == Way.UNPLANNED ? awaitRound(job, run) : apply(job, run, round);
-        return next.exceptionallyCompose(failure -> Futures.delay(term.cluster().loop(), POLL_PAUSE)
-                .thenApply(
-                        _ -> with(job, following.stoppedBy(Trouble.of(failure).reason()))));
+        return next.exceptionallyCompose(failure -> Defects.isDefect(failure)
+                ? CompletableFuture.failedFuture(failure)
+                : Futures.delay(term.cluster().loop(), POLL_PAUSE).thenCompose(_ -> afterFailure(job, failure)));
+    }
+
+    /** A backup that is refused may be one that a later key opens, which this cluster may have been given already. */
+    private CompletableFuture<Job> afterFailure(Job job, Throwable failure) {
+        Trouble trouble = Trouble.of(failure);
+        Job stopped = with(job, job.plan().standby().stoppedBy(trouble.reason(), false));
+        if (!trouble.fatal()) {
+            return completedFuture(stopped);
+        }
+        CompletableFuture<Optional<KeyChange>> asked = term.archives()
+                .call(job.order().collection(), archive -> archive.ownership().keyChange());
+        return Futures.withTimeout(term.cluster().loop(), asked, POLL_TIMEOUT, "reading the collection")
+                .thenApply(change ->
+                        change.map(found -> afterKeyChange(job, found)).orElse(stopped))
+                .exceptionally(_ -> stopped);
+    }
+
+    private Job afterKeyChange(Job job, KeyChange change) {
+        Following following = job.plan().standby();
+        if (!change.atHand()) {
+            return with(
+                    job,
+                    following.stoppedBy(change.remedy(job.order().collection().keyFile()), true));
+        }
+        close(job);
+        String keyFile = requireNonNull(change.keyFile());
+        return with(job.withKeyFile(keyFile), following.stoppedBy("it is changing to the key in " + keyFile, false));
     }
 
     /** What an operator should know of a job that follows. */

@@ -1,9 +1,10 @@
 package io.stillframe.backup.schedule;
 
+import io.stillframe.archive.format.Configuration;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.continuous.ContinuousBackup;
 import io.stillframe.backup.continuous.Reach;
-import io.stillframe.backup.jobs.ReadTimes;
+import io.stillframe.backup.jobs.Coordinator;
 import io.stillframe.backup.jobs.Term;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ final class ContinuousSchedules {
     private record Attempt(JobKind kind, long atNanos) {}
 
     private final Term term;
-    private final ReadTimes times;
+    private final Coordinator coordinator;
     private final ScheduleStore store;
     private final Map<Long, ContinuousBackup> running = new TreeMap<>();
     private final Set<Long> withGap = new HashSet<>();
@@ -33,9 +34,9 @@ final class ContinuousSchedules {
     private final Map<Long, Attempt> lastJobs = new HashMap<>();
     private long assignments;
 
-    ContinuousSchedules(Term term, ReadTimes times, ScheduleStore store) {
+    ContinuousSchedules(Term term, Coordinator coordinator, ScheduleStore store) {
         this.term = term;
-        this.times = times;
+        this.coordinator = coordinator;
         this.store = store;
         term.leader().ended().whenComplete((_, _) -> running.values().forEach(ContinuousBackup::close));
     }
@@ -138,7 +139,13 @@ final class ContinuousSchedules {
         long id = started.id();
         long gapNanos = Objects.requireNonNull(started.incremental()).shortestGapNanos();
         return new ContinuousBackup(
-                term, times, id, started.location(), gapNanos, () -> ++assignments, new ContinuousBackup.Host() {
+                term,
+                coordinator.times(),
+                id,
+                started.location(),
+                gapNanos,
+                () -> ++assignments,
+                new ContinuousBackup.Host() {
                     @Override
                     public Reach reach() {
                         return store.reachOf(Objects.requireNonNullElse(store.find(id), started));
@@ -151,6 +158,11 @@ final class ContinuousSchedules {
                             cutOff.remove(id);
                             store.saveReach(id, reach);
                         }
+                    }
+
+                    @Override
+                    public Configuration configuration() {
+                        return coordinator.configuration();
                     }
 
                     @Override

@@ -1,5 +1,6 @@
 package io.stillframe.backup.schedule;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.archive.Archive;
@@ -130,14 +131,32 @@ final class ScheduleDesk {
 
     /** A run that fell due during the pause is made at once. */
     private CompletableFuture<ScheduleInfo> resume(Schedule schedule, boolean takeOver) {
-        return claim(schedule.location(), takeOver).thenCompose(claimed -> {
-            for (Schedule other : store.all()) {
-                if (other.id() != schedule.id() && other.location().isSameCollection(claimed)) {
-                    throw alreadyScheduled(other);
-                }
-            }
-            return saved(find(schedule.id()).withLocation(claimed).withPaused(false));
-        });
+        return followKeyChange(schedule)
+                .thenCompose(location -> claim(location, takeOver))
+                .thenCompose(claimed -> {
+                    for (Schedule other : store.all()) {
+                        if (other.id() != schedule.id() && other.location().isSameCollection(claimed)) {
+                            throw alreadyScheduled(other);
+                        }
+                    }
+                    return saved(find(schedule.id()).withLocation(claimed).withPaused(false));
+                });
+    }
+
+    /** An inherited schedule may be from before its collection's last change of key. */
+    private CompletableFuture<Location> followKeyChange(Schedule schedule) {
+        return ask(schedule.location(), archive -> archive.ownership().keyChange())
+                .thenApply(found -> {
+                    found.ifPresent(change -> {
+                        if (!change.atHand()) {
+                            throw new StillframeException(
+                                    ErrorCode.ERR,
+                                    change.remedy(schedule.location().keyFile()));
+                        }
+                        useKey(find(schedule.id()), requireNonNull(change.keyFile()));
+                    });
+                    return find(schedule.id()).location();
+                });
     }
 
     private CompletableFuture<Call.Ok> changeKey(ScheduleCalls.ChangeKey call) {
@@ -150,7 +169,11 @@ final class ScheduleDesk {
                 .thenCompose(_ -> ask(
                         old,
                         archive -> archive.ownership()
-                                .changeKey(clusterId, EncryptionKey.read(Path.of(call.newKeyFile())), random)))
+                                .changeKey(
+                                        clusterId,
+                                        EncryptionKey.read(Path.of(call.newKeyFile())),
+                                        call.newKeyFile(),
+                                        random)))
                 .thenApply(id -> {
                     store.writingTo(next.withId(id)).ifPresent(schedule -> useKey(schedule, call.newKeyFile()));
                     return new Call.Ok();

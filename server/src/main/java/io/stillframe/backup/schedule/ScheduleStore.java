@@ -56,8 +56,11 @@ final class ScheduleStore implements SavedSchedules {
     }
 
     @Override
-    public void adopt(JsonNode saved) {
+    public void adopt(JsonNode saved, Location restored) {
         Schedule schedule = Json.MAPPER.convertValue(saved, Schedule.class);
+        if (restored.keyFile() != null && restored.isSameCollection(schedule.location())) {
+            schedule = schedule.withLocation(schedule.location().withKeyFile(restored.keyFile()));
+        }
         if (writingTo(schedule.location()).isEmpty()) {
             Changes changes = term.leader().changes();
             put(schedule.unstarted(nextId(changes)), changes).commit();

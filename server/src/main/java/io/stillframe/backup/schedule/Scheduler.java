@@ -39,7 +39,7 @@ public final class Scheduler {
         this.coordinator = coordinator;
         this.protections = new Protections(term);
         this.store = store;
-        this.continuous = new ContinuousSchedules(term, coordinator.times(), store);
+        this.continuous = new ContinuousSchedules(term, coordinator, store);
         this.pruning = new Pruning(term, coordinator, store);
     }
 
