@@ -1,5 +1,6 @@
 package io.stillframe.meta;
 
+import io.stillframe.environment.Tuning;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.runtime.Loop;
@@ -21,6 +22,8 @@ public interface Cluster {
 
     /** The node's control loop, or the jobs' loop for the cluster that {@code Agent#forJobs} gives. */
     Loop loop();
+
+    Tuning tuning();
 
     /** The last settings that this node heard of, kept through restarts. */
     Settings settings();

@@ -76,6 +76,7 @@ final class Services implements AgentConfig.Host {
                 loop,
                 environment.newWorkers("sizer", 1),
                 environment.newRandom(),
+                environment,
                 server,
                 caller,
                 jobsLoop,

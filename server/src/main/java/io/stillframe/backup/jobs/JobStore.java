@@ -2,6 +2,7 @@ package io.stillframe.backup.jobs;
 
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Totals;
+import io.stillframe.environment.Knob;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.Table;
 import io.stillframe.protocol.Timestamps;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class JobStore {
     private static final DateTimeFormatter NAME_TIME =
             DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss").withZone(ZoneOffset.UTC);
-    private static final int DELETES_PER_COMMIT = 5_000;
+    private static final Knob DELETES_PER_COMMIT = Knob.limit("checkpoints deleted at once", 5_000);
 
     private static final String ROUND_TIME_KEY = "highest";
 
@@ -131,7 +132,7 @@ final class JobStore {
 
     private boolean deleteSome(Table<?> table, long job) {
         List<String> keys = table.rows(prefix(job)).keySet().stream()
-                .limit(DELETES_PER_COMMIT)
+                .limit(term.cluster().tuning().valueOf(DELETES_PER_COMMIT))
                 .toList();
         if (!keys.isEmpty()) {
             Changes changes = term.leader().changes();

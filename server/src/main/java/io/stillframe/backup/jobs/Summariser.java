@@ -4,6 +4,7 @@ import io.stillframe.archive.format.Piece;
 import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Trouble;
+import io.stillframe.environment.Knob;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Summariser {
     private static final Logger LOG = LoggerFactory.getLogger(Summariser.class);
-    private static final long CHECKPOINT_BYTES_PER_SUMMARY = 2 << 20;
+    private static final Knob CHECKPOINT_BYTES_PER_SUMMARY = Knob.limit("bytes of checkpoints in a summary", 2 << 20);
 
     private final Term term;
     private final JobStore store;
@@ -63,7 +64,7 @@ final class Summariser {
         for (Map.Entry<String, Output> row : store.checkpointRows(job.id()).entrySet()) {
             rows.put(row.getKey(), row.getValue());
             bytes += row.getValue().rowBytes();
-            if (bytes >= CHECKPOINT_BYTES_PER_SUMMARY) {
+            if (bytes >= term.cluster().tuning().valueOf(CHECKPOINT_BYTES_PER_SUMMARY)) {
                 return rows;
             }
         }

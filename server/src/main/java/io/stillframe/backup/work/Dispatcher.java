@@ -3,6 +3,7 @@ package io.stillframe.backup.work;
 import io.stillframe.backup.work.Round.Unassigned;
 import io.stillframe.backup.work.WorkCalls.AssignmentId;
 import io.stillframe.backup.work.WorkCalls.Report;
+import io.stillframe.environment.Knob;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.Setting;
@@ -36,9 +37,9 @@ public final class Dispatcher {
     /** Work moves to a node that has this many times less to do. */
     private static final int FAR_AHEAD = 4;
 
-    private static final int RANGES_PER_SLICE = 1_000;
+    private static final Knob RANGES_PER_SLICE = Knob.limit("ranges handed out at once", 1_000);
     private static final Duration SLICE_PAUSE = Duration.ofMillis(10);
-    private static final int WORKERS_PER_TICK = 64;
+    private static final Knob WORKERS_PER_TICK = Knob.limit("workers sent to at once", 64);
 
     /** Each worker beyond this many lengthens the time between every worker's polls, which keeps them to about 300 a second. */
     private static final int UNPACED_WORKERS_MAX = 16;
@@ -176,7 +177,7 @@ public final class Dispatcher {
     }
 
     private void handOutSlice() {
-        for (int i = 0; i < RANGES_PER_SLICE && !round.isOver() && !stopped; i++) {
+        for (int i = 0; i < cluster.tuning().valueOf(RANGES_PER_SLICE) && !round.isOver() && !stopped; i++) {
             round.step();
         }
         if (!round.isOver() && !stopped) {
@@ -227,7 +228,7 @@ public final class Dispatcher {
 
     /** In a large cluster the workers take turns at being relieved and sent to. */
     private List<RemoteWorker> workersInTurn() {
-        int turns = Math.ceilDiv(workers.size(), WORKERS_PER_TICK);
+        int turns = Math.ceilDiv(workers.size(), (int) cluster.tuning().valueOf(WORKERS_PER_TICK));
         return workers.values().stream()
                 .filter(worker -> worker.node() % turns == ticks % turns)
                 .toList();

@@ -6,6 +6,7 @@ import io.stillframe.backup.work.WorkCalls.AssignmentId;
 import io.stillframe.backup.work.WorkCalls.Poll;
 import io.stillframe.backup.work.WorkCalls.Report;
 import io.stillframe.backup.work.WorkCalls.Revoke;
+import io.stillframe.environment.Knob;
 import io.stillframe.meta.Cluster;
 import io.stillframe.protocol.Call;
 import io.stillframe.runtime.Futures;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The coordinator's end of one node's {@link Assignment}. Until it is dismissed, only it may finish its extents. */
 final class RemoteWorker {
+    private static final Knob EXTENTS_PER_CALL = Knob.limit("extents in a call", WorkCalls.EXTENTS_MAX);
+
     interface Listener {
         /** The report's extents are no longer the worker's. */
         void onReport(RemoteWorker worker, Report report);
@@ -100,7 +103,8 @@ final class RemoteWorker {
         if (sending || dismissed || (unsent.isEmpty() && giveBack == 0)) {
             return;
         }
-        List<Extent> extents = WorkCalls.takeFirst(unsent, WorkCalls.EXTENTS_MAX);
+        List<Extent> extents =
+                WorkCalls.takeFirst(unsent, (int) cluster.tuning().valueOf(EXTENTS_PER_CALL));
         Call<Call.Ok> call =
                 assigned ? new Adjust(id, extents, giveBack) : new Assign(id, work, extents, listener.rate());
         sending = true;

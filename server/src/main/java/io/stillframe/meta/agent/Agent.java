@@ -1,5 +1,6 @@
 package io.stillframe.meta.agent;
 
+import io.stillframe.environment.Tuning;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.NodeStatus;
@@ -160,6 +161,11 @@ public final class Agent implements Cluster, AutoCloseable {
     @Override
     public String clusterId() {
         return config.founding().clusterId();
+    }
+
+    @Override
+    public Tuning tuning() {
+        return config.tuning();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.stillframe.meta.agent;
 
+import io.stillframe.environment.Tuning;
 import io.stillframe.meta.DiskUse;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.Member;
@@ -28,6 +29,7 @@ public record AgentConfig(
         Loop loop,
         Executor worker,
         RandomGenerator random,
+        Tuning tuning,
         RpcServer server,
         RpcCaller caller,
         Loop jobsLoop,

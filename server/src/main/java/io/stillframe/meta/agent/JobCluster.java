@@ -1,5 +1,6 @@
 package io.stillframe.meta.agent;
 
+import io.stillframe.environment.Tuning;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.NodeStatus;
@@ -68,6 +69,11 @@ final class JobCluster implements Cluster, JobHost, AutoCloseable {
     @Override
     public String clusterId() {
         return agent.clusterId();
+    }
+
+    @Override
+    public Tuning tuning() {
+        return agent.tuning();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.stillframe.meta.agent;
 
+import io.stillframe.environment.Knob;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.calls.ReportPeriod;
@@ -21,7 +22,7 @@ final class Reporter {
     private static final int TIMEOUT_PERIODS = 2;
 
     /** Keeps a report, and the commit that it causes, small even if every bound is a key of the largest size. */
-    private static final int RANGES_PER_REPORT = 256;
+    private static final Knob RANGES_PER_REPORT = Knob.limit("ranges in a report", 256);
 
     /** Listing the replicas takes the range loop's time, so a node with many of them hurries less. */
     private static final long REST_NANOS_PER_REPLICA = 40_000;
@@ -120,7 +121,7 @@ final class Reporter {
         gauges.update(replicas, config.roster().settings());
         nextListNanos = lastReportNanos + Math.min(IDLE_LIST_NANOS_MAX, replicas.size() * IDLE_LIST_NANOS_PER_REPLICA);
         digest = Retirer.digest(replicas);
-        return send(gauges.news(RANGES_PER_REPORT))
+        return send(gauges.news((int) config.tuning().valueOf(RANGES_PER_REPORT)))
                 .thenAccept(news -> retirer.check(replicas, news.expectedReplicas()));
     }
 
@@ -143,7 +144,7 @@ final class Reporter {
                 hurry();
             }
             gauges.delivered(changed);
-            if (changed.size() == RANGES_PER_REPORT) {
+            if (changed.size() == config.tuning().valueOf(RANGES_PER_REPORT)) {
                 hurry();
             }
             onNews.accept(news);

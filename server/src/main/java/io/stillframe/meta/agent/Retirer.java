@@ -1,5 +1,6 @@
 package io.stillframe.meta.agent;
 
+import io.stillframe.environment.Knob;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.placement.Holdings;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * compares what it has with the directory. The range layer makes the final check before it deletes anything.
  */
 final class Retirer {
-    private static final int CHECKED_AT_ONCE = 256;
+    private static final Knob CHECKED_AT_ONCE = Knob.limit("replicas checked at once", 256);
     private static final long ALL_PERIOD_NANOS = Duration.ofMinutes(5).toNanos();
     private static final long LEADERLESS_PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -68,7 +69,7 @@ final class Retirer {
         if (suspects.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        int count = Math.min(CHECKED_AT_ONCE, suspects.size());
+        int count = (int) Math.min(cluster.tuning().valueOf(CHECKED_AT_ONCE), suspects.size());
         return cluster.callLeader(new Internal.CheckReplicas(suspects.subList(0, count)))
                 .thenCompose(newer -> {
                     newer.ranges().forEach(range -> ranges.retireIfObsolete(range.replicaRangeId(), range.current()));
