@@ -53,6 +53,7 @@ class Promise(enum.Enum):
 
 # Any run must put these to the test. The others need TLS, a certain fault, or cores of the run's own.
 ALWAYS_TESTED = list(Promise)[:list(Promise).index(Promise.ASYNC_ORDER)]
+ONLY_WITH_CONTINUOUS = {Promise.CONTINUOUS, Promise.PROMOTED, Promise.CLOSED, Promise.OWNER, Promise.LAG}
 
 
 class Findings:

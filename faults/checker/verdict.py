@@ -6,7 +6,7 @@ import statistics
 
 from faults.checker import (attribution, availability, backups, exports, healing, latency, operations, overload, probes,
                             real_time, recovery, timestamps)
-from faults.checker.findings import ALWAYS_TESTED, Findings, Promise
+from faults.checker.findings import ALWAYS_TESTED, ONLY_WITH_CONTINUOUS, Findings, Promise
 from faults.checker.ledger import Ledger
 
 EXAMPLES_SHOWN = 5
@@ -14,10 +14,10 @@ EXAMPLES_SHOWN = 5
 
 class Verdict:
     def __init__(self, events, required=ALWAYS_TESTED):
-        self._required = required
         by_type = collections.defaultdict(list)
         for event in events:
             by_type[event["type"]].append(operations.parse(event) if event["type"] == "request" else event)
+        self._required = set(required) - ({Promise.REDONE} if by_type["restorable"] else ONLY_WITH_CONTINUOUS)
         # The sort is stable, so a pipeline stays together and in order.
         self._requests = sorted(by_type["request"], key=lambda request: (request.start, request.connection))
         self._notes = by_type["note"] + [{"what": item["action"]} for item in by_type["reshape"] if not item["error"]]

@@ -1,4 +1,5 @@
 from faults.checker.findings import Promise
+from faults.checker.verdict import Verdict
 from faults.tests.history import A, B, HistoryTest
 
 SECOND = 10**9
@@ -15,6 +16,13 @@ class RecoveryTest(HistoryTest):
 
     def restorable(self, *periods, now=0, backups=()):
         self.add("restorable", start=2000, end=2001, now=now, periods=periods, backups=backups)
+
+    def test_a_run_must_test_only_the_promises_of_its_own_kind(self):
+        self.assertTrue(Verdict(self.events, [Promise.PROMOTED]).passed())
+        self.assertFalse(Verdict(self.events, [Promise.REDONE]).passed())
+        self.restorable((10, 20))
+        self.assertFalse(Verdict(self.events, [Promise.PROMOTED]).passed())
+        self.assertTrue(Verdict(self.events, [Promise.REDONE]).passed())
 
     def test_exact_recoveries(self):
         self.recovered("moment", 15, [(A, "1")])
