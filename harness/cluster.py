@@ -4,14 +4,17 @@ import contextlib
 import dataclasses
 import os
 import signal
+import socket
 import subprocess
 from pathlib import Path
 from typing import Any
 
 from harness.command_line import STOP_SECONDS, CommandLine, pinned
 from harness.resp import redis_address
+from harness.waits import Failed, persist
 
 PORTS_PER_NODE = 10
+START_SECONDS = 120
 
 
 class LocalCluster:
@@ -88,6 +91,15 @@ class Node:
             self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
                                             env=os.environ | self.environment)
 
+    def await_listening(self, seconds: float = START_SECONDS) -> None:
+        def connect() -> None:
+            try:
+                socket.create_connection(self.address.split(":"), timeout=1).close()
+            except OSError as failure:
+                raise Failed(f"{self.address}: {failure}") from None
+
+        persist(connect, seconds)
+
     def is_running(self) -> bool:
         return self.process is not None and self.process.poll() is None
 
@@ -100,7 +112,12 @@ class Node:
             self.process.wait(STOP_SECONDS)
 
     def __enter__(self) -> "Node":
-        self.start()
+        """Starts it, and returns once it listens."""
+        with contextlib.ExitStack() as on_failure:
+            on_failure.callback(self.stop)
+            self.start()
+            self.await_listening()
+            on_failure.pop_all()
         return self
 
     def __exit__(self, *_: object) -> None:

@@ -36,6 +36,8 @@ class LimitedNodes:
         self.erase_all()
         for node in self.nodes:
             node.start()
+        for node in self.nodes:
+            node.await_listening()
 
     def erase(self, index: int) -> None:
         self.nodes[index].stop()

@@ -31,15 +31,6 @@ class FaultyNode(Node):
         self.zone = ""
         self.clock = None
 
-    def await_listening(self):
-        def connect():
-            try:
-                socket.create_connection(self.address.split(":"), timeout=1).close()
-            except OSError as failure:
-                raise Failed(f"{self.address}: {failure}") from None
-
-        persist(connect, HEAL_SECONDS)
-
 
 class Cluster:
     def __init__(self, program, folder, size, isolated, tls, first_number=1):

@@ -180,7 +180,7 @@ class Injector:
         for other in (node, *unaware):
             other.start()
         for other in (node, *unaware):
-            other.await_listening()
+            other.await_listening(HEAL_SECONDS)
         time.sleep(12)
         witness.start()
         self._cluster.await_new_id(node, old_id)
