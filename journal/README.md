@@ -83,6 +83,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 |---|---|
 | [The native protocol and the client](protocol.md) | Routing, pipelining and retries |
 | [The Redis gateway: order, cursors and memory](redis-gateway.md) | Pipelines, `SCAN` and bounded buffers |
+| [What goes into the client's jar](client-jar.md) | Running on Java 21, without the server's classes |
 | [Real clients, and a new operator's first day](real-clients.md) | What Redis libraries and the operator's guide met |
 | [Scans and multi-gets](scans-and-multi-gets.md) | Speeding up the slowest operations |
 | [Requests of very many keys](large-requests.md) | Keeping one huge request from stalling the rest |

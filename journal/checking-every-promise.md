@@ -41,6 +41,14 @@ is compared with what clients did, and not only with the collection that it was 
 
 Just after a restart of most nodes, `SF.NOW` was up to 20 s old. It was still after every acknowledged write.
 
+**Two checks were looked at again for 0.5.0.** After the `node lost` failure, the test had begun to repeat the command until its answer
+named no missed node. That would have hidden the same bug again, so it now trusts the first exit status 0.
+
+Redone work is not judged with `--continuous`, because nodes count rounds' scans with those of jobs. We tried judging it all the same, on
+three nodes with ten faults. Rounds scanned about 105 MB, twice their keys and values, so their sizes in the collection cannot be subtracted. A
+freeze then seemed to cost 7.3 s of the 10 allowed, where runs without rounds show 0.1 s. A longer fault would fail a sound system. It needs a
+counter for rounds alone; until then only runs without `--continuous` judge it.
+
 ## Runs for 0.4.0
 
 All had `--isolate --tls` and four nodes unless stated. Until c7cef09 the machine had a load of 40 to 170 from other work.
