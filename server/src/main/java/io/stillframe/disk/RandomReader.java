@@ -30,7 +30,7 @@ public final class RandomReader {
     /** A direct read covers whole sectors. Most disks have small ones, which nearly halves what a lookup transfers. */
     private static final int SMALL_SECTOR_BYTES = 512;
 
-    private static final int LARGE_SECTOR_BYTES = 4096;
+    static final int LARGE_SECTOR_BYTES = 4096;
 
     private static final int BUFFER_BYTES_MIN = 16 << 10;
 
@@ -42,7 +42,6 @@ public final class RandomReader {
             LibC.function("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), ERRNO);
     private static final MethodHandle PREAD =
             LibC.function("pread", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG), ERRNO);
-    private static final MethodHandle STRERROR = LibC.function("strerror", FunctionDescriptor.of(ADDRESS, JAVA_INT));
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
 
     private final Path path;
@@ -98,7 +97,7 @@ public final class RandomReader {
 
     /** Fills the start of the array. Returns false, having read nothing, if the file has been closed. */
     public boolean tryRead(long offset, byte[] into, int length) throws IOException {
-        if (users.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
+        if (!tryAcquire()) {
             return false;
         }
         try {
@@ -118,11 +117,29 @@ public final class RandomReader {
         }
     }
 
+    /** Keeps the file open until {@link #release}, unless it has been closed. */
+    boolean tryAcquire() {
+        return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+    }
+
+    int descriptor() {
+        return descriptor;
+    }
+
+    /** What a read has to be aligned to, as far as is known. */
+    int sectorBytes() {
+        return sectorBytes;
+    }
+
+    static int inWholeSectors(int bytes, int sectorBytes) {
+        return Math.ceilDiv(bytes, sectorBytes) * sectorBytes;
+    }
+
     private int readSome(long offset, byte[] into, int at, int length) throws IOException {
         Scratch scratch = SCRATCH.get();
         int alignment = sectorBytes;
         int skipped = (int) (offset % alignment);
-        int asked = Math.min(BUFFER_BYTES_MAX, Math.ceilDiv(skipped + length, alignment) * alignment);
+        int asked = Math.min(BUFFER_BYTES_MAX, inWholeSectors(skipped + length, alignment));
         MemorySegment buffer = scratch.buffer(asked);
         long count;
         try {
@@ -152,12 +169,6 @@ public final class RandomReader {
         if (errno == ENOENT) {
             return new NoSuchFileException(path.toString());
         }
-        try {
-            MemorySegment text = (MemorySegment) STRERROR.invokeExact(errno);
-            return new IOException(
-                    path + ": " + text.reinterpret(Integer.MAX_VALUE).getString(0));
-        } catch (Throwable e) {
-            throw LibC.unusable(e);
-        }
+        return new IOException(path + ": " + LibC.describe(errno));
     }
 }

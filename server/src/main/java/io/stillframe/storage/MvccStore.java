@@ -11,6 +11,8 @@ import io.stillframe.storage.cache.LatestCache;
 import io.stillframe.storage.compact.Maintenance;
 import io.stillframe.storage.compact.SpaceReclaimer;
 import io.stillframe.storage.compact.StoreThreads;
+import io.stillframe.storage.lookup.LatestVersions;
+import io.stillframe.storage.lookup.Lookups;
 import io.stillframe.storage.memtable.Change;
 import io.stillframe.storage.memtable.FreezePolicy;
 import io.stillframe.storage.read.CurrentLayers;
@@ -18,7 +20,6 @@ import io.stillframe.storage.read.DeadSpans;
 import io.stillframe.storage.read.Demand;
 import io.stillframe.storage.read.Layers;
 import io.stillframe.storage.read.SpanSizes;
-import io.stillframe.storage.row.Row;
 import io.stillframe.storage.run.Catalog;
 import io.stillframe.storage.run.GcThreshold;
 import io.stillframe.storage.run.ParcelFiles;
@@ -29,6 +30,7 @@ import io.stillframe.storage.run.Slice;
 import io.stillframe.storage.run.StoreFormat;
 import io.stillframe.storage.run.StoreSizes;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
 import org.slf4j.Logger;
@@ -46,11 +48,12 @@ final class MvccStore implements Store {
     private final Demand demand = new Demand();
     private final DeadSpans deadSpans = new DeadSpans();
     private final GcThreshold threshold;
-    private final LatestCache cache;
     private final Segments segments;
     private final ParcelFiles parcels;
     private final CurrentLayers current;
     private final Maintenance maintenance;
+    private final LatestVersions latest;
+    private final Lookups lookups;
 
     MvccStore(Engine engine, SegmentFolder folder, StoreSizes sizes, StoreThreads threads) {
         StoreFormat.check(engine, folder);
@@ -59,11 +62,13 @@ final class MvccStore implements Store {
         this.folder = folder;
         this.threads = threads;
         threshold = new GcThreshold(engine.live());
-        cache = new LatestCache(sizes.cacheBytes());
+        LatestCache cache = new LatestCache(sizes.cacheBytes());
         segments = new Segments(folder, sizes);
         Catalog catalog = new Catalog(engine, segments, sizes, threshold);
         parcels = new ParcelFiles(folder, sizes, catalog.unlistedParcels());
         current = new CurrentLayers(catalog.stored(), sizes.tableBytes(), policy, threshold);
+        latest = new LatestVersions(current, cache, demand);
+        lookups = new Lookups(latest, folder, threads);
         maintenance = new Maintenance(current, catalog, cache, sizes, policy, demand, threshold, threads);
         maintenance.start();
         new SpaceReclaimer(engine, current, catalog, maintenance, policy, demand, threads).start();
@@ -81,27 +86,17 @@ final class MvccStore implements Store {
 
     @Override
     public Version latest(Key key) {
-        long hash = Row.hash(key);
-        // The ticket comes before the layers: a table that is flushed in between is then either read or noticed.
-        long ticket = cache.ticket(hash);
-        try (Layers layers = current.pin()) {
-            if (layers.hasRecentParcelAt(key)) {
-                return layers.find(key, Long.MAX_VALUE);
-            }
-            Version version = inMemory(layers, key, hash);
-            if (version == null) {
-                demand.onLookup();
-                version = layers.stored().find(key, hash, Long.MAX_VALUE);
-                cache.fill(version, hash, ticket);
-            }
-            return version;
-        }
+        return latest.find(key);
+    }
+
+    @Override
+    public void fetchLatest(Key key, Consumer<Version> then) {
+        lookups.start(key, then);
     }
 
     @Override
     public @Nullable Version cachedLatest(Key key) {
-        Layers layers = current.layers();
-        return layers.hasRecentParcelAt(key) ? null : inMemory(layers, key, Row.hash(key));
+        return latest.findCached(key);
     }
 
     @Override
@@ -170,6 +165,7 @@ final class MvccStore implements Store {
             return;
         }
         try {
+            lookups.close();
             maintenance.flushEverything();
         } catch (DamagedStoreException | DiskFailureException e) {
             LOG.warn("The store closes without its newest batches, as in a crash. {}", e.getMessage());
@@ -195,10 +191,5 @@ final class MvccStore implements Store {
 
     List<Run> runs() {
         return current.layers().stored().runs();
-    }
-
-    private @Nullable Version inMemory(Layers layers, Key key, long hash) {
-        Version recent = layers.findRecent(key, hash, Long.MAX_VALUE);
-        return recent != null ? recent : cache.get(key, hash);
     }
 }

@@ -13,6 +13,7 @@ import io.stillframe.storage.run.CopiedSlice;
 import io.stillframe.storage.run.Parcel;
 import io.stillframe.storage.run.ParcelFiles;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,13 @@ public interface Store extends AutoCloseable {
 
     /** The newest version, which may be a delete. Once GC has collected a delete, it is {@link Version#absent}. */
     Version latest(Key key);
+
+    /**
+     * Like {@link #latest}, but never waits, and takes far less CPU if it has to read. The answer comes on a thread that
+     * serves many gets, so {@code then} must not wait either. A failure stops the node, and a closed store does not
+     * answer. Callers bound what they queue.
+     */
+    void fetchLatest(Key key, Consumer<Version> then);
 
     /** Like {@link #latest}, but never waits: null if the answer is not in memory. */
     @Nullable

@@ -7,6 +7,8 @@ import io.stillframe.mvcc.Page;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
+import io.stillframe.runtime.Invariants;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -27,13 +30,19 @@ import java.util.stream.IntStream;
 
 /**
  * Measures one store whose data is far larger than its memory, with its real threads. {@code bench/cold-store} runs it
- * under a limit on memory, and lists the steps. What it counts does not depend on the machine's load: CPU time, bytes
- * from the device, and how often a reader slept, which is once for each read from the device.
+ * under a limit on memory, and lists the steps. What it counts depends little on the machine's load: CPU time, bytes
+ * from the device, and how often a thread slept. A reader that waits for the device sleeps once for each read.
  */
 public final class ColdStoreBenchmark {
     private static final int VALUE_BYTES = 256;
     private static final int READERS = Integer.getInteger("readers", 16);
     private static final Duration READ_TIME = Duration.ofSeconds(Integer.getInteger("seconds", 5));
+    private static final int SERVED_PER_SECOND = Integer.getInteger("rate", 18_000);
+    private static final int SERVED_AT_ONCE_MAX = 1024;
+
+    /** As a busy node's network loops take. */
+    private static final long TURN_NANOS = 400_000;
+
     private static final int BATCH_ROWS = 1000;
     private static final long WRITE_GAP_NANOS = 80_000;
     private static final long SCATTER = 2_654_435_761L;
@@ -75,6 +84,8 @@ public final class ColdStoreBenchmark {
             case "skewed" -> measureReads(step, own -> expect(true, key(skewed(own))));
             case "absent" ->
                 measureReads(step, own -> expect(false, key(own.nextLong(keys)).next()));
+            case "served" -> measureReads(step, () -> serve(SERVED_PER_SECOND));
+            case "served-peak" -> measureReads(step, () -> serve(Integer.MAX_VALUE));
             case "full" -> measure(step, () -> export(Selection.stateAt(now)));
             case "incremental" ->
                 measure(step, () -> export(Selection.changes(now - keys / 100 * WRITE_GAP_NANOS, now)));
@@ -125,12 +136,34 @@ public final class ColdStoreBenchmark {
         }
     }
 
-    /** Compactions get no room meanwhile, so that the runs stay as they are. */
     private void measureReads(String name, Consumer<RandomGenerator> read) {
+        measureReads(name, () -> repeatOnAllReaders(read));
+    }
+
+    /** Compactions get no room meanwhile, so that the runs stay as they are. */
+    private void measureReads(String name, LongSupplier reads) {
         store.setDiskSpace(0, false);
-        repeatOnAllReaders(read);
-        measure(name, () -> repeatOnAllReaders(read));
+        Invariants.check(reads.getAsLong() > 0, "the warm-up reads something");
+        measure(name, reads);
         store.setDiskSpace(Long.MAX_VALUE, false);
+    }
+
+    /** Gets uniform keys as a node does. */
+    private long serve(int perSecond) {
+        Semaphore room = new Semaphore(SERVED_AT_ONCE_MAX);
+        long start = System.nanoTime();
+        long asked = 0;
+        for (long elapsed = 0; elapsed < READ_TIME.toNanos(); elapsed = System.nanoTime() - start) {
+            for (double due = (double) elapsed * perSecond / 1e9; asked < due && room.tryAcquire(); asked++) {
+                store.fetchLatest(key(random.nextLong(keys)), version -> {
+                    Invariants.check(version.isLive(), "every key is there");
+                    room.release();
+                });
+            }
+            LockSupport.parkNanos(TURN_NANOS);
+        }
+        room.acquireUninterruptibly(SERVED_AT_ONCE_MAX);
+        return asked;
     }
 
     private long repeatOnAllReaders(Consumer<RandomGenerator> read) {
@@ -162,9 +195,9 @@ public final class ColdStoreBenchmark {
         long cpu = system.getProcessCpuTime();
         long start = System.nanoTime();
         sleeps.reset();
-        sleeps.add(-sleepsOfThisThread());
+        sleeps.add(-sleepsOfLiveThreads());
         double rows = (double) work.getAsLong();
-        sleeps.add(sleepsOfThisThread());
+        sleeps.add(sleepsOfLiveThreads());
         System.out.printf(
                 "%-15s %9.0f/s | each: %8.2f us CPU, %6.3f sleeps, %8.0f B read, %4.0f B written | %2d runs, %d MB%n",
                 name,
@@ -188,6 +221,18 @@ public final class ColdStoreBenchmark {
 
     private static long sleepsOfThisThread() {
         return counter("/proc/thread-self/status", "voluntary_ctxt_switches");
+    }
+
+    private static long sleepsOfLiveThreads() {
+        long sum = 0;
+        for (File thread : new File("/proc/self/task").listFiles()) {
+            try {
+                sum += counter(thread + "/status", "voluntary_ctxt_switches");
+            } catch (UncheckedIOException _) {
+                // It has just ended.
+            }
+        }
+        return sum;
     }
 
     private static long io(String name) {

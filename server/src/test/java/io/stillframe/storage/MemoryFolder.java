@@ -1,6 +1,7 @@
 package io.stillframe.storage;
 
 import io.stillframe.runtime.Invariants;
+import io.stillframe.storage.run.ReadQueue;
 import io.stillframe.storage.run.SegmentFolder;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ final class MemoryFolder implements SegmentFolder {
     private final Set<Long> unfinished = ConcurrentHashMap.newKeySet();
     private volatile Runnable beforeEachRead = () -> {};
     private volatile Runnable beforeEachDelete = () -> {};
+    private volatile boolean asynchronous = true;
     private final AtomicLong reads = new AtomicLong();
     private final AtomicLong bytesRead = new AtomicLong();
     private final AtomicLong bytesWritten = new AtomicLong();
@@ -27,6 +29,10 @@ final class MemoryFolder implements SegmentFolder {
 
     void beforeEachDelete(Runnable action) {
         beforeEachDelete = action;
+    }
+
+    void refuseAsynchronousReads() {
+        asynchronous = false;
     }
 
     long reads() {
@@ -72,6 +78,11 @@ final class MemoryFolder implements SegmentFolder {
         reads.incrementAndGet();
         bytesRead.addAndGet(length);
         System.arraycopy(files.get(id), offset, into, 0, length);
+    }
+
+    @Override
+    public ReadQueue newReadQueue(int depth) {
+        return asynchronous ? new MemoryReadQueue(this, depth) : null;
     }
 
     @Override

@@ -29,24 +29,27 @@ import java.util.function.Consumer;
  * live traffic. The designs that lost are in journal/cold-conditional-writes.md.
  */
 public final class ColdKeys {
-    /** A range with a long backlog leaves threads for the others. */
-    private static final int THREADS_PER_RANGE_MAX = 8;
+    /** A range with a long backlog leaves the disk to the others too. */
+    private static final int READS_PER_RANGE_MAX = 16;
 
     private static final int VERSION_OVERHEAD_BYTES = 128;
 
+    /** For writes whose values find no room. Each waits for the disk. */
+    private static final int EVALUATORS = 16;
+
     private final LocalNode node;
     private final Store store;
-    private final Executor lookups;
     private final MemoryBudget budget;
+    private final Executor evaluators;
 
     /** A task with which a parked replica can go on, and the memory that it holds until it has been applied. */
     record Resumption(Replica replica, ApplyTask task, long heldBytes) {}
 
-    public ColdKeys(LocalNode node, Store store, Executor lookups) {
+    public ColdKeys(LocalNode node, Store store) {
         this.node = node;
         this.store = store;
-        this.lookups = lookups;
         this.budget = node.environment().memory().budget(NodeMemory.Share.CONDITIONS);
+        this.evaluators = node.environment().newWorkers("read", EVALUATORS);
     }
 
     /** Answers on the range loop, with a task that has at least the first of the entries. */
@@ -78,32 +81,33 @@ public final class ColdKeys {
             this.state = replica.state();
             this.keys = keys;
             this.then = then;
-            this.lanes = Math.min(keys.size(), THREADS_PER_RANGE_MAX);
+            this.lanes = Math.min(keys.size(), READS_PER_RANGE_MAX);
             this.entries = hold(Applier.bytesOf(waiting)) ? List.copyOf(waiting) : List.of(waiting.getFirst());
         }
 
+        /** It reads one key and queues again, so that gets take turns with a long backlog. */
         void startLane(int position) {
-            lookups.execute(() -> runLane(position));
+            store.fetchLatest(keys.get(position), version -> onRead(position, version));
         }
 
-        /** It reads one key and queues again, so that gets take turns with a long backlog. */
-        private void runLane(int position) {
-            if (!outOfRoom) {
-                read(keys.get(position));
+        private void onRead(int position, Version version) {
+            if (!outOfRoom && hold((long) version.logicalBytes() + VERSION_OVERHEAD_BYTES)) {
+                versions.put(keys.get(position), version);
             }
             if (position + lanes < keys.size() && !outOfRoom) {
                 startLane(position + lanes);
             } else if (lanesDone.incrementAndGet() == lanes) {
-                Resumption resumption = new Resumption(replica, task(), heldBytes.get());
-                node.loop().execute(() -> then.accept(resumption));
+                if (outOfRoom) {
+                    evaluators.execute(() -> resume(evaluateFirst()));
+                } else {
+                    resume(new ApplyTask(state, entries, null, null, versions));
+                }
             }
         }
 
-        private void read(Key key) {
-            Version version = store.latest(key);
-            if (hold((long) version.logicalBytes() + VERSION_OVERHEAD_BYTES)) {
-                versions.put(key, version);
-            }
+        private void resume(ApplyTask task) {
+            Resumption resumption = new Resumption(replica, task, heldBytes.get());
+            node.loop().execute(() -> then.accept(resumption));
         }
 
         private boolean hold(long bytes) {
@@ -116,10 +120,7 @@ public final class ColdKeys {
         }
 
         /** Without room for the values, the first write is worked out here, where they need not be kept. */
-        private ApplyTask task() {
-            if (!outOfRoom) {
-                return new ApplyTask(state, entries, null, null, versions);
-            }
+        private ApplyTask evaluateFirst() {
             Entry first = entries.getFirst();
             return new ApplyTask(state, List.of(first), null, LargeWrite.evaluate(first, store), Map.of());
         }

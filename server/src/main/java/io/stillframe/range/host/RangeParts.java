@@ -44,7 +44,6 @@ import io.stillframe.range.serve.EarlyReads;
 import io.stillframe.range.serve.HeldLeases;
 import io.stillframe.range.serve.LocalTimelines;
 import io.stillframe.range.serve.MetaTerm;
-import io.stillframe.range.serve.ReadBatcher;
 import io.stillframe.range.serve.Reads;
 import io.stillframe.range.serve.Requests;
 import io.stillframe.range.serve.SealedReplicas;
@@ -61,12 +60,6 @@ import java.util.function.Consumer;
 final class RangeParts implements Replica.Events {
     /** They mostly wait for the disk. */
     private static final int COPY_THREADS = 4;
-
-    /**
-     * Lookups of one key, which mostly wait for the disk. With 16 they queue for seconds once each takes a millisecond.
-     * The store itself limits how many of them hold a large value.
-     */
-    private static final int LOOKUP_THREADS = 64;
 
     final LocalNode node;
     final Store store;
@@ -117,7 +110,6 @@ final class RangeParts implements Replica.Events {
         services =
                 new ReplicaServices(node, wal, scheduler, messenger, liveness, vouching, health, clock, knownTimelines);
 
-        Executor lookups = new ReadBatcher(environment.newWorkers("read", LOOKUP_THREADS), loop::nanoTime);
         background = environment.newBackgroundWorkers("copy", COPY_THREADS);
         damage = new DamageWatch(environment);
         StoreWriter writer = new StoreWriter(node, config.writer(), stored);
@@ -130,7 +122,7 @@ final class RangeParts implements Replica.Events {
         merges = new Merges(node, messenger, clock);
         tombstones = new Tombstones(replicas, wal, writer, scheduler, flusher);
         lifecycle = new Lifecycle(services, this, replicas, writer, merges, tombstones, earlyProbes);
-        ColdKeys coldKeys = new ColdKeys(node, store, lookups);
+        ColdKeys coldKeys = new ColdKeys(node, store);
         applyMeter = new ApplyMeter(clock::now);
         applier = new Applier(
                 node, replicas, store, writer, scheduler, health.writerBusy, applyMeter, coldKeys, parcels, lifecycle);
@@ -153,8 +145,8 @@ final class RangeParts implements Replica.Events {
                 lifecycle,
                 copyReceiver);
 
-        reads = new Reads(node, replicas, store, clock, lookups);
-        requests = new Requests(services, replicas, store, reads, new EarlyReads(node, replicas, store, lookups));
+        reads = new Reads(node, replicas, store, clock);
+        requests = new Requests(services, replicas, store, reads, new EarlyReads(node, replicas, store));
         leases = new HeldLeases(replicas, clock);
         timelines = new LocalTimelines(node, replicas, clock, knownTimelines, timeExchange);
     }

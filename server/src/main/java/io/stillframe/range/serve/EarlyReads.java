@@ -9,7 +9,6 @@ import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.state.WriteEvaluator;
 import io.stillframe.storage.Store;
-import java.util.concurrent.Executor;
 
 /**
  * Has a leader read a conditional write's keys into the cache while the write is being replicated, so that its range
@@ -23,13 +22,11 @@ public final class EarlyReads {
 
     private final ReplicaTable replicas;
     private final Store store;
-    private final Executor lookups;
     private final MemoryBudget queued;
 
-    public EarlyReads(LocalNode node, ReplicaTable replicas, Store store, Executor lookups) {
+    public EarlyReads(LocalNode node, ReplicaTable replicas, Store store) {
         this.replicas = replicas;
         this.store = store;
-        this.lookups = lookups;
         MemoryBudget conditions = node.environment().memory().budget(NodeMemory.Share.CONDITIONS);
         this.queued = conditions.branch("early reads", conditions.limitBytes() / 4);
     }
@@ -42,10 +39,7 @@ public final class EarlyReads {
         for (Key key : WriteEvaluator.keysRead(write)) {
             long bytes = (long) key.length() + TASK_BYTES;
             if (isServedHere(key) && store.cachedLatest(key) == null && queued.tryTake(bytes)) {
-                lookups.execute(() -> {
-                    queued.release(bytes);
-                    store.latest(key);
-                });
+                store.fetchLatest(key, _ -> queued.release(bytes));
             }
         }
     }

@@ -43,18 +43,16 @@ public final class Reads {
     private final ReplicaTable replicas;
     private final Store store;
     private final ClusterClock clock;
-    private final Executor lookups;
     private final MemoryBudget replyBudget;
     private final Executor readers;
 
     /** Gets of very many keys take seconds, so they queue only behind each other. */
     private final Executor largeReaders;
 
-    public Reads(LocalNode node, ReplicaTable replicas, Store store, ClusterClock clock, Executor lookups) {
+    public Reads(LocalNode node, ReplicaTable replicas, Store store, ClusterClock clock) {
         this.replicas = replicas;
         this.store = store;
         this.clock = clock;
-        this.lookups = lookups;
         this.replyBudget = node.environment().memory().budget(NodeMemory.Share.REPLIES);
         long affordable = node.environment().memory().heapBytes() / HEAP_BYTES_PER_READER;
         this.readers = node.environment().newWorkers("read", Math.clamp(affordable, READERS_MIN, READERS_MAX));
@@ -141,7 +139,8 @@ public final class Reads {
         } else if (isHidden(view, key)) {
             reply.accept(Fences.REFUSAL);
         } else {
-            read(lookups, replica, view, () -> new Response.Values(List.of(store.latest(key))), reply);
+            store.fetchLatest(
+                    key, version -> reply.accept(ifStillOwned(replica, view, new Response.Values(List.of(version)))));
         }
     }
 

@@ -27,6 +27,15 @@ public final class StoreThreads {
         this.reclaimer = environment.newWorkers("store-tidy", 1);
     }
 
+    /** Threads for gets. Their tasks are not {@link #guarded}. */
+    public Executor newReaders(int count) {
+        return environment.newWorkers("read", count);
+    }
+
+    public long nanoTime() {
+        return timers.nanoTime();
+    }
+
     void flush(Runnable task) {
         flusher.execute(guarded(task));
     }
@@ -64,7 +73,8 @@ public final class StoreThreads {
         }
     }
 
-    private Runnable guarded(Runnable task) {
+    /** Makes a task one of the store's own. */
+    public Runnable guarded(Runnable task) {
         return () -> {
             try {
                 if (!stopped) {

@@ -18,13 +18,19 @@ final class BlockReader {
 
     /** Returns the number of bytes. */
     int fetch(IndexPage page, int first, int end, boolean bulk) {
-        fetchedFrom = page.fileOffset(first);
-        fetchedTo = page.fileOffset(end);
-        own.truncate(0);
-        own.extend(fetchedTo - fetchedFrom);
-        fetched = own.array();
-        page.segment.read(fetchedFrom, fetched, own.size(), bulk);
+        fetch(page.segment, page.fileOffset(first), page.fileOffset(end) - page.fileOffset(first), bulk);
         return own.size();
+    }
+
+    /** The bytes are at the start of the array, until the next call. */
+    byte[] fetch(Segment segment, int offset, int length, boolean bulk) {
+        fetchedFrom = offset;
+        fetchedTo = offset + length;
+        own.truncate(0);
+        own.extend(length);
+        fetched = own.array();
+        segment.read(offset, fetched, length, bulk);
+        return fetched;
     }
 
     void use(ReadAhead.Window window) {
@@ -35,9 +41,13 @@ final class BlockReader {
 
     /** The rows of a fetched block, until the next call. */
     Bytes rows(IndexPage page, int block) {
-        int start = page.fileOffset(block) - fetchedFrom;
-        page.verify(block, fetched, start);
-        page.expand(block, fetched, start, rows);
+        return rows(page, block, fetched, page.fileOffset(block) - fetchedFrom);
+    }
+
+    /** The rows of a block that was read to this place, until the next call. */
+    Bytes rows(IndexPage page, int block, byte[] stored, int start) {
+        page.verify(block, stored, start);
+        page.expand(block, stored, start, rows);
         if (page.segment.index().isUnstamped()) {
             for (int at = 0; at < rows.size(); at += Row.bytes(rows.array(), at)) {
                 Row.stamp(rows.array(), at, page.segment.newest());

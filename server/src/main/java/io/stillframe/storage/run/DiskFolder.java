@@ -3,6 +3,7 @@ package io.stillframe.storage.run;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.stillframe.disk.AsyncReader;
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.disk.DiskFailureException;
 import io.stillframe.disk.Folders;
@@ -22,9 +23,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Segments as the files of one directory. */
 public final class DiskFolder implements SegmentFolder {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskFolder.class);
     private static final String SUFFIX = ".seg";
     private static final int NAME_DIGITS_MIN = 12;
 
@@ -36,6 +42,7 @@ public final class DiskFolder implements SegmentFolder {
 
     private final Path directory;
     private final PageCachePolicy policy;
+    private final AtomicBoolean toldOfRefusal = new AtomicBoolean();
 
     /** A store of 2 TB has 130,000 files, and its lookups go to any of them. */
     private final LoadingCache<Opening, RandomReader> readers = Caffeine.newBuilder()
@@ -101,6 +108,19 @@ public final class DiskFolder implements SegmentFolder {
     }
 
     @Override
+    public @Nullable ReadQueue newReadQueue(int depth) {
+        try {
+            return new DiskReadQueue(new AsyncReader(depth), policy, this::readerIfOpen);
+        } catch (IOException e) {
+            if (!toldOfRefusal.getAndSet(true)) {
+                LOG.info(
+                        "Cold gets will take more CPU, since the system refuses asynchronous I/O: {}.", e.getMessage());
+            }
+            return null;
+        }
+    }
+
+    @Override
     public void uncache(long id) {
         policy.forget(id);
         if (policy.isOutgrown()) {
@@ -133,6 +153,10 @@ public final class DiskFolder implements SegmentFolder {
     @Override
     public void close() {
         readers.invalidateAll();
+    }
+
+    private @Nullable RandomReader readerIfOpen(long id, boolean direct) {
+        return readers.getIfPresent(new Opening(id, direct));
     }
 
     private RandomReader open(Opening opening) {

@@ -45,8 +45,16 @@ abstract sealed class IndexPage permits RibbonPage, OldIndexPage {
 
     /** The length of the block's row, or 0 if it has several. */
     final int loneRowBytes(int block) {
+        if (!mayBeLoneRow(block)) {
+            return 0;
+        }
         Bytes row = new Bytes();
         return copyLoneRow(block, row) ? Row.bytes(row.array(), 0) : 0;
+    }
+
+    /** Spares most lookups a buffer for {@link #copyLoneRow}. */
+    boolean mayBeLoneRow(int block) {
+        return true;
     }
 
     final int storedBytes(int block) {

@@ -46,11 +46,27 @@ final class PageCachePolicy {
         return fileBytes.get() > cacheBytes;
     }
 
+    /** Decides for a read that is about to be made. */
     boolean readsDirectly(long id, int offset, boolean bulk) {
+        boolean direct = wouldReadDirectly(id, offset, bulk);
+        if (direct && !bulk) {
+            onRequestReadDirectly(id, offset);
+        }
+        return direct;
+    }
+
+    /** Changes nothing, so a read that is declined and made again does not count as a second. */
+    boolean wouldReadDirectly(long id, int offset, boolean bulk) {
         if (fileBytes.get() / (bulk ? 1 : BREAK_EVEN_FACTOR) <= cacheBytes || newest.containsKey(id)) {
             return false;
         }
-        return bulk || !wasAskedFor(id, offset);
+        long hash = hash(id, offset);
+        return bulk || asked[slotOf(hash)] != tagOf(hash);
+    }
+
+    void onRequestReadDirectly(long id, int offset) {
+        long hash = hash(id, offset);
+        asked[slotOf(hash)] = tagOf(hash);
     }
 
     void onGrown(long bytes) {
@@ -79,12 +95,15 @@ final class PageCachePolicy {
         }
     }
 
-    private boolean wasAskedFor(long id, int offset) {
-        long hash = (id * MIX + offset) * MIX;
-        int slot = (int) (((hash >>> Integer.SIZE) * asked.length) >>> Integer.SIZE);
-        char tag = (char) (hash >>> Character.SIZE);
-        boolean seen = asked[slot] == tag;
-        asked[slot] = tag;
-        return seen;
+    private static long hash(long id, int offset) {
+        return (id * MIX + offset) * MIX;
+    }
+
+    private int slotOf(long hash) {
+        return (int) (((hash >>> Integer.SIZE) * asked.length) >>> Integer.SIZE);
+    }
+
+    private static char tagOf(long hash) {
+        return (char) (hash >>> Character.SIZE);
     }
 }

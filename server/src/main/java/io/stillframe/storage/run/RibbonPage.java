@@ -78,6 +78,11 @@ final class RibbonPage extends IndexPage {
     }
 
     @Override
+    boolean mayBeLoneRow(int block) {
+        return Separators.isLoneRow(bytes, 0, block);
+    }
+
+    @Override
     void verify(int block, byte[] stored, int at) {
         int checksum = Fields.getInt(stored, at) ^ fileOffset(block) ^ salt;
         segment.verify(stored, at + ROW_BYTES_OFFSET, storedBytes(block) - ROW_BYTES_OFFSET, checksum);

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class Run {
     public static final Run EMPTY = empty(0, new Origin(0, false));
 
+    static final int NO_SLICE = -1;
+
     private final long id;
     private final Origin origin;
     private final Arrived arrived;
@@ -163,24 +165,32 @@ public final class Run {
 
     /** The key's newest version at or before the target, if this run has one. Reads only if it {@link #covers} it. */
     public @Nullable Version find(Cursor target, long hash) {
-        return find(target, hash, RibbonFilter.COLUMNS);
+        return new Lookup(List.of(this), _ -> true, new int[] {RibbonFilter.COLUMNS}, target, hash).finish();
     }
 
-    /** The same. An index page that it has to read is cached with this many bits of its filter for each key. */
-    @Nullable
-    Version find(Cursor target, long hash, int filterBits) {
-        byte[] key = target.key().bytes();
-        for (int index = countStartingBefore(target) - 1; index >= 0; index--) {
-            if (endsBefore(index, key)) {
-                return null;
-            }
-            Version version = slices[index].find(target, hash, filterBits);
-            // A slice that starts among the key's versions leaves the earlier ones to the slice before it.
-            if (version != null || !Arrays.equals(edgeKeys[2 * index], key)) {
-                return version;
-            }
-        }
-        return null;
+    Slice slice(int index) {
+        return slices[index];
+    }
+
+    /** The index of the last slice that may have a version of the key at or before the target. */
+    int lastSliceWith(Cursor target) {
+        return ifReaching(countStartingBefore(target) - 1, target.key());
+    }
+
+    /** A slice that starts among the key's versions leaves the earlier ones to the slice before it. */
+    int earlierSliceWith(Key key, int index) {
+        return Arrays.equals(edgeKeys[2 * index], key.bytes()) ? ifReaching(index - 1, key) : NO_SLICE;
+    }
+
+    /** The target, or the end of a slice that has only earlier versions of its key. */
+    Cursor limitToSlice(Cursor target, int index) {
+        return Arrays.equals(edgeKeys[2 * index + 1], target.key().bytes())
+                ? slices[index].interval().upTo(target).end()
+                : target;
+    }
+
+    private int ifReaching(int index, Key key) {
+        return index < 0 || endsBefore(index, key.bytes()) ? NO_SLICE : index;
     }
 
     /** A slice that was made from a span ends at a key, but before all of that key's versions. */

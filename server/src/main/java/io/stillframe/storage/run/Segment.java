@@ -4,11 +4,9 @@ import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
-import io.stillframe.protocol.Version;
-import io.stillframe.storage.row.Bytes;
 import io.stillframe.storage.row.Fields;
 import io.stillframe.storage.row.Interval;
-import io.stillframe.storage.row.Row;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,15 +16,10 @@ import org.jspecify.annotations.Nullable;
  * blocks, their IndexPage, blocks, their IndexPage, ..., the root (a SegmentIndex)
  * </pre>
  *
- * <p>A lookup goes from the root to one page, and through its filter to one block. Nothing in the file depends on its
+ * <p>A {@link Lookup} goes from the root to one page, and through its filter to one block. Nothing in the file depends on its
  * number, so it can be copied to another store as it is. See journal/cold-reads.md.
  */
 public final class Segment {
-    /** A block with a larger row is read into buffers of its own, by few threads at a time. */
-    private static final int LARGE_ROW_BYTES = 128 << 10;
-
-    private static final ThreadLocal<BlockReader> LOOKUP_READER = ThreadLocal.withInitial(BlockReader::new);
-
     /** An estimate over this many pages does not look inside those at its ends. */
     private static final int ROUGH_PAGES_MIN = 16;
 
@@ -88,8 +81,17 @@ public final class Segment {
         if (known != null) {
             return known;
         }
-        int length = summary.fileBytes() - summary.indexOffset();
-        return keepIndex(readVerified(summary.indexOffset(), length, summary.indexChecksum(), false));
+        return keepIndex(readVerified(summary.indexOffset(), indexBytes(), summary.indexChecksum(), false));
+    }
+
+    int indexBytes() {
+        return summary.fileBytes() - summary.indexOffset();
+    }
+
+    /** Takes the root from the start of the array. */
+    void verifyAndKeepIndex(byte[] read) {
+        verify(read, 0, indexBytes(), summary.indexChecksum());
+        keepIndex(Arrays.copyOf(read, indexBytes()));
     }
 
     /** Takes the root as it is stored, unless another thread was first. */
@@ -108,34 +110,6 @@ public final class Segment {
     @Nullable
     SegmentIndex indexIfLoaded() {
         return index;
-    }
-
-    /** False if the target's key has no row at or before it. */
-    boolean mayHold(Cursor target, long hash, int filterBits) {
-        SegmentIndex root = index();
-        int number = root.pageOf(target);
-        return number >= 0 && root.page(number, filterBits).mayHold(hash);
-    }
-
-    /** The last row at or before the position, if it has the position's key. */
-    @Nullable
-    Version lastVersion(Cursor position, int filterBits) {
-        SegmentIndex root = index();
-        int number = root.pageOf(position);
-        if (number < 0) {
-            return null;
-        }
-        IndexPage page = root.page(number, filterBits);
-        int block = page.blockOf(position);
-        if (page.loneRowBytes(block) <= LARGE_ROW_BYTES) {
-            return find(LOOKUP_READER.get(), page, block, position);
-        }
-        owner.largeLookups().acquireUninterruptibly();
-        try {
-            return find(new BlockReader(), page, block, position);
-        } finally {
-            owner.largeLookups().release();
-        }
     }
 
     /** About how many bytes the blocks that start within the interval hold. */
@@ -173,17 +147,6 @@ public final class Segment {
         if (Fields.checksum(bytes, start, length) != checksum) {
             throw new DamagedStoreException("history segment " + id() + " fails its checksum", null);
         }
-    }
-
-    private static @Nullable Version find(BlockReader reader, IndexPage page, int block, Cursor target) {
-        reader.fetch(page, block, block + 1, false);
-        Bytes expanded = reader.rows(page, block);
-        byte[] rows = expanded.array();
-        int last = -1;
-        for (int at = 0; at < expanded.size() && !Row.isAfter(rows, at, target); at += Row.bytes(rows, at)) {
-            last = at;
-        }
-        return last >= 0 && Row.hasKey(rows, last, target.key()) ? Row.version(rows, last, target.key()) : null;
     }
 
     /** Up to the end of the block that holds the position, which lies in this page. */

@@ -2,6 +2,7 @@ package io.stillframe.storage.run;
 
 import java.nio.ByteBuffer;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Numbered files that are written once. Any thread may use it. */
 public interface SegmentFolder extends AutoCloseable {
@@ -10,6 +11,10 @@ public interface SegmentFolder extends AutoCloseable {
 
     /** A bulk read must not displace what requests keep in the page cache. */
     void read(long id, int offset, byte[] into, int length, boolean bulk);
+
+    /** A queue for this many reads at a time. Null if the system cannot read without waiting. */
+    @Nullable
+    ReadQueue newReadQueue(int depth);
 
     /** Says that a finished file is no likelier to be read than any other. */
     default void uncache(long id) {}

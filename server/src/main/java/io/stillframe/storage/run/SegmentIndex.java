@@ -122,22 +122,26 @@ final class SegmentIndex {
         return Separators.find(bytes, SEPARATORS_OFFSET, position, stamp);
     }
 
-    /** For a request. If the page has to be read, it is cached with this many bits of its filter for each key. */
-    IndexPage page(int number, int filterBits) {
+    /** For a request, which counts as a use. */
+    @Nullable
+    IndexPage cachedPage(int number) {
         IndexPage page = cached[number];
-        if (page == null) {
-            return segment.owner().indexCache().add(this, number, read(number, filterBits, false));
-        }
-        if (!page.used) {
+        if (page != null && !page.used) {
             page.used = true;
         }
         return page;
     }
 
+    /** Checks the page at the start of the array, and caches it with this many bits of its filter for each key. */
+    IndexPage keepPage(int number, byte[] read, int filterBits) {
+        return segment.owner().indexCache().add(this, number, pageIn(number, read, pageStart(number), filterBits));
+    }
+
     /** Bulk work uses a page that is cached, but changes nothing in the cache. */
     IndexPage page(int number, Access access) {
         if (!access.isBulk()) {
-            return page(number, RibbonFilter.COLUMNS);
+            IndexPage page = cachedPage(number);
+            return page != null ? page : segment.owner().indexCache().add(this, number, read(number, false));
         }
         IndexPage page = cached[number];
         return page != null ? page : segment.owner().readAhead().page(segment, number);
@@ -145,7 +149,7 @@ final class SegmentIndex {
 
     /** The page with its whole filter, from the disk. */
     IndexPage wholePage(int number) {
-        return read(number, RibbonFilter.COLUMNS, true);
+        return read(number, true);
     }
 
     boolean mayUse(int number, Selection selection) {
@@ -159,6 +163,10 @@ final class SegmentIndex {
         return number == 0 ? 0 : field(number - 1, ROWS_END);
     }
 
+    int pageStart(int number) {
+        return field(number, FILE_OFFSET);
+    }
+
     /** Where the page ends in the file, and the next one's blocks begin. */
     int pageEnd(int number) {
         return field(number, FILE_OFFSET) + field(number, LENGTH);
@@ -166,15 +174,18 @@ final class SegmentIndex {
 
     /** Checks the page, which lies among bytes that were read from this offset on. */
     IndexPage pageIn(int number, byte[] read, int offset) {
-        byte[] stored = Arrays.copyOfRange(read, field(number, FILE_OFFSET) - offset, pageEnd(number) - offset);
-        segment.verify(stored, 0, stored.length, field(number, CHECKSUM));
-        return parse(stored, RibbonFilter.COLUMNS);
+        return pageIn(number, read, offset, RibbonFilter.COLUMNS);
     }
 
-    private IndexPage read(int number, int filterBits, boolean bulk) {
-        return parse(
-                segment.readVerified(field(number, FILE_OFFSET), field(number, LENGTH), field(number, CHECKSUM), bulk),
-                filterBits);
+    private IndexPage pageIn(int number, byte[] read, int offset, int filterBits) {
+        byte[] stored = Arrays.copyOfRange(read, pageStart(number) - offset, pageEnd(number) - offset);
+        segment.verify(stored, 0, stored.length, field(number, CHECKSUM));
+        return parse(stored, filterBits);
+    }
+
+    private IndexPage read(int number, boolean bulk) {
+        byte[] stored = segment.readVerified(pageStart(number), field(number, LENGTH), field(number, CHECKSUM), bulk);
+        return parse(stored, RibbonFilter.COLUMNS);
     }
 
     private IndexPage parse(byte[] stored, int filterBits) {

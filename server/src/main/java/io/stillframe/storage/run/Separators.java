@@ -77,9 +77,13 @@ final class Separators {
                 Key.of(Arrays.copyOf(key.array(), key.size())), Math.max(0, timestamp(array, at, index, stamp) - 1));
     }
 
+    static boolean isLoneRow(byte[] array, int at, int index) {
+        return (entry(array, at, index) & ALONE) != 0;
+    }
+
     /** If the block has one row, replaces what is in the buffer with that {@link Row} as far as its key. */
     static boolean copyLoneRow(byte[] array, int at, int index, long stamp, Bytes into) {
-        if ((entry(array, at, index) & ALONE) == 0) {
+        if (!isLoneRow(array, at, index)) {
             return false;
         }
         into.truncate(0);

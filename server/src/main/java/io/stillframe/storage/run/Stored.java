@@ -91,14 +91,20 @@ public final class Stored {
     }
 
     public Version find(Key key, long hash, long asOf) {
-        Cursor target = new Cursor(key, asOf);
+        return finish(lookUp(key, hash, asOf), key);
+    }
+
+    /** Begins a search of the runs. Reads nothing. */
+    public Lookup lookUp(Key key, long hash, long asOf) {
         int holding = recentKeys.holding(hash);
-        for (int i = generations.length - 1; i >= 0; i--) {
-            Version version =
-                    (generations[i] & holding) == 0 ? null : runs.get(i).find(target, hash, filterBits[i]);
-            if (version != null) {
-                return version;
-            }
+        return new Lookup(runs, run -> (generations[run] & holding) != 0, filterBits, new Cursor(key, asOf), hash);
+    }
+
+    /** Takes a search to its end, and on into any old base. */
+    public Version finish(Lookup lookup, Key key) {
+        Version version = lookup.finish();
+        if (version != null) {
+            return version;
         }
         byte[] inBase = hasOldBase ? engine.get(Table.BASE, EngineRows.of(key)) : null;
         return inBase == null ? Version.absent(key) : EngineRows.fromBase(key, ByteBuffer.wrap(inBase));

@@ -1,4 +1,4 @@
-package io.stillframe.range.serve;
+package io.stillframe.storage.lookup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.stillframe.range.serve;
+package io.stillframe.storage.lookup;
 
 import io.stillframe.runtime.LoopThread;
 import java.util.Queue;
@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  * Gives all the lookups from one turn of a network loop to one reader. Most find their block in the system's cache,
  * and then waking a thread costs more than the lookup. Callers bound what they queue.
  */
-public final class ReadBatcher implements Executor {
+final class ReadBatcher implements Executor {
     /** A lookup this slow has probably waited for the disk, which serves several at once. */
     private static final long SLOW_NANOS = 100_000;
 
@@ -20,7 +20,7 @@ public final class ReadBatcher implements Executor {
     private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean readerWanted = new AtomicBoolean();
 
-    public ReadBatcher(Executor readers, LongSupplier nanoTime) {
+    ReadBatcher(Executor readers, LongSupplier nanoTime) {
         this.readers = readers;
         this.nanoTime = nanoTime;
     }
