@@ -127,7 +127,7 @@ final class Compactor {
 
     private boolean withState(Predicate<Stored> work) {
         if (!room.hasRoomForStep()) {
-            catalog.deleteUnusedFiles();
+            catalog.checkpoint();
         }
         Stored stored = catalog.pin();
         try {

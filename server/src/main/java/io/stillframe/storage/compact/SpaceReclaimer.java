@@ -13,7 +13,7 @@ import io.stillframe.storage.read.SpanSizes;
 import io.stillframe.storage.run.Catalog;
 import java.time.Duration;
 
-/** Now and then, gives the space of what was compacted or cleared back to the file system, even when idle. */
+/** Now and then, makes the catalog durable, and gives the space of what was compacted or cleared back to the file system, even when idle. */
 public final class SpaceReclaimer {
     private static final Duration PERIOD = Duration.ofSeconds(3);
 
@@ -53,7 +53,7 @@ public final class SpaceReclaimer {
         demand.endPeriod(PERIOD.toSeconds());
         maintenance.freezeIf(MemtableView::changesSpans);
         catalog.dropIdleReadAhead();
-        catalog.deleteUnusedFiles();
+        catalog.checkpoint();
         catalog.takeDeletedFromBase().forEach(this::reclaim);
         try (Layers layers = current.pin()) {
             policy.setStoreBytes(new SpanSizes(engine, layers).estimateBytes(Span.ALL));

@@ -40,6 +40,9 @@ public final class Catalog {
     private volatile Stored stored;
     private long lastRunId;
 
+    /** A race may set it back, which only costs a flush. */
+    private volatile long checkpointedGeneration;
+
     public Catalog(Engine engine, Segments segments, StoreSizes sizes, GcThreshold threshold) {
         this.engine = engine;
         this.segments = segments;
@@ -125,13 +128,18 @@ public final class Catalog {
         return unwanted;
     }
 
-    /** Deletes the files that neither a reader nor a crash can come back to. */
-    public void deleteUnusedFiles() {
+    /**
+     * Makes the changes so far durable, so that a crash replays only what the memtables held. Then deletes the files that
+     * neither a reader nor a crash can come back to.
+     */
+    public void checkpoint() {
         List<Segment> unreachable = takeUnreachable();
-        if (!unreachable.isEmpty()) {
+        long generation = stored.generation();
+        if (generation > checkpointedGeneration) {
             engine.flush();
-            unreachable.forEach(segments::delete);
+            checkpointedGeneration = generation;
         }
+        unreachable.forEach(segments::delete);
     }
 
     /** Frees what bulk scans have read ahead and not come back for since the last call. */
