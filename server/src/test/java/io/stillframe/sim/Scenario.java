@@ -1,6 +1,7 @@
 package io.stillframe.sim;
 
 import io.stillframe.sim.cluster.ClusterScenario;
+import io.stillframe.sim.cluster.ContinuousScenario;
 import io.stillframe.sim.cluster.RecoveryScenario;
 import io.stillframe.sim.log.LogScenario;
 import io.stillframe.sim.raft.RaftScenario;
@@ -15,7 +16,9 @@ public enum Scenario {
     /** Whole nodes and clients, with backups and restores. */
     CLUSTER,
     /** Whole nodes as a standby, which is promoted and then has a prefix rolled back. */
-    RECOVERY;
+    RECOVERY,
+    /** Whole nodes and clients under continuous backup, with replacements, changes of key and deletions beside it. */
+    CONTINUOUS;
 
     /** Returns the finished run, or throws an error that says how to replay it. */
     public Simulator run(long seed) {
@@ -25,6 +28,7 @@ public enum Scenario {
                 case LOG -> new LogScenario(simulator).run();
                 case RAFT -> new RaftScenario(simulator).run();
                 case RECOVERY -> new RecoveryScenario(simulator).run();
+                case CONTINUOUS -> new ContinuousScenario(simulator).run();
                 case CLUSTER -> new ClusterScenario(simulator).run();
             }
             return simulator;

@@ -3,10 +3,10 @@ package io.stillframe.sim;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.net.Connection;
+import io.stillframe.net.Connection.Role;
 import io.stillframe.net.Network;
 import io.stillframe.runtime.Loop;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Queue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,7 @@ final class SimConnection implements Connection {
         if (closed || !process.isAlive() || outgoing.size() >= BUFFERED_FRAMES_MAX) {
             return false;
         }
-        simulator.trace(Arrays.hashCode(frame));
+        simulator.traceFrame(frame);
         outgoing.add(frame);
         resume();
         return true;

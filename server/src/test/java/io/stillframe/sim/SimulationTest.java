@@ -69,6 +69,20 @@ class SimulationTest {
                         "replacements: cancelled");
     }
 
+    @Test
+    void roundsStayExactBesideReplacementsChangesOfKeyAndDeletions() {
+        assertThat(eventsOf(Scenario.CONTINUOUS, 30))
+                .contains(
+                        "rounds checked",
+                        "replacements: complete",
+                        "replacements: cancelled",
+                        "changes of key",
+                        "starts of encryption",
+                        "nearly full disks",
+                        "deletions: done",
+                        "deletions: refused for a backup that is being completed");
+    }
+
     /** Runs the first seeds, each of which checks its scenario's invariants, and returns what happened in them. */
     private static Set<String> eventsOf(Scenario scenario, int seeds) {
         return LongStream.rangeClosed(1, seeds)

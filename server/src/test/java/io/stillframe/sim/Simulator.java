@@ -2,6 +2,7 @@ package io.stillframe.sim;
 
 import io.stillframe.environment.Tuning;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -26,6 +27,7 @@ public final class Simulator {
     private long nowNanos;
     private long scheduled;
     private long traceHash;
+    private boolean framesAreSalted;
 
     private record Event(long atNanos, long order, Runnable action) implements Comparable<Event> {
         @Override
@@ -135,6 +137,15 @@ public final class Simulator {
     /** Mixes a value into the hash that two runs of one seed must agree on. */
     public void trace(long value) {
         traceHash = Long.rotateLeft(traceHash ^ value, 27) * 0x9e3779b97f4a7c15L;
+    }
+
+    void traceFrame(byte[] frame) {
+        trace(framesAreSalted ? frame.length : Arrays.hashCode(frame));
+    }
+
+    /** Encryption takes its salts from the system, and checksums of its files are in frames. Only lengths then repeat. */
+    public void expectSaltedFrames() {
+        framesAreSalted = true;
     }
 
     public long traceHash() {

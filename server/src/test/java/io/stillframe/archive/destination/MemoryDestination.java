@@ -27,9 +27,17 @@ public final class MemoryDestination implements Destination {
         void strike(Operation operation, String name);
     }
 
-    private final NavigableMap<String, byte[]> files = new ConcurrentSkipListMap<>();
+    private final NavigableMap<String, byte[]> files;
     private volatile Fault before = Fault.NONE;
     private volatile Fault after = Fault.NONE;
+
+    public MemoryDestination() {
+        this(new ConcurrentSkipListMap<>());
+    }
+
+    private MemoryDestination(NavigableMap<String, byte[]> files) {
+        this.files = files;
+    }
 
     /** An error for a {@link Fault} to throw. */
     public static ArchiveException outage() {
@@ -44,6 +52,17 @@ public final class MemoryDestination implements Destination {
     /** Strikes once a call has had its effect, as when the reply is lost. */
     public void afterEachCall(Fault fault) {
         after = fault;
+    }
+
+    /** Has this strike too, before each call and after it, and ahead of the faults that are set now. */
+    public void alsoAroundEachCall(Fault first) {
+        before = both(first, before);
+        after = both(first, after);
+    }
+
+    /** The same files, as another process reaches them. */
+    public MemoryDestination withoutFaults() {
+        return new MemoryDestination(files);
     }
 
     /** The files themselves, to look at or to damage. */
@@ -104,6 +123,13 @@ public final class MemoryDestination implements Destination {
         for (String name : names) {
             call(Operation.DELETE, name, () -> files.remove(name) != null);
         }
+    }
+
+    private static Fault both(Fault first, Fault second) {
+        return (operation, name) -> {
+            first.strike(operation, name);
+            second.strike(operation, name);
+        };
     }
 
     private <T> T call(Operation operation, String name, Supplier<T> effect) {

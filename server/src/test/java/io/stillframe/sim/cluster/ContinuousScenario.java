@@ -1,0 +1,260 @@
+package io.stillframe.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.Period;
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.Window;
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.Pace;
+import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.client.AsyncClient;
+import io.stillframe.meta.Admin;
+import io.stillframe.meta.DiskUse;
+import io.stillframe.mvcc.Selection;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
+import io.stillframe.sim.SimDisk;
+import io.stillframe.sim.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Users write under continuous backup, through faults. Meanwhile an operator rolls a prefix back again and again,
+ * changes the collection's key, and deletes its newest backups in the middle of the cluster's calls to it.
+ */
+public final class ContinuousScenario {
+    private static final Duration FAULTY_PERIOD = Duration.ofSeconds(40);
+    /** Nodes still take writes, but may no longer hold history back. */
+    private static final DiskUse NEARLY_FULL = new DiskUse(1L << 40, 3L << 29);
+
+    private static final int PLAIN = -1;
+
+    private final Simulator simulator;
+    private final World world;
+    private final List<Host> hosts;
+    private final Terminal terminal;
+    private final CollectionWatch watch;
+    private final boolean deletes;
+    /** The timestamps of each replacement's versions, and times on either side of its job. */
+    private final List<Window> replaced = new ArrayList<>();
+
+    private final List<Window> replacing = new ArrayList<>();
+    private int key;
+    private boolean mayHaveGaps;
+    private boolean deletionIsDue;
+    private boolean healed;
+
+    public ContinuousScenario(Simulator simulator) {
+        this.simulator = simulator;
+        simulator.expectSaltedFrames();
+        world = World.choose(simulator);
+        simulator.log(world.shape()::toString);
+        hosts = world.shape().hosts().stream()
+                .map(name -> new Host(world, name))
+                .toList();
+        terminal = new Terminal(world);
+        watch = new CollectionWatch(world);
+        deletes = simulator.chance(0.4);
+        key = simulator.chance(0.5) ? PLAIN : 0;
+    }
+
+    public void run() {
+        ReplicaCheck replicas = new ReplicaCheck(world, terminal, hosts);
+        terminal.call(new Admin.Init());
+        world.shape().settings().forEach((name, value) -> terminal.call(new Admin.SetSetting(name, value)));
+        // At the shape's lowest rates a round would take longer than the faults last.
+        terminal.call(new Admin.SetSetting("export.rate", simulator.pick(List.of("64KiB", "unlimited"))));
+        replicas.awaitAgreement();
+        long earlier = backUpTenant();
+        createSchedule();
+        List<User> users = IntStream.rangeClosed(1, world.shape().users())
+                .mapToObj(number -> new User(world, "user" + number))
+                .toList();
+        Nemesis nemesis = new Nemesis(world, terminal, hosts, users);
+        world.scheduleDestination().alsoAroundEachCall((operation, name) -> {
+            watch.onCall(operation, name);
+            deleteIfDue(name);
+        });
+        Reshaper reshaper = new Reshaper(world, terminal, nemesis);
+        Jobs jobs = new Jobs(simulator, terminal, nemesis);
+        simulator.after(FAULTY_PERIOD.toNanos(), () -> {
+            nemesis.heal();
+            reshaper.stop();
+            users.forEach(User::stop);
+            healed = true;
+        });
+        while (!healed) {
+            doSomething(jobs, earlier);
+        }
+        simulator.await(
+                "every request to end", Terminal.PATIENCE, () -> users.stream().allMatch(User::isIdle));
+        long end = now();
+        simulator.await("a round", Terminal.PATIENCE, () -> watch.newestRound() > end);
+        replicas.awaitAgreement();
+        world.history().check(Keyspace.CLIENT_SPANS);
+        watch.judge(replaced);
+        requireNoGaps();
+    }
+
+    private void doSomething(Jobs jobs, long earlier) {
+        int choice = simulator.random().nextInt(20);
+        if (choice == 0) {
+            changeKey();
+        } else if (choice == 1) {
+            fillADiskForAWhile();
+        } else if (choice < 5) {
+            deletionIsDue = deletes;
+        } else {
+            replace(jobs, earlier);
+        }
+        simulator.runFor(Duration.ofMillis(simulator.random().nextInt(1_500)));
+    }
+
+    /** Into a collection of its own, which nothing deletes. */
+    private long backUpTenant() {
+        for (Key tenants : world.keys().restored) {
+            terminal.await("a write", client -> client.put(tenants, new byte[] {1}));
+        }
+        JobInfo job = terminal.call(new JobCalls.CreateBackup(1, Jobs.URI, null, false, JobCalls.NEWEST, false));
+        while (job.state() != JobState.COMPLETE) {
+            assertThat(job.state()).isEqualTo(JobState.RUNNING);
+            simulator.runFor(Duration.ofMillis(100));
+            job = terminal.call(new JobCalls.ShowJob(job.job()));
+        }
+        return job.asOf();
+    }
+
+    private void createSchedule() {
+        terminal.call(new ScheduleCalls.CreateSchedule(
+                1,
+                Schedules.URI,
+                keyFile(key),
+                simulator.pick(List.of("*/30 * * * * *", "0 0 29 2 *")),
+                simulator.pick(List.of("*/12 * * * * *", "0 * * * * *")),
+                simulator.pick(List.of(0L, Duration.ofMinutes(1).toNanos())),
+                false,
+                true,
+                Pace.USUAL,
+                false));
+    }
+
+    private void replace(Jobs jobs, long asOf) {
+        for (int writes = simulator.random().nextInt(4); writes > 0; writes--) {
+            Key changed = simulator.pick(world.keys().restored);
+            boolean removes = simulator.chance(0.5);
+            terminal.await("a write", client -> removes ? client.delete(changed) : client.put(changed, new byte[] {2}));
+        }
+        long before = now();
+        JobInfo job = jobs.start(new JobCalls.ReplaceKeys(new JobCalls.StartRestore(
+                simulator.random().nextLong(), Jobs.URI, null, asOf, Keyspace.RESTORED_PREFIX)));
+        if (job != null) {
+            if (simulator.chance(0.15)) {
+                terminal.send(new JobCalls.CancelJob(job.job()));
+            }
+            simulator.count("replacements: " + jobs.finish(job).state());
+        }
+        replacing.add(new Window(before, now()));
+        LongSummaryStatistics written =
+                world.ledger().select(Keyspace.RESTORED, Selection.changes(before, Long.MAX_VALUE)).stream()
+                        .mapToLong(Version::timestamp)
+                        .summaryStatistics();
+        if (written.getCount() > 0) {
+            replaced.add(new Window(written.getMin(), written.getMax()));
+        }
+    }
+
+    /** An outage may refuse it after it has had its effect, so it is repeated until it is answered. */
+    private void changeKey() {
+        if (key + 1 == KeyFiles.COUNT) {
+            return;
+        }
+        // The first encrypted full saves the time before it only if that is still retained.
+        mayHaveGaps |= key == PLAIN
+                && !world.shape().settings().get("history.retention").equals("4h");
+        ScheduleCalls.ChangeKey call = new ScheduleCalls.ChangeKey(Schedules.URI, keyFile(key), KeyFiles.path(key + 1));
+        while (!tryCall(call)) {
+            simulator.runFor(Duration.ofMillis(300));
+        }
+        simulator.count(key == PLAIN ? "starts of encryption" : "changes of key");
+        key++;
+    }
+
+    private boolean tryCall(Call<?> call) {
+        boolean wasHealed = healed;
+        try {
+            terminal.call(call);
+            return true;
+        } catch (StillframeException refusal) {
+            if (wasHealed) {
+                throw refusal;
+            }
+            return false;
+        }
+    }
+
+    /** No replacement runs meanwhile, since that would rightly fail. */
+    private void fillADiskForAWhile() {
+        simulator.count("nearly full disks");
+        Host host = simulator.pick(hosts);
+        SimDisk disk = host.disk();
+        disk.use = NEARLY_FULL;
+        simulator.runFor(Duration.ofNanos(simulator.between(Duration.ofSeconds(2), Duration.ofSeconds(10))));
+        disk.use = SimDisk.ROOMY;
+        host.disk().use = SimDisk.ROOMY;
+        while (terminal.call(new Admin.GetStatus()).nodes().stream()
+                .anyMatch(node -> node.live() && node.disk().nearlyFull())) {
+            simulator.runFor(Duration.ofMillis(500));
+        }
+    }
+
+    private void deleteIfDue(String name) {
+        if (!deletionIsDue || healed || !name.startsWith(Layout.MANIFESTS) || !simulator.chance(0.15)) {
+            return;
+        }
+        deletionIsDue = false;
+        Archive archive = watch.withPresentKey();
+        List<String> newestFirst =
+                archive.list().reversed().stream().map(Manifest::id).toList();
+        int count = Math.min(newestFirst.size(), simulator.pick(List.of(1, 1, 3, Integer.MAX_VALUE)));
+        try {
+            archive.delete(new TreeSet<>(newestFirst.subList(0, count)), simulator.nowNanos(), Runnable::run);
+            mayHaveGaps = true;
+            simulator.count("deletions: done");
+        } catch (ArchiveException refusal) {
+            boolean completing = String.valueOf(refusal.getMessage()).contains("is being completed");
+            simulator.count("deletions: refused" + (completing ? " for a backup that is being completed" : ""));
+        }
+    }
+
+    private void requireNoGaps() {
+        List<Period> periods = watch.withPresentKey().contents().restorable();
+        for (int i = 1; i < periods.size() && !mayHaveGaps; i++) {
+            long first = periods.get(i - 1).to() + 1;
+            long last = periods.get(i).from() - 1;
+            assertThat(replacing)
+                    .as("the replacements, which alone may explain the gap from %d to %d", first, last)
+                    .anyMatch(window -> window.contains(first) && window.contains(last));
+        }
+    }
+
+    private long now() {
+        return terminal.await("the time", AsyncClient::now);
+    }
+
+    private static @Nullable String keyFile(int number) {
+        return number == PLAIN ? null : KeyFiles.path(number);
+    }
+}

@@ -1,0 +1,49 @@
+package io.stillframe.sim.cluster;
+
+import io.stillframe.archive.format.EncryptionKey;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Keys for simulated nodes, which read real files. Their paths are in messages, so every run has the same ones. */
+final class KeyFiles {
+    static final int COUNT = 4;
+    private static final List<Path> PATHS =
+            IntStream.range(0, COUNT).mapToObj(KeyFiles::write).toList();
+
+    private KeyFiles() {}
+
+    static String path(int number) {
+        return PATHS.get(number).toString();
+    }
+
+    static EncryptionKey withId(String keyId) {
+        return PATHS.stream()
+                .map(EncryptionKey::read)
+                .filter(key -> key.id().equals(keyId))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Other processes may be reading the file, so it is moved into place. */
+    private static Path write(int number) {
+        try {
+            Path path = Path.of(System.getProperty("java.io.tmpdir"), "stillframe-simulator-key-" + number);
+            if (!Files.exists(path)) {
+                Path draft = Files.writeString(
+                        Files.createTempFile("stillframe-key", null),
+                        String.valueOf(number).repeat(64));
+                Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString("rw-r--r--"));
+                Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+            }
+            return path;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
