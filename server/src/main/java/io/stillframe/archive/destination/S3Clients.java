@@ -63,6 +63,7 @@ final class S3Clients {
                         .socketTimeout(answerSilence)))
                 .overrideConfiguration(configuration -> configuration
                         .apiCallAttemptTimeout(timeouts.attempt())
+                        .addExecutionInterceptor(S3Body.PACER)
                         .retryStrategy(retries -> retries.maxAttempts(attempts)))
                 // Many stores know only Content-MD5, not the SDK's newer trailing checksums.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)

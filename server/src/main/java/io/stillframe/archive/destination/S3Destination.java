@@ -1,14 +1,7 @@
 package io.stillframe.archive.destination;
 
-import java.io.ByteArrayInputStream;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-import java.util.Base64;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -19,7 +12,6 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -39,7 +31,7 @@ final class S3Destination implements Destination {
     private final S3Location location;
     private final S3Clients clients;
     private @Nullable S3Client client;
-    private @Nullable S3Client uploader;
+    private @Nullable S3Uploader uploader;
     private volatile boolean versioned;
 
     S3Destination(S3Location location, AwsCredentialsProvider credentials, S3Clients.Timeouts timeouts) {
@@ -58,15 +50,16 @@ final class S3Destination implements Destination {
 
     @Override
     public void put(String name, List<byte[]> parts) {
-        call("write", name, s3 -> s3.putObject(putRequest(name, parts).build(), body(parts)));
+        S3Body body = new S3Body(parts);
+        call("write", name, s3 -> s3.putObject(putRequest(name, body).build(), body.content()));
     }
 
     @Override
     public void putInExistingFolder(String name, List<byte[]> parts, UploadLimits limits) {
-        PutObjectRequest request = putRequest(name, parts)
-                .overrideConfiguration(configuration -> configuration.apiCallAttemptTimeout(limits.timeout()))
-                .build();
-        call("write", name, _ -> uploader().putObject(request, body(parts)));
+        call("write", name, _ -> {
+            uploader().put(location.bucket(), keyOf(name), parts, limits);
+            return true;
+        });
     }
 
     @Override
@@ -79,10 +72,10 @@ final class S3Destination implements Destination {
 
     @Override
     public boolean putIfAbsent(String name, byte[] content) {
-        List<byte[]> parts = List.of(content);
+        S3Body body = new S3Body(List.of(content));
         return call("write", name, s3 -> {
             try {
-                s3.putObject(putRequest(name, parts).ifNoneMatch("*").build(), body(parts));
+                s3.putObject(putRequest(name, body).ifNoneMatch("*").build(), body.content());
                 return true;
             } catch (S3Exception e) {
                 if (e.statusCode() == PRECONDITION_FAILED) {
@@ -199,23 +192,11 @@ final class S3Destination implements Destination {
         }
     }
 
-    private PutObjectRequest.Builder putRequest(String name, List<byte[]> parts) {
-        MessageDigest md5 = md5();
-        parts.forEach(md5::update);
+    private PutObjectRequest.Builder putRequest(String name, S3Body body) {
         return PutObjectRequest.builder()
                 .bucket(location.bucket())
                 .key(keyOf(name))
-                .contentMD5(Base64.getEncoder().encodeToString(md5.digest()));
-    }
-
-    private static RequestBody body(List<byte[]> parts) {
-        long length = parts.stream().mapToLong(part -> part.length).sum();
-        return RequestBody.fromContentProvider(() -> joined(parts), length, "application/octet-stream");
-    }
-
-    private static InputStream joined(List<byte[]> parts) {
-        return new SequenceInputStream(Collections.enumeration(
-                parts.stream().map(ByteArrayInputStream::new).toList()));
+                .contentMD5(body.md5());
     }
 
     private String keyOf(String name) {
@@ -252,18 +233,10 @@ final class S3Destination implements Destination {
         return client;
     }
 
-    private synchronized S3Client uploader() {
+    private synchronized S3Uploader uploader() {
         if (uploader == null) {
-            uploader = clients.forUploads();
+            uploader = new S3Uploader(clients.forUploads());
         }
         return uploader;
-    }
-
-    private static MessageDigest md5() {
-        try {
-            return MessageDigest.getInstance("MD5");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has MD5", e);
-        }
     }
 }

@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * How to send one file.
  *
- * @param bytesPerSecond the rate to spread it out to, if a burst could delay the node's own disk
+ * @param bytesPerSecond the rate to spread it out to, if a burst could delay the node's own disk or its links to peers
  * @param timeout when to give the attempt up, if the destination's calls can be ended at all
  */
 public record UploadLimits(long bytesPerSecond, Duration timeout) {

@@ -1,0 +1,106 @@
+package io.stillframe.archive.destination;
+
+import io.stillframe.environment.Courtesy;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.Enumeration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.zip.CRC32C;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import software.amazon.awssdk.core.sync.RequestBody;
+
+/**
+ * The parts of a file, as the body of one request. Every pass over them gives way to the node's requests. The pass that
+ * sends them is paced too, or the links to the node's peers would wait behind megabytes at a time. Without TLS the SDK
+ * makes an earlier pass, to sign them, which must not be. See {@code journal/backup-speed.md}.
+ */
+final class S3Body {
+    private static final ExecutionAttribute<S3Body> PACED = new ExecutionAttribute<>("StillframePacedBody");
+
+    /** Tells a body that was {@linkplain #paceIn paced} that its request has been signed. */
+    static final ExecutionInterceptor PACER = new ExecutionInterceptor() {
+        @Override
+        public void beforeTransmission(Context.BeforeTransmission context, ExecutionAttributes attributes) {
+            attributes.getOptionalAttribute(PACED).ifPresent(body -> body.pace = new UploadPace(body.bytesPerSecond));
+        }
+    };
+
+    private final List<byte[]> parts;
+    private final long bytesPerSecond;
+    private UploadPace pace = new UploadPace(Long.MAX_VALUE);
+
+    S3Body(List<byte[]> parts) {
+        this(parts, Long.MAX_VALUE);
+    }
+
+    S3Body(List<byte[]> parts, long bytesPerSecond) {
+        this.parts = parts;
+        this.bytesPerSecond = bytesPerSecond;
+    }
+
+    long bytes() {
+        return parts.stream().mapToLong(part -> part.length).sum();
+    }
+
+    void paceIn(AwsRequestOverrideConfiguration.Builder request) {
+        request.putExecutionAttribute(PACED, this);
+    }
+
+    RequestBody content() {
+        return RequestBody.fromContentProvider(
+                () -> new SequenceInputStream(new Pass()), bytes(), "application/octet-stream");
+    }
+
+    /** In base64. */
+    String md5() {
+        try {
+            MessageDigest md5 = MessageDigest.getInstance("MD5");
+            for (byte[] part : parts) {
+                Courtesy.giveWay();
+                md5.update(part);
+            }
+            return Base64.getEncoder().encodeToString(md5.digest());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has MD5", e);
+        }
+    }
+
+    /** In base64. */
+    String crc32c() {
+        CRC32C checksum = new CRC32C();
+        parts.forEach(checksum::update);
+        ByteBuffer bigEndian = ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue());
+        return Base64.getEncoder().encodeToString(bigEndian.array());
+    }
+
+    private final class Pass implements Enumeration<InputStream> {
+        private final Iterator<byte[]> unread = parts.iterator();
+        private long readBytes;
+
+        @Override
+        public boolean hasMoreElements() {
+            return unread.hasNext();
+        }
+
+        @Override
+        public InputStream nextElement() {
+            Courtesy.giveWay();
+            if (pace.endsSlice(readBytes)) {
+                pace.awaitNextSlice(readBytes);
+            }
+            byte[] part = unread.next();
+            readBytes += part.length;
+            return new ByteArrayInputStream(part);
+        }
+    }
+}
