@@ -17,14 +17,14 @@ final class Compressor {
     private static final int THOROUGH_LEVEL = 1;
 
     /** The quickest first. */
-    private static final List<Integer> QUICK_LEVELS = List.of(-3, -2, -1);
+    private static final List<Integer> QUICK_LEVELS = List.of(-10, -5, -3, -1);
 
-    private static final int BLOCKS_PER_TRIAL = 64;
+    private static final int BLOCKS_PER_TRIAL = 128;
 
     /** Not the very first, so that a small section is compressed only once. */
-    private static final int FIRST_TRIAL_BLOCK = 3;
+    private static final int FIRST_TRIAL_BLOCK = 1;
 
-    private static final double QUICK_GROWTH_MAX = 1.03;
+    private static final double QUICK_GROWTH_MAX = 1.05;
 
     /** Setting one up is a quarter of the work for a block. There are as many as threads ever compressed at once. */
     private static final Deque<Workspace> IDLE = new ConcurrentLinkedDeque<>();
