@@ -7,6 +7,7 @@ import io.stillframe.backup.work.Totals;
 import io.stillframe.environment.Courtesy;
 import io.stillframe.flow.Reservation;
 import io.stillframe.mvcc.Pack;
+import io.stillframe.mvcc.SpareBuffers;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,7 @@ final class Batch implements AutoCloseable {
         this.openedAtNanos = nowNanos;
     }
 
-    /** Adds a page, which holds every selected version of the extent. */
+    /** Adds a page, which holds every selected version of the extent. Its packs are of no use afterwards. */
     void add(Extent extent, List<Pack> packs, long scannedBytes) {
         if (open != null && open.isFollowedBy(extent)) {
             open = open.withEnd(extent.end());
@@ -55,6 +56,7 @@ final class Batch implements AutoCloseable {
         for (Pack pack : packs) {
             Courtesy.giveWay();
             sink.add(pack);
+            SpareBuffers.giveBack(pack);
             totals = totals.plus(new Totals(pack.versions(), pack.logicalBytes(), 0, 0));
         }
         totals = totals.plus(new Totals(0, 0, scannedBytes, 0));

@@ -2,6 +2,7 @@ package io.stillframe.storage.read;
 
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Pack;
+import io.stillframe.mvcc.SpareBuffers;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
 import io.stillframe.runtime.Invariants;
@@ -72,7 +73,7 @@ final class Packer {
     private void startPack(Cursor firstVersion, int logicalBytes) {
         endPack();
         roomBytes = Math.min(4 * roomBytes, Pack.SHARED_BYTES_MAX);
-        out = new ByteWriter(Math.max(roomBytes, logicalBytes + Pack.OVERHEAD_BYTES_MAX));
+        out = SpareBuffers.take(Math.max(roomBytes, logicalBytes + Pack.OVERHEAD_BYTES_MAX));
         first = firstVersion;
         versionsInPack = 0;
         logicalBytesInPack = 0;
