@@ -28,7 +28,7 @@ public final class PageScan {
     /** A page that may hold more versions than this is bulk work, and must not evict what the foreground uses. */
     private static final int FOREGROUND_VERSIONS_MAX = 1024;
 
-    private static final int KEYS_PER_COURTESY = 16;
+    private static final int STEPS_PER_COURTESY = 16;
 
     /** Passing fewer deleted keys than this is not worth a note in {@link DeadSpans}. */
     private static final int DEAD_KEYS_MIN = 64;
@@ -103,10 +103,17 @@ public final class PageScan {
 
     /** Returns where the next page starts. */
     private @Nullable Cursor readKeys() {
-        while (rows.hasRow()) {
-            if (rows.keyNumber() % KEYS_PER_COURTESY == 0) {
+        MergedRows.Taker loneRows = this::takeLoneRow;
+        RowSource lastLeader = null;
+        for (int steps = 1; rows.hasRow(); steps++) {
+            if (steps % STEPS_PER_COURTESY == 0) {
                 Courtesy.giveWay();
             }
+            // Where the layers take turns key by key, looking for a stretch would only cost time.
+            if (rows.leader() == lastLeader) {
+                rows.offerLoneRows(loneRows);
+            }
+            lastLeader = rows.leader();
             if (isFull()) {
                 return Cursor.at(rows.key());
             }
@@ -117,6 +124,23 @@ public final class PageScan {
             leadingDeadKeys += packer.versions() == 0 ? 1 : 0;
         }
         return null;
+    }
+
+    /** What {@link #readKey} does, for a key with one row. */
+    private boolean takeLoneRow(byte[] data, int at) {
+        if (isFull()) {
+            return false;
+        }
+        long timestamp = Row.timestamp(data, at);
+        boolean selected = timestamp <= selection.from()
+                ? selection.withBase() && Row.valueLength(data, at) >= 0
+                : timestamp <= selection.to();
+        if (selected) {
+            packer.add(data, at);
+        }
+        scannedBytes += Row.scannedBytes(data, at);
+        leadingDeadKeys += packer.versions() == 0 ? 1 : 0;
+        return true;
     }
 
     /** Returns a cursor if the page fills before the key's end. */

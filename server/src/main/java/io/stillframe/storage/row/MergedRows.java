@@ -3,6 +3,7 @@ package io.stillframe.storage.row;
 import io.stillframe.mvcc.Cursor;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Several sources as one. Closing it closes them.
@@ -24,6 +25,11 @@ public final class MergedRows extends RowSource {
 
     private long keyNumber;
 
+    /** Takes a whole {@link Row}, or says that it does not. */
+    public interface Taker {
+        boolean take(byte[] rows, int at);
+    }
+
     public MergedRows(List<RowSource> sources) {
         this.sources = sources.toArray(RowSource[]::new);
         this.codes = new long[sources.size()];
@@ -33,11 +39,36 @@ public final class MergedRows extends RowSource {
 
     @Override
     public void next() {
+        leader().next();
+        afterLeaderMoved();
+    }
+
+    /**
+     * Offers rows from the present one on, and moves past those that are taken. It offers only those that need no match:
+     * they lie back to back in the leader, and are the last of their keys in every source. In a store that is mostly one
+     * old run, that is nearly all of them.
+     */
+    public void offerLoneRows(Taker taker) {
         RowSource source = leader();
-        source.next();
-        codes[leader] = source.hasRow() ? codeAgainstHead(source) : KeyCode.EXHAUSTED;
-        replay();
-        landOnLeader();
+        int end = source.endOfAdjacentRows();
+        if (end == 0) {
+            return;
+        }
+        RowSource rival = runnerUp();
+        byte[] rows = source.data();
+        int at = source.at();
+        for (int following = at + Row.bytes(rows, at); following < end; following += Row.bytes(rows, following)) {
+            boolean lone = Row.hasLowerKey(rows, at, rows, following)
+                    && (rival == null || Row.hasLowerKey(rows, at, rival.data(), rival.at()));
+            if (!lone || !taker.take(rows, at)) {
+                break;
+            }
+            at = following;
+        }
+        if (at != source.at()) {
+            source.moveToAdjacent(at);
+            afterLeaderMoved();
+        }
     }
 
     @Override
@@ -109,6 +140,31 @@ public final class MergedRows extends RowSource {
             }
         }
         return false;
+    }
+
+    /** The source with the lowest key but for the leader, if any has a row. Those that it beat are all coded against it. */
+    private @Nullable RowSource runnerUp() {
+        RowSource best = null;
+        long bestCode = KeyCode.EXHAUSTED;
+        for (int match = firstMatchOfLeader(); match > 0; match /= 2) {
+            RowSource rival = sources[losers[match]];
+            long code = codes[losers[match]];
+            if (code < bestCode
+                    || (code == bestCode
+                            && best != null
+                            && Row.hasLowerKey(rival.data(), rival.at(), best.data(), best.at()))) {
+                best = rival;
+                bestCode = code;
+            }
+        }
+        return best;
+    }
+
+    private void afterLeaderMoved() {
+        RowSource source = leader();
+        codes[leader] = source.hasRow() ? codeAgainstHead(source) : KeyCode.EXHAUSTED;
+        replay();
+        landOnLeader();
     }
 
     private int firstMatchOfLeader() {

@@ -98,6 +98,22 @@ public final class Row {
                 data, at + HEADER_BYTES, keyEnd(data, at), other, otherAt + HEADER_BYTES, keyEnd(other, otherAt));
     }
 
+    public static boolean hasLowerKey(byte[] data, int at, byte[] other, int otherAt) {
+        return Arrays.compareUnsigned(
+                        data,
+                        at + HEADER_BYTES,
+                        keyEnd(data, at),
+                        other,
+                        otherAt + HEADER_BYTES,
+                        keyEnd(other, otherAt))
+                < 0;
+    }
+
+    /** What reading it counts for: its key, value and timestamp. */
+    public static int scannedBytes(byte[] data, int at) {
+        return bytes(data, at) - HEADER_BYTES + Long.BYTES;
+    }
+
     public static boolean isAfter(byte[] data, int at, Cursor position) {
         int byKey = compareKey(data, at, position.key());
         return byKey != 0 ? byKey > 0 : timestamp(data, at) > position.afterTimestamp();

@@ -24,6 +24,19 @@ public abstract class RowSource implements AutoCloseable {
         return 0;
     }
 
+    /**
+     * Where the rows end that lie back to back in {@link #data} from the present one on, whole and in this source's order.
+     * A source that does not keep rows so gives 0.
+     */
+    public int endOfAdjacentRows() {
+        return 0;
+    }
+
+    /** Moves on to a row that starts before {@link #endOfAdjacentRows}. */
+    public void moveToAdjacent(int rowAt) {
+        land(data, rowAt);
+    }
+
     /** A source whose present row is this one's, with its value. Until this is called, the value may not have been read. */
     public RowSource whole() {
         return this;
@@ -63,9 +76,8 @@ public abstract class RowSource implements AutoCloseable {
         return Row.bytes(data, at);
     }
 
-    /** What reading the present row counts for: its key, value and timestamp. */
     public final int scannedBytes() {
-        return rowBytes() - Row.HEADER_BYTES + Long.BYTES;
+        return Row.scannedBytes(data, at);
     }
 
     /** The position just before the present row, or the very end if there is none. */

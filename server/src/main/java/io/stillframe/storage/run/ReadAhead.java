@@ -28,13 +28,14 @@ final class ReadAhead {
     private long period;
 
     /** Stored blocks, from this offset in their file. */
-    record Window(int offset, byte[] bytes) {
+    record Window(Place place, int offset, byte[] bytes) {
         boolean has(IndexPage page, int block) {
             return page.fileOffset(block) >= offset && page.fileOffset(block + 1) <= offset + bytes.length;
         }
     }
 
-    private record Place(Segment segment, boolean isPage, int number) {}
+    /** A page by its number, or a window by where its part of a page starts. */
+    record Place(Segment segment, boolean isPage, int number) {}
 
     private record Kept(Object content, int bytes, long period) {}
 
@@ -43,16 +44,22 @@ final class ReadAhead {
         this.windowBytes = Math.clamp(bytesMax / WINDOWS_MIN, 1, WINDOW_BYTES_MAX);
     }
 
-    /** A window with the first block, and with those up to the last that start in the same part of the file. */
-    Window window(IndexPage page, int first, int last) {
+    /**
+     * A window with the first block, and with those up to the last that start in the same part of the page. The one that
+     * the scan has left behind in this segment goes at once, so that it does not grow old on the heap.
+     */
+    Window window(IndexPage page, int first, int last, @Nullable Window passed) {
+        if (passed != null) {
+            drop(passed);
+        }
         int offset = page.fileOffset(first);
-        Place place = new Place(page.segment, false, offset / windowBytes);
+        int partStart = offset - (offset - page.fileOffset(0)) % windowBytes;
+        Place place = new Place(page.segment, false, partStart);
         if (get(place) instanceof Window known && known.has(page, first)) {
             return known;
         }
-        int end =
-                Search.countWhile(first + 1, last + 1, block -> page.fileOffset(block) / windowBytes == place.number());
-        Window window = new Window(offset, new byte[page.fileOffset(end) - offset]);
+        int end = Search.countWhile(first + 1, last + 1, block -> page.fileOffset(block) - partStart < windowBytes);
+        Window window = new Window(place, offset, new byte[page.fileOffset(end) - offset]);
         page.segment.read(offset, window.bytes(), window.bytes().length, true);
         put(place, window, window.bytes().length);
         return window;
@@ -84,6 +91,14 @@ final class ReadAhead {
         }
         kept.putLast(place, new Kept(found.content(), found.bytes(), period));
         return found.content();
+    }
+
+    private synchronized void drop(Window window) {
+        Kept found = kept.get(window.place());
+        if (found != null && found.content() == window) {
+            kept.remove(window.place());
+            bytes -= found.bytes();
+        }
     }
 
     private synchronized void put(Place place, Object content, int contentBytes) {

@@ -82,6 +82,18 @@ public final class RunRows extends RowSource {
     }
 
     @Override
+    public int endOfAdjacentRows() {
+        return Objects.requireNonNull(rows).endOfAdjacentRows();
+    }
+
+    @Override
+    public void moveToAdjacent(int rowAt) {
+        atStartOfSlice = false;
+        Objects.requireNonNull(rows).moveToAdjacent(rowAt);
+        landOn(rows);
+    }
+
+    @Override
     public RowSource whole() {
         return Objects.requireNonNull(rows).whole();
     }

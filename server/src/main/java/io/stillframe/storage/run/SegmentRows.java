@@ -25,6 +25,7 @@ final class SegmentRows extends RowSource {
     private final BlockReader reader = new BlockReader();
     private final Bytes loneRow = new Bytes();
     private @Nullable IndexPage page;
+    private ReadAhead.@Nullable Window window;
     private int pageNumber = -1;
 
     /** The last that may have rows of the interval, in the present page. */
@@ -79,6 +80,11 @@ final class SegmentRows extends RowSource {
             next();
         }
         return passedBytes;
+    }
+
+    @Override
+    public int endOfAdjacentRows() {
+        return expanded && !isInLastBlock() ? blockBytes : 0;
     }
 
     @Override
@@ -166,7 +172,8 @@ final class SegmentRows extends RowSource {
     private void fetchAhead() {
         IndexPage present = page();
         if (access == Access.BULK) {
-            reader.use(segment.owner().readAhead().window(present, block, lastBlock));
+            window = segment.owner().readAhead().window(present, block, lastBlock, window);
+            reader.use(window);
             return;
         }
         int limit = present.fileOffset(block) + Math.min(2 * bytesRead, READ_BYTES_MAX);
@@ -179,7 +186,11 @@ final class SegmentRows extends RowSource {
     }
 
     private boolean isAfterEnd(byte[] rows, int rowAt) {
-        return block == lastBlock && pageNumber == lastPage && Row.isAfter(rows, rowAt, end);
+        return isInLastBlock() && Row.isAfter(rows, rowAt, end);
+    }
+
+    private boolean isInLastBlock() {
+        return block == lastBlock && pageNumber == lastPage;
     }
 
     private void landWithinInterval(byte[] rows, int rowAt) {
