@@ -1,5 +1,8 @@
 package io.stillframe.archive.destination;
 
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +13,7 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
-import software.amazon.awssdk.core.ResponseBytes;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
@@ -91,13 +94,9 @@ final class S3Destination implements Destination {
         String range = "bytes=" + offset + "-" + (offset + length - 1);
         return this.<byte @Nullable []>call("read", name, s3 -> {
             try {
-                ResponseBytes<GetObjectResponse> file = s3.getObjectAsBytes(
-                        get -> get.bucket(location.bucket()).key(keyOf(name)).range(range));
-                String version = file.response().versionId();
-                if (version != null && !version.equals("null")) {
-                    versioned = true;
-                }
-                return file.asByteArrayUnsafe();
+                return s3.getObject(
+                        get -> get.bucket(location.bucket()).key(keyOf(name)).range(range),
+                        (answer, body) -> receive(answer, body, length));
             } catch (NoSuchKeyException e) {
                 return null;
             } catch (S3Exception e) {
@@ -167,6 +166,23 @@ final class S3Destination implements Destination {
         }
         if (uploader != null) {
             uploader.close();
+        }
+    }
+
+    /** Reads straight into an array of the right size, where the SDK would copy the bytes three times. */
+    private byte[] receive(GetObjectResponse answer, InputStream body, int lengthMax) {
+        if (answer.versionId() != null && !answer.versionId().equals("null")) {
+            versioned = true;
+        }
+        try {
+            if (answer.contentLength() == null || answer.contentLength() > lengthMax) {
+                return body.readAllBytes();
+            }
+            byte[] bytes = new byte[answer.contentLength().intValue()];
+            new DataInputStream(body).readFully(bytes);
+            return bytes;
+        } catch (IOException e) {
+            throw RetryableException.create("the answer broke off", e);
         }
     }
 

@@ -27,7 +27,7 @@ public final class BackupReader implements VersionSource {
         Catalog catalog = new Catalog(files, backup, span);
         DataFiles ofBackup = files.of(backup);
         sections = () -> {
-            Section next = catalog.nextSection();
+            Piece next = catalog.nextStored();
             return next == null ? null : ofBackup.read(next, span, readAheadBytes);
         };
     }

@@ -5,13 +5,14 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.protocol.Span;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Opens a collection's data files. It remembers recent indexes, since neighbouring slices use the same files. */
 public final class DataFiles {
-    public static final int READ_AHEAD_BYTES_MAX = 2 << 20;
+    public static final int READ_AHEAD_BYTES_MAX = 4 << 20;
     private static final int SMALL_SECTION_BYTES_MAX = 256 << 10;
     private static final int FETCHED_BYTES_MAX = 16 << 20;
     private static final int CACHE_BYTES_MAX = 8 << 20;
@@ -74,6 +75,14 @@ public final class DataFiles {
     public VersionSource read(Section section, Span span, int readAheadBytes) {
         int wholeBytesMax = Math.clamp(readAheadBytes, Block.SHARED_BYTES_MAX, SMALL_SECTION_BYTES_MAX);
         return open(section, span, readAheadBytes, wholeBytesMax);
+    }
+
+    /** The same for a piece's section, which also takes one request if the span needs all of it and it can be read ahead. */
+    VersionSource read(Piece piece, Span span, int readAheadBytes) {
+        Section section = Objects.requireNonNull(piece.section());
+        return piece.isWithin(span) && section.storedBytes() <= readAheadBytes
+                ? open(section, span, readAheadBytes, readAheadBytes)
+                : read(section, span, readAheadBytes);
     }
 
     /** Fetches the whole section now, unless it is larger than any that is written as a rule. */

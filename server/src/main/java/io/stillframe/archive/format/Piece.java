@@ -2,6 +2,7 @@ package io.stillframe.archive.format;
 
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,11 @@ public record Piece(Cursor start, Cursor end, @Nullable Section section) {
     /** Whether it may hold versions of this key or of later ones. */
     boolean reaches(Key key) {
         return endsOpen() || Positions.compare(end, Cursor.at(key)) > 0;
+    }
+
+    boolean isWithin(Span span) {
+        return !start.key().isBefore(span.start())
+                && (span.end().isEmpty() || (!endsOpen() && Positions.compare(end, Cursor.at(span.end())) <= 0));
     }
 
     /** Whether it covers the version that the cursor is just after. */
