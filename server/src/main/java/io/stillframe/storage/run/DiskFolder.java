@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.stillframe.disk.AsyncReader;
 import io.stillframe.disk.DamagedStoreException;
+import io.stillframe.disk.DirectWriter;
 import io.stillframe.disk.DiskFailureException;
 import io.stillframe.disk.Folders;
 import io.stillframe.disk.PageCache;
@@ -27,6 +28,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Segments as the files of one directory. */
 public final class DiskFolder implements SegmentFolder {
@@ -52,6 +54,9 @@ public final class DiskFolder implements SegmentFolder {
                     (_, reader, _) -> Objects.requireNonNull(reader).release())
             .build(this::open);
 
+    private final Map<Long, DirectWriter> unfinished = new ConcurrentHashMap<>();
+    private volatile boolean suitsDirectWrites;
+
     private record Opening(long id, boolean direct) {}
 
     private interface Action {
@@ -64,6 +69,7 @@ public final class DiskFolder implements SegmentFolder {
         attempt(() -> {
             Files.createDirectories(directory);
             Folders.sync(directory.resolve(".."));
+            suitsDirectWrites = DirectWriter.suits(directory);
         });
         this.policy = new PageCachePolicy(
                 pageCacheBytes,
@@ -88,6 +94,27 @@ public final class DiskFolder implements SegmentFolder {
             if (last) {
                 Folders.sync(directory);
                 policy.onWritten(id, (long) offset + part.remaining()).forEach(this::uncache);
+            }
+        });
+    }
+
+    @Override
+    public void writeUncached(long id, int offset, ByteBuffer part, boolean last) {
+        if (offset == 0 && suitsDirectWrites && policy.isOutgrown()) {
+            attempt(() -> beginDirectly(id));
+        }
+        DirectWriter file = unfinished.get(id);
+        if (file == null) {
+            SegmentFolder.super.writeUncached(id, offset, part, last);
+            return;
+        }
+        attempt(() -> {
+            file.append(part);
+            policy.onGrown(part.remaining());
+            if (last) {
+                file.finish();
+                endDirectly(id);
+                Folders.sync(directory);
             }
         });
     }
@@ -130,6 +157,7 @@ public final class DiskFolder implements SegmentFolder {
 
     @Override
     public void delete(long id) {
+        attempt(() -> endDirectly(id));
         readers.invalidateAll(List.of(new Opening(id, false), new Opening(id, true)));
         policy.forget(id);
         policy.onGrown(-pathOf(id).toFile().length());
@@ -153,6 +181,24 @@ public final class DiskFolder implements SegmentFolder {
     @Override
     public void close() {
         readers.invalidateAll();
+        unfinished.keySet().forEach(id -> attempt(() -> endDirectly(id)));
+    }
+
+    private void beginDirectly(long id) throws IOException {
+        DirectWriter file = DirectWriter.open(Files.createFile(pathOf(id)));
+        if (file != null) {
+            unfinished.put(id, file);
+        } else {
+            suitsDirectWrites = false;
+            Files.delete(pathOf(id));
+        }
+    }
+
+    private void endDirectly(long id) throws IOException {
+        DirectWriter file = unfinished.remove(id);
+        if (file != null) {
+            file.close();
+        }
     }
 
     private @Nullable RandomReader readerIfOpen(long id, boolean direct) {

@@ -51,10 +51,7 @@ public final class ParcelFiles {
 
     /** Adds to the file. It is durable once its last part has been added, and then leaves the page cache to hotter ones. */
     public void write(long id, int offset, ByteBuffer part, boolean last) {
-        folder.write(id, offset, part, last);
-        if (last) {
-            folder.uncache(id);
-        }
+        folder.writeUncached(id, offset, part, last);
     }
 
     public void delete(long id) {

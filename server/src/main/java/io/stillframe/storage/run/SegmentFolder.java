@@ -9,6 +9,14 @@ public interface SegmentFolder extends AutoCloseable {
     /** Makes a file if the offset is 0, or else adds to its end. After the last part, the file is durable. */
     void write(long id, int offset, ByteBuffer part, boolean last);
 
+    /** The same for a file that is no likelier to be read than any other, and so is {@linkplain #uncache uncached}. */
+    default void writeUncached(long id, int offset, ByteBuffer part, boolean last) {
+        write(id, offset, part, last);
+        if (last) {
+            uncache(id);
+        }
+    }
+
     /** A bulk read must not displace what requests keep in the page cache. */
     void read(long id, int offset, byte[] into, int length, boolean bulk);
 
