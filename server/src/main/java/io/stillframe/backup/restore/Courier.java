@@ -17,11 +17,11 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
-/** Takes one restore's parcels from this node to their ranges. Any refusal or silence fails the step. */
+/** Takes one restore's parcels from this node to their ranges. Silence or a lasting refusal fails the step. */
 record Courier(Cluster cluster, ParcelPost post, RandomGenerator random, long job) {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration LEADER_SEARCH = Duration.ofSeconds(2);
-    private static final Duration LEADER_PAUSE = Duration.ofMillis(10);
+    private static final Duration PAUSE = Duration.ofMillis(10);
 
     /** The range that a parcel for this key would go to. Fails if some member could not take one. */
     Route route(Key key) {
@@ -40,20 +40,22 @@ record Courier(Cluster cluster, ParcelPost post, RandomGenerator random, long jo
         return new Waybill(Parcel.newId(random), job, key, range.generation());
     }
 
+    /** Waits for a member that has too many parts to write. Going through the log instead would give it far more work. */
     CompletableFuture<?> store(RangeDescriptor range, StoreParcel part) {
         return Futures.all(range.voters().stream()
-                .map(member -> cluster.call(member, part, TIMEOUT))
+                .map(member -> Futures.retry(
+                        cluster.loop(),
+                        TIMEOUT,
+                        PAUSE,
+                        failure -> Futures.codeOf(failure) == ErrorCode.OVERLOADED,
+                        () -> cluster.call(member, part, TIMEOUT)))
                 .toList());
     }
 
     /** Follows the lease if it moves. */
     CompletableFuture<Call.Ok> ingest(Waybill waybill, Parcel parcel) {
         return Futures.retry(
-                cluster.loop(),
-                LEADER_SEARCH,
-                LEADER_PAUSE,
-                failure -> Futures.codeOf(failure) == ErrorCode.NOT_HERE,
-                () -> {
+                cluster.loop(), LEADER_SEARCH, PAUSE, failure -> Futures.codeOf(failure) == ErrorCode.NOT_HERE, () -> {
                     int leader = route(waybill.key()).leader();
                     return leader == RangeDescriptor.NO_NODE
                             ? Futures.failed(ErrorCode.NOT_HERE, "the range has no leader")
