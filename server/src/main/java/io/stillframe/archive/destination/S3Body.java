@@ -1,14 +1,11 @@
 package io.stillframe.archive.destination;
 
 import io.stillframe.environment.Courtesy;
-import java.io.ByteArrayInputStream;
 import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
-import java.util.Enumeration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -57,8 +54,7 @@ final class S3Body {
     }
 
     RequestBody content() {
-        return RequestBody.fromContentProvider(
-                () -> new SequenceInputStream(new Pass()), bytes(), "application/octet-stream");
+        return RequestBody.fromContentProvider(Pass::new, bytes(), "application/octet-stream");
     }
 
     /** In base64. */
@@ -83,24 +79,36 @@ final class S3Body {
         return Base64.getEncoder().encodeToString(bigEndian.array());
     }
 
-    private final class Pass implements Enumeration<InputStream> {
+    private final class Pass extends InputStream {
         private final Iterator<byte[]> unread = parts.iterator();
+        private ByteBuffer part = ByteBuffer.allocate(0);
         private long readBytes;
 
         @Override
-        public boolean hasMoreElements() {
-            return unread.hasNext();
+        public int read() {
+            return hasMore() ? Byte.toUnsignedInt(part.get()) : -1;
         }
 
         @Override
-        public InputStream nextElement() {
-            Courtesy.giveWay();
-            if (pace.endsSlice(readBytes)) {
-                pace.awaitNextSlice(readBytes);
+        public int read(byte[] into, int at, int lengthMax) {
+            if (lengthMax > 0 && !hasMore()) {
+                return -1;
             }
-            byte[] part = unread.next();
-            readBytes += part.length;
-            return new ByteArrayInputStream(part);
+            int length = Math.min(lengthMax, part.remaining());
+            part.get(into, at, length);
+            return length;
+        }
+
+        private boolean hasMore() {
+            while (!part.hasRemaining() && unread.hasNext()) {
+                Courtesy.giveWay();
+                if (pace.endsSlice(readBytes)) {
+                    pace.awaitNextSlice(readBytes);
+                }
+                part = ByteBuffer.wrap(unread.next());
+                readBytes += part.remaining();
+            }
+            return part.hasRemaining();
         }
     }
 }

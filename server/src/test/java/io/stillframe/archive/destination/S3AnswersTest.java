@@ -14,7 +14,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
@@ -28,6 +30,9 @@ import software.amazon.awssdk.core.exception.SdkClientException;
 /** Answers that a real store on loopback cannot be made to give. */
 class S3AnswersTest {
     private static final List<byte[]> FILE = List.of(new byte[10]);
+    private static final List<byte[]> ZEROS = Collections.nCopies(16, new byte[64 << 10]);
+    private static final String ZEROS_CRC32C = "FCmMEg==";
+    private static final String ZEROS_MD5 = "ttgbNgpWctgMJ0MPORU+LA==";
 
     private final AtomicInteger requests = new AtomicInteger();
     private volatile HttpHandler handler;
@@ -116,6 +121,35 @@ class S3AnswersTest {
         assertThatThrownBy(() -> destination.putInExistingFolder("data/a/file", FILE, UploadLimits.patient(0)))
                 .hasMessageContaining("500");
         assertThat(requests).hasValue(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"confirms, crc crc", "ignores, crc md5 md5", "400, crc md5 md5", "501, crc md5 md5"})
+    void largeFilesGoWithMd5UnlessTheStoreConfirmsTheQuickerChecksum(String reaction, String expected) {
+        List<String> sent = new CopyOnWriteArrayList<>();
+        handler = exchange -> {
+            String crc = exchange.getRequestHeaders().getFirst("x-amz-checksum-crc32c");
+            String md5 = exchange.getRequestHeaders().getFirst("Content-MD5");
+            sent.add((ZEROS_CRC32C.equals(crc) ? "crc" : "") + (ZEROS_MD5.equals(md5) ? "md5" : ""));
+            if (crc != null && reaction.equals("confirms")) {
+                exchange.getResponseHeaders().add("x-amz-checksum-crc32c", crc);
+            }
+            answer(exchange, crc != null && reaction.matches("\\d+") ? Integer.parseInt(reaction) : 200, "");
+        };
+
+        destination.putInExistingFolder("data/a/first", ZEROS, UploadLimits.patient(0));
+        destination.putInExistingFolder("data/a/second", ZEROS, UploadLimits.patient(0));
+
+        assertThat(String.join(" ", sent)).isEqualTo(expected);
+    }
+
+    @Test
+    void anUploadKeepsToItsRate() {
+        handler = exchange -> answer(exchange, 200, "");
+        UploadLimits tooSlowForItsTime = new UploadLimits(1 << 10, Duration.ofSeconds(2));
+
+        assertThatThrownBy(() -> destination.putInExistingFolder("data/a/file", ZEROS, tooSlowForItsTime))
+                .hasMessageContaining("2000 millis");
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -59,6 +60,42 @@ class MergedRowsTest {
         }
     }
 
+    /** All its rows lie in one array. */
+    private static final class Adjacent extends RowSource {
+        private final Bytes rows = new Bytes();
+
+        Adjacent(List<Version> versions) {
+            for (Version version : versions) {
+                int at = rows.extend(Row.bytesOf(version));
+                Row.write(rows.array(), at, version);
+            }
+            landOrEnd(0);
+        }
+
+        @Override
+        public void next() {
+            landOrEnd(at() + rowBytes());
+        }
+
+        @Override
+        public void skipTo(Cursor position) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public int endOfAdjacentRows() {
+            return rows.size();
+        }
+
+        private void landOrEnd(int rowAt) {
+            if (rowAt < rows.size()) {
+                land(rows.array(), rowAt);
+            } else {
+                exhaust();
+            }
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 7, 16, 45})
     void anyWalkAgreesWithASortedList(int sources) {
@@ -72,6 +109,42 @@ class MergedRowsTest {
 
             walk(new MergedRows(dealt.stream().<RowSource>map(Listed::new).toList()), all, random);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 7, 16})
+    void takingLoneRowsLosesNoneAndLeavesTheMergeSound(int sources) {
+        int taken = 0;
+        for (int seed = 0; seed < 200; seed++) {
+            Random random = new Random(seed);
+            List<Version> all = versions(random, seed % 13);
+            int largest = seed % sources;
+            List<List<Version>> dealt = Stream.<List<Version>>generate(ArrayList::new)
+                    .limit(sources)
+                    .toList();
+            all.forEach(version -> dealt.get(random.nextInt(4) > 0 ? largest : random.nextInt(sources))
+                    .add(version));
+            MergedRows rows =
+                    new MergedRows(dealt.stream().<RowSource>map(Adjacent::new).toList());
+
+            List<Version> seen = new ArrayList<>();
+            while (rows.hasRow()) {
+                int before = seen.size();
+                long keyNumber = rows.keyNumber();
+                rows.offerLoneRows(
+                        (data, at) -> random.nextInt(8) > 0 && seen.add(Row.version(data, at, Row.key(data, at))));
+                for (int index = before; index < seen.size(); index++) {
+                    assertThat(all.get(index + 1).key())
+                            .isNotEqualTo(all.get(index).key());
+                }
+                assertThat(rows.keyNumber() == keyNumber).isEqualTo(seen.size() == before);
+                taken += seen.size() - before;
+                seen.add(rows.version(rows.key()));
+                rows.next();
+            }
+            assertThat(seen).isEqualTo(all);
+        }
+        assertThat(taken).isGreaterThan(1000);
     }
 
     private static void walk(MergedRows rows, List<Version> all, Random random) {

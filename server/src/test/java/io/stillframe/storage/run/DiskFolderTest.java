@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.disk.DamagedStoreException;
+import io.stillframe.disk.DiskFailureException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -43,6 +46,37 @@ class DiskFolderTest {
             assertThatThrownBy(() -> folder.read(2, 0, new byte[1], 1, false))
                     .isInstanceOf(DamagedStoreException.class)
                     .hasMessageContaining("missing");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, Long.MAX_VALUE})
+    void filesThatArriveInPartsOfAnySizeAreStoredExactly(long pageCacheBytes) throws IOException {
+        try (DiskFolder folder = new DiskFolder(directory, pageCacheBytes)) {
+            int id = 0;
+            for (int bytes : new int[] {1, 100, 4095, 4096, 4097, MIB / 2, MIB, 3 * MIB + 17}) {
+                byte[] content = new byte[bytes];
+                random.nextBytes(content);
+                id++;
+                for (int offset = 0; offset < bytes; ) {
+                    int length = Math.min(bytes - offset, 1 + random.nextInt(1 << random.nextInt(22)));
+                    ByteBuffer part = ByteBuffer.wrap(content, offset, length);
+                    folder.writeUncached(id, offset, part, offset + length == bytes);
+                    assertThat(part.remaining())
+                            .as("other replicas get the same buffer")
+                            .isEqualTo(length);
+                    offset += length;
+                }
+
+                assertThat(Files.readAllBytes(directory.resolve("%012d.seg".formatted(id))))
+                        .isEqualTo(content);
+            }
+
+            folder.writeUncached(99, 0, ByteBuffer.allocate(5000), false);
+            folder.delete(99);
+            assertThat(folder.list()).hasSize(id);
+            assertThatThrownBy(() -> folder.writeUncached(99, 5000, ByteBuffer.allocate(1), true))
+                    .isInstanceOf(DiskFailureException.class);
         }
     }
 
