@@ -23,6 +23,7 @@ import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Parallel;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.PieceLists;
+import io.stillframe.archive.format.RangeStarts;
 import io.stillframe.archive.format.RecordedFingerprints;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.Section;
@@ -301,7 +302,14 @@ public final class Archive implements AutoCloseable {
                 .map(backup -> Configuration.in(backup, keys.keyOf(backup)))
                 .filter(Objects::nonNull)
                 .findFirst()
+                .map(Configuration::withoutRanges)
                 .orElse(null);
+    }
+
+    /** As they were at the chain's full backup. */
+    public RangeStarts rangesOf(Chain chain) {
+        Manifest full = chain.backups().getFirst();
+        return Configuration.rangesIn(full, keys.keyOf(full));
     }
 
     /** Slices that tile the span, in order. There is always at least one. */

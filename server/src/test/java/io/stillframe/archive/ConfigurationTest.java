@@ -10,6 +10,8 @@ import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.Positions;
+import io.stillframe.archive.format.RangeStarts;
+import io.stillframe.protocol.Key;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,34 @@ class ConfigurationTest {
         assertThat(archive.configurationOf(archive.chain(10L))).isNull();
         assertThat(archive.configurationOf(archive.chain(20L))).isEqualTo(Configuration.NONE);
         assertThat(archive.configurationOf(archive.chain(40L))).isEqualTo(SAVED);
+    }
+
+    @Test
+    void aChainHasTheRangesOfItsFullBackupAndNoneIfThatIsOlderThanThey() {
+        RangeStarts ranges = new RangeStarts(
+                List.of(new RangeStarts.Start(Key.of("a"), true), new RangeStarts.Start(Key.of("b"), false)));
+        publish(new BackupSpec("old", "cluster", Kind.FULL, 0, 10, List.of(), SAVED));
+        publish(new BackupSpec("full", "cluster", Kind.FULL, 0, 20, List.of(), SAVED.withRanges(ranges)));
+        publish(new BackupSpec("later", "cluster", Kind.INCREMENTAL, 20, 30, List.of(), SAVED));
+
+        assertThat(archive.rangesOf(archive.chain(10L))).isEqualTo(RangeStarts.NONE);
+        assertThat(archive.rangesOf(archive.chain(30L))).isEqualTo(ranges);
+        assertThat(archive.configurationOf(archive.chain(20L))).isEqualTo(SAVED);
+    }
+
+    @Test
+    void tooManyRangesForAManifestAreThinnedOutEvenly() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<RangeStarts.Start> all = random.longs(200_000)
+                .mapToObj(number -> Key.of("%016x".formatted(number)))
+                .sorted()
+                .map(key -> new RangeStarts.Start(key, false))
+                .toList();
+        publish(new BackupSpec("full", "cluster", Kind.FULL, 0, 10, List.of(), SAVED.withRanges(new RangeStarts(all))));
+
+        List<RangeStarts.Start> kept = archive.rangesOf(archive.chain(10L)).starts();
+        assertThat(kept).hasSizeGreaterThan(5_000).doesNotHaveDuplicates();
+        assertThat(all.indexOf(kept.get(kept.size() / 2))).isBetween(99_000, 101_000);
     }
 
     private Manifest publish(BackupSpec spec) {

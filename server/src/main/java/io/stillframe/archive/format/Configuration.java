@@ -1,5 +1,7 @@
 package io.stillframe.archive.format;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
@@ -17,14 +19,36 @@ import org.jspecify.annotations.Nullable;
  *
  * @param settings those that an operator has set, as written
  * @param schedules each as its cluster stores it
+ * @param ranges {@linkplain RangeStarts#pack packed}; only a full backup has them, and none before version 0.5.0
  */
-public record Configuration(SortedMap<String, String> settings, List<JsonNode> schedules) {
+public record Configuration(
+        SortedMap<String, String> settings,
+        List<JsonNode> schedules,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Key ranges) {
     public static final Configuration NONE = new Configuration(Collections.emptySortedMap(), List.of());
+
+    public Configuration(SortedMap<String, String> settings, List<JsonNode> schedules) {
+        this(settings, schedules, null);
+    }
+
+    public Configuration withRanges(RangeStarts starts) {
+        return new Configuration(settings, schedules, starts.pack());
+    }
+
+    public Configuration withoutRanges() {
+        return new Configuration(settings, schedules);
+    }
 
     /** The form that it has in a manifest. */
     Key stored(String backupId, @Nullable EncryptionKey key) {
         byte[] json = CheckedJson.toJson(this).getBytes(StandardCharsets.UTF_8);
         return key == null ? Key.of(json) : SectionCipher.seal(key, Layout.manifestOf(backupId), json);
+    }
+
+    public static RangeStarts rangesIn(Manifest backup, @Nullable EncryptionKey key) {
+        Configuration saved = in(backup, key);
+        Key packed = saved == null ? null : saved.ranges;
+        return packed == null ? RangeStarts.NONE : RangeStarts.unpack(Layout.manifestOf(backup.id()), packed);
     }
 
     /** Null for a backup that has none, such as one of version 0.3.0. */
@@ -35,8 +59,10 @@ public record Configuration(SortedMap<String, String> settings, List<JsonNode> s
         }
         String name = Layout.manifestOf(backup.id());
         try {
-            return CheckedJson.MAPPER.readValue(
-                    key == null ? stored.bytes() : SectionCipher.unseal(key, name, stored), Configuration.class);
+            return CheckedJson.MAPPER
+                    .readerFor(Configuration.class)
+                    .without(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+                    .readValue(key == null ? stored.bytes() : SectionCipher.unseal(key, name, stored));
         } catch (IOException e) {
             throw ArchiveException.damaged(name, "its configuration is malformed");
         }

@@ -135,7 +135,9 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                 plan.from(),
                 plan.asOf(),
                 times.restoresDuring(selection(job).from(), plan.asOf()),
-                inheritance.own());
+                kind(job) == Kind.INCREMENTAL
+                        ? inheritance.own()
+                        : inheritance.own().withRanges(RestoreRanges.startsIn(term.leader())));
         List<Section> lists = store.summaries(job.id()).stream()
                 .map(Summary::list)
                 .map(Objects::requireNonNull)

@@ -11,10 +11,8 @@ import io.stillframe.meta.Changes;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Setting;
 import io.stillframe.protocol.ErrorCode;
-import io.stillframe.protocol.Key;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Invariants;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -26,9 +24,6 @@ import java.util.concurrent.CompletableFuture;
  * load from a frozen node is refused, and then takes the span back to its {@link Baseline}.
  */
 final class RestoreProcedure implements Procedure {
-    /** Enough to keep each node's lanes busy, and to even out the end. */
-    private static final int SLICES_PER_NODE = 12;
-
     private final Term term;
     private final ReadTimes times;
     private final Provenance provenance;
@@ -128,19 +123,15 @@ final class RestoreProcedure implements Procedure {
             return Futures.failed(ErrorCode.UNAVAILABLE, "every node to run version 0.4.0 or later");
         }
         run.waitFor("the ranges to be split and fenced");
-        long wanted = SLICES_PER_NODE
-                * Math.max(
-                        1,
-                        term.leader().nodes().stream().filter(NodeStatus::live).count());
+        int nodes = Math.max(
+                1, (int) term.leader().nodes().stream().filter(NodeStatus::live).count());
         long bytesMax = term.leader().settings().get(Setting.RANGE_MAX_SIZE) / 2;
         return term.archives()
-                .call(job.order().collection(), archive -> RestoreSource.slice(archive, job, wanted, bytesMax))
-                .thenCompose(slices -> (replaces
-                                ? CompletableFuture.allOf()
-                                : term.leader().splitAndScatter(boundaries(slices)))
+                .call(job.order().collection(), archive -> RestoreSource.divide(archive, job, nodes, bytesMax))
+                .thenCompose(ranges -> (replaces ? CompletableFuture.allOf() : ranges.createIn(term.leader()))
                         .thenCompose(_ -> fences.raise(fences.current()))
                         .thenCompose(_ -> fences.baseline())
-                        .thenApply(baseline -> job.with(job.plan().fenced(baseline, Slice.bytesOf(slices)))
+                        .thenApply(baseline -> job.with(job.plan().fenced(baseline, Slice.bytesOf(ranges.slices())))
                                 .in(Phase.WORKING)));
     }
 
@@ -186,9 +177,5 @@ final class RestoreProcedure implements Procedure {
                 .take(job)
                 .thenCompose(_ -> fences.lift(fences.current()))
                 .thenCompose(_ -> provenance.isGated() ? fences.lift(fences.gate()) : CompletableFuture.allOf());
-    }
-
-    private static List<Key> boundaries(List<Slice> slices) {
-        return slices.stream().skip(1).map(slice -> slice.span().start()).toList();
     }
 }

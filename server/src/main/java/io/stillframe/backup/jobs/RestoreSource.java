@@ -11,12 +11,14 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The backups that a restore is to read. Everything here waits for the collection, so it runs on a worker. */
 record RestoreSource(Chain chain, @Nullable Configuration configuration) {
     private static final long SLICE_BYTES_MIN = 4 << 20;
+
+    /** Enough to keep each node's lanes busy, and to even out the end. */
+    private static final int SLICES_PER_NODE = 12;
 
     /** Refuses a restore that would bring back nothing under its prefix, or that cannot fit. */
     static RestoreSource choose(Archive archive, Order order, RestoreSpace space) {
@@ -32,13 +34,16 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration) {
         return new RestoreSource(chain, archive.configurationOf(chain));
     }
 
-    /** Cuts the job's span into about as many slices as wanted, unless they would be too large or small. */
-    static List<Slice> slice(Archive archive, Job job, long wanted, long bytesMax) {
+    /** Cuts the job's span into a few slices for each node, unless they would be too large or small. */
+    static RestoreRanges divide(Archive archive, Job job, int nodes, long bytesMax) {
         Chain chain = archive.chain(job.plan().chain(), job.plan().asOf());
         Span span = job.order().span();
         long spanBytes =
                 span.equals(Span.ALL) ? chain.logicalBytes() : Slice.bytesOf(archive.slices(chain, span, bytesMax));
-        return archive.slices(chain, span, Math.min(Math.max(spanBytes / wanted, SLICE_BYTES_MIN), bytesMax));
+        long sliceBytes = Math.min(Math.max(spanBytes / SLICES_PER_NODE / nodes, SLICE_BYTES_MIN), bytesMax);
+        return new RestoreRanges(
+                archive.slices(chain, span, sliceBytes),
+                archive.rangesOf(chain).within(span).atMost(RestoreRanges.PER_NODE_MAX * nodes));
     }
 
     private static void requireSomeKey(Archive archive, Chain chain, Span span) {

@@ -173,6 +173,11 @@ final class JobLeader implements MetaLeader {
     }
 
     @Override
+    public CompletableFuture<Void> pin(List<Key> keys) {
+        return cluster.ask(() -> control.rangeCommands.pin(keys));
+    }
+
+    @Override
     public void addWarnings(Supplier<List<String>> source) {
         warningSources.add(source);
     }

@@ -72,6 +72,10 @@ final class RangeCommands {
         return operations.splitAll(sorted, true).thenApply(_ -> rangesOf(sorted));
     }
 
+    CompletableFuture<Void> pin(List<Key> sortedKeys) {
+        return operations.splitAll(sortedKeys, true);
+    }
+
     /** Spreads a few empty ranges first, since the many that split off them then need not move at all. */
     CompletableFuture<Void> splitAndScatter(List<Key> keys, boolean pinned) {
         List<Key> sorted = keys.stream()

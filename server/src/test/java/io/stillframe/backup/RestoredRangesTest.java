@@ -1,0 +1,61 @@
+package io.stillframe.backup;
+
+import static io.stillframe.backup.api.JobCalls.NEWEST;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Key;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A restored cluster has to carry its source's load at once, so it is divided as that was. */
+class RestoredRangesTest extends ClusterFixture {
+    private static final int KEYS = 600;
+
+    private final TestCluster target = anotherCluster("b", 3);
+
+    @BeforeEach
+    void backUp() {
+        cluster.splitEvery(KEYS, 10);
+        cluster.load(KEYS, 100);
+        cluster.completed(cluster.startFull());
+    }
+
+    @Test
+    void theOperatorsRangesComeBackWithTheirLeasesSpreadAndAreNotMergedAway() {
+        cluster.write(List.of(TestCluster.key(5)), 50);
+        cluster.completed(cluster.startIncremental());
+        target.set("range.merge-after", "1s");
+
+        target.completed(target.startRestore(NEWEST, ""));
+        pass(3);
+        assertThat(rangesOf(target).stream().collect(groupingBy(Admin.RangeInfo::leader, counting())))
+                .hasSize(3)
+                .allSatisfy((_, leases) -> assertThat(leases).isBetween(10L, 30L));
+        pass(60);
+
+        assertThat(startsOf(target)).hasSize(60).isEqualTo(startsOf(cluster));
+        assertThat(Acknowledged.withoutTimestamps(target.contents()))
+                .isEqualTo(cluster.acknowledged.contentsAt(Long.MAX_VALUE));
+    }
+
+    @Test
+    void aPrefixBringsOnlyTheRangesWithinIt() {
+        target.completed(target.startRestore(NEWEST, "key/001"));
+
+        assertThat(startsOf(target))
+                .contains(TestCluster.key(110), TestCluster.key(190))
+                .doesNotContain(TestCluster.key(90), TestCluster.key(210));
+    }
+
+    private static List<Key> startsOf(TestCluster some) {
+        return rangesOf(some).stream().map(Admin.RangeInfo::start).toList();
+    }
+
+    private static List<Admin.RangeInfo> rangesOf(TestCluster some) {
+        return some.call(new Admin.ListRanges(Key.EMPTY)).ranges();
+    }
+}
