@@ -22,7 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class CourierTest {
-    private static final RangeDescriptor RANGE = new RangeDescriptor(1, 1, Span.ALL, List.of(1, 2, 3), List.of(), false);
+    private static final RangeDescriptor RANGE =
+            new RangeDescriptor(1, 1, Span.ALL, List.of(1, 2, 3), List.of(), false);
 
     private final Simulator simulator = new Simulator(1);
     private final Loop loop = simulator.newMachine("a").start().newLoop("jobs");
@@ -36,7 +37,8 @@ class CourierTest {
 
     @Test
     void oneThatStaysBusyFailsThePartInTheEnd() {
-        assertThat(storeWhileNodeTwoRefuses(ErrorCode.OVERLOADED, Integer.MAX_VALUE)).isCompletedExceptionally();
+        assertThat(storeWhileNodeTwoRefuses(ErrorCode.OVERLOADED, Integer.MAX_VALUE))
+                .isCompletedExceptionally();
     }
 
     @Test
