@@ -12,8 +12,11 @@ import java.nio.file.Path;
 
 /** Calls on files that Java lacks. */
 final class LibC {
+    static final boolean LINUX = System.getProperty("os.name").equals("Linux");
     static final int O_RDONLY = 0;
     static final int O_WRONLY = 1;
+    static final int O_DIRECT = System.getProperty("os.arch").equals("aarch64") ? 0x10000 : 0x4000;
+    static final int EINTR = 4;
 
     private static final MethodHandle OPEN = function("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
     private static final MethodHandle CLOSE = function("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
@@ -33,14 +36,23 @@ final class LibC {
 
     /** Whether the file could be opened, and the call succeeded. */
     static boolean withFile(Path file, int flags, OnDescriptor action) {
-        try (Arena arena = Arena.ofConfined()) {
-            int descriptor = (int) OPEN.invoke(arena.allocateFrom(file.toString()), flags);
-            if (descriptor < 0) {
-                return false;
-            }
+        int descriptor = open(file, flags);
+        if (descriptor < 0) {
+            return false;
+        }
+        try {
             int result = action.call(descriptor);
             close(descriptor);
             return result == 0;
+        } catch (Throwable e) {
+            throw unusable(e);
+        }
+    }
+
+    /** Gives a descriptor, or a negative number. */
+    static int open(Path file, int flags) {
+        try (Arena arena = Arena.ofConfined()) {
+            return (int) OPEN.invoke(arena.allocateFrom(file.toString()), flags);
         } catch (Throwable e) {
             throw unusable(e);
         }

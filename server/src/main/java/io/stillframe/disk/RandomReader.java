@@ -21,15 +21,12 @@ import java.util.concurrent.atomic.AtomicInteger;
  * cannot ask for that, and some machines read 8 MiB whenever two reads happen to be neighbours.
  */
 public final class RandomReader {
-    private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
-    private static final int O_DIRECT = System.getProperty("os.arch").equals("aarch64") ? 0x10000 : 0x4000;
 
     /** Noting a file's time of access may wait for the file system's journal. Only the file's owner can forgo that. */
     private static final int O_NOATIME = 0x40000;
 
     private static final int EPERM = 1;
     private static final int ENOENT = 2;
-    private static final int EINTR = 4;
     private static final int EINVAL = 22;
 
     /** A direct read covers whole sectors. Most disks have small ones, which nearly halves what a lookup transfers. */
@@ -82,12 +79,12 @@ public final class RandomReader {
 
     /** A direct one bypasses the page cache, where the system and the file system allow that. */
     public static RandomReader open(Path path, boolean direct) throws IOException {
-        return open(path, LINUX ? LibC.O_RDONLY | O_NOATIME | (direct ? O_DIRECT : 0) : LibC.O_RDONLY);
+        return open(path, LibC.LINUX ? LibC.O_RDONLY | O_NOATIME | (direct ? LibC.O_DIRECT : 0) : LibC.O_RDONLY);
     }
 
     private static RandomReader open(Path path, int flags) throws IOException {
         Scratch scratch = SCRATCH.get();
-        boolean direct = (flags & O_DIRECT) != 0;
+        boolean direct = (flags & LibC.O_DIRECT) != 0;
         int descriptor;
         try (Arena arena = Arena.ofConfined()) {
             descriptor = (int) OPEN.invokeExact(scratch.errno, arena.allocateFrom(path.toString()), flags);
@@ -99,7 +96,7 @@ public final class RandomReader {
             return new RandomReader(path, descriptor, direct ? SMALL_SECTOR_BYTES : 1);
         }
         if (direct && scratch.errno() == EINVAL) {
-            return open(path, flags & ~O_DIRECT);
+            return open(path, flags & ~LibC.O_DIRECT);
         }
         if ((flags & O_NOATIME) != 0 && scratch.errno() == EPERM) {
             return open(path, flags & ~O_NOATIME);
@@ -159,7 +156,7 @@ public final class RandomReader {
         } catch (Throwable e) {
             throw LibC.unusable(e);
         }
-        if (count < 0 && scratch.errno() == EINTR) {
+        if (count < 0 && scratch.errno() == LibC.EINTR) {
             return 0;
         }
         if (count < 0 && scratch.errno() == EINVAL && alignment == SMALL_SECTOR_BYTES) {

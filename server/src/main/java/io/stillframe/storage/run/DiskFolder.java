@@ -24,11 +24,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Segments as the files of one directory. */
 public final class DiskFolder implements SegmentFolder {
@@ -55,7 +55,7 @@ public final class DiskFolder implements SegmentFolder {
             .build(this::open);
 
     private final Map<Long, DirectWriter> unfinished = new ConcurrentHashMap<>();
-    private volatile boolean suitsDirectWrites;
+    private boolean suitsDirectWrites;
 
     private record Opening(long id, boolean direct) {}
 
@@ -157,7 +157,7 @@ public final class DiskFolder implements SegmentFolder {
 
     @Override
     public void delete(long id) {
-        attempt(() -> endDirectly(id));
+        endDirectly(id);
         readers.invalidateAll(List.of(new Opening(id, false), new Opening(id, true)));
         policy.forget(id);
         policy.onGrown(-pathOf(id).toFile().length());
@@ -181,7 +181,7 @@ public final class DiskFolder implements SegmentFolder {
     @Override
     public void close() {
         readers.invalidateAll();
-        unfinished.keySet().forEach(id -> attempt(() -> endDirectly(id)));
+        unfinished.keySet().forEach(this::endDirectly);
     }
 
     private void beginDirectly(long id) throws IOException {
@@ -189,12 +189,11 @@ public final class DiskFolder implements SegmentFolder {
         if (file != null) {
             unfinished.put(id, file);
         } else {
-            suitsDirectWrites = false;
             Files.delete(pathOf(id));
         }
     }
 
-    private void endDirectly(long id) throws IOException {
+    private void endDirectly(long id) {
         DirectWriter file = unfinished.remove(id);
         if (file != null) {
             file.close();
