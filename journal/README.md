@@ -20,7 +20,8 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Background work beside requests](background-work.md) | Making exports step aside for requests |
 | [A cluster's first backup](first-backup.md) | Why the first backup to S3 was slow to start |
 | [Continuous backup](continuous-backup.md) | Rounds of what changed, against shipping logs |
-| [A collection's identity, and what may be deleted](collection-identity.md) | Owners, keys, and pruning only on proof |
+| [A collection's identity](collection-identity.md) | Owners and keys, and no plain file after a key |
+| [Deleting safely](safe-deletion.md) | Reading 40 TB back before pruning, and deleting beside a publisher without locks |
 | [Destinations that misbehave](destinations.md) | Unmounted shares, hung mounts and S3's errors |
 | [Reading a backup of many small ranges](reading-backups.md) | Checking a collection of 100,000 ranges |
 | [Proving a backup after its history has expired](lasting-proof.md) | Comparing fulls with chains, and recorded fingerprints |

@@ -32,12 +32,22 @@ read, and for the start marks of running incrementals. The price: a copy of a co
 | A list of key files on each command | Every old key must be kept, on every node, for ever |
 | The new key seals the old ones in the identity | Chosen. One file opens all, and an old key opens nothing newer |
 
+### Plain files after the first key
+
+A job checked the identity once for each assignment, which can last hours. Its piece lists never did.
+
+| Option | Why not, or why |
+|---|---|
+| `change-key` cancels plain jobs, and waits for them | A node that is cut off from the cluster can still reach the destination, and never answers |
+| Refuse `change-key` while a plain job runs | A continuous schedule always has one |
+| Each plain file asks the collection, before and after its upload | Chosen. Three small requests a file, for plain collections only, where an assignment made two |
+
+No check can stop an upload that has begun, so the second one deletes it. It holds only what was read before the change.
+
 ## What pruning trusts
 
-The full that replaces older backups is checked first. Reading all of it is right but too slow for one node: 19 TB at
-200 MB/s is 26 hours, for a daily full. Sizes come from listings, a request for each thousand files. Contents are read
-up to 1 GiB, evenly spread. That finds any damage in a small backup, and widespread damage in a large one. One flipped
-bit in a large one is found only by `backup verify`. A check that is spread over the nodes as a job would close that.
+Version 0.4.0 read 1 GiB of the full that replaces older backups. [Deleting safely](safe-deletion.md) tells how all of it
+is read now.
 
 Absence proves nothing on NFS, whose clients cache it. A folder is emptied only if its job's row says that it failed, or
 a tombstone says that a deletion began. A file that a listing lacks is opened before it is called missing.

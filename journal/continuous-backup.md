@@ -90,9 +90,25 @@ full's: six seconds, by calculation. A round's pages now go first whenever the r
 
 One node's disk was full for 15 s, with a retention of 60 s. The schedule held history from its last hourly incremental, so
 it had to let go, and it started again with a full. The 21 s between the last round and that full were never saved: the
-next incremental came after their history had expired, and would not have followed a round. Now one starts as soon as the
-disks have room. The wish for it is kept only in memory, so after a change of coordinator it waits for the hour. Letting
-the rounds go on with a hold of their own would be better.
+next incremental came after their history had expired, and would not have followed a round.
+
+| Option | Result |
+|---|---|
+| Fill the gap with an incremental once there is room | Version 0.4.0. The fault test still saw gaps of 0.8 and 2.9 s, for 25 s each. Rounds also stop for as long as the full takes, which is hours at real size |
+| Never let go | A backup would then fill the disks, and stop the writes |
+| Move the hold up to the last fold, and keep the chain | Chosen. Only the hourly folding needed the old history. Rounds need at most ten minutes of it, which is 0.75 GB a node at Larkspur's rate, inside the 1 GiB between "nearly full" and "full" |
+
+It took three more changes, each a way back into the same gap:
+
+- A failed incremental gave up the chain, although the rounds had it. Now only a round that finds no parent says so.
+- An incremental holds all history until it has found its start, so a nearly full disk failed it if the one-second watch
+  fell into those moments. A schedule's now gets a minute.
+- An incremental that followed a round was not seen as part of a chain, so no later one would have folded anything until
+  the next full.
+
+The price is a longer chain: each hour that is not folded leaves 35 wider rounds. With `full-disk-stops-rounds` planted,
+`ContinuousTest` fails. What is left cannot be had both ways: if the destination is out for longer than the retention
+and a disk is nearly full, serving wins.
 
 ## Not measured
 

@@ -76,6 +76,20 @@ Backups wait for a replacement. Beside an ordinary restore a backup leaves the s
 was empty. Doing better needs manifests to say "as of an earlier time" for a span, and the next incremental to reach back
 for the deletes. That is a new format, and was left. Until then the recovery point of all keys grows while one runs.
 
+## A change of key
+
+An old key must open nothing newer, so a standby needs the new one, and in 0.4.0 the only way was to overwrite its key file.
+
+| Option | Why not, or why |
+|---|---|
+| Seal the new key with the old | A leaked key would open everything again |
+| Try the other files in the key's folder | Guessing, with secrets |
+| A command that gives a job another key | One more step in every rotation, and the standby stalls until it is taken |
+| The identity names the new key's path | Chosen. Fleets put a key at one path. The path is not trusted: the key there must have the identity's id, and unseal the old one |
+
+`schedule resume` uses the same, for a standby that was promoted before it saw the change. Rounds now carry the
+configuration too, so that what is inherited is seconds old, and not up to an hour.
+
 ## Evidence
 
 The simulator's `recovery` scenario passed its first 150 seeds unchanged, which proves little by itself. Three planted

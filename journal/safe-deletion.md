@@ -1,0 +1,56 @@
+# Deleting safely
+
+**Problem.** Nothing may be deleted on the word of a backup that cannot be restored, and nothing listed may be
+unrestorable. Version 0.4.0 missed both. It read 1 GiB of the full that replaces older backups, which is 0.005% of
+Larkspur's, and 64 MiB of what replaces rounds. And a `backup delete` could come between an incremental's check of its
+parent and its manifest. The options were reasoned through unless a number is given.
+
+## Knowing that 40 TB can be restored
+
+| Option | Why not, or why |
+|---|---|
+| A sample | Finds widespread damage, and one flipped bit almost never |
+| Checksums that the destination vouches for | A directory has none. S3 returns the one that it stored at the upload, which says what arrived and not what is there. Nor would it notice a wrong key or a bug in the writer |
+| Read each file back after its upload | The page cache answers on a share, and the full is a month old when it is relied on |
+| One node reads it all | 19 TB at 200 MB/s is 26 hours, for a daily full |
+| A job, with the dispatcher | It cuts work by the cluster's ranges, so each fold would cost a call for each idle range. And a new kind of job is a row that older nodes and clients cannot read |
+| **All nodes read spans of the catalog, when the deletion is due** | Chosen. It needs no new format. A node of an older release refuses the call, and another takes the span |
+
+Each node has one flow of the governor for it, with the 31 MB/s of keys and values that a backup is sure of. So reading
+keeps up with any schedule that is itself kept, whatever the size. It downloads each full once and each change twice.
+Blocks are expanded and decoded as a restore would, and not only checksummed.
+
+- A call is bounded by time, not by bytes, and answers with how far it came. A timeout then means the same at any rate.
+- A row holds the key up to which all is read. Without it, a change of coordinator every few hours would stop pruning for
+  good, and each hourly retry after damage would read terabytes.
+- The first draft asked only for the newest full of age. If fulls come of age faster than one is read, that never deletes
+  anything. Pruning now takes the newest that has been read.
+- The first cut gave each node one span. The row then never moved, as every span was still in hand. There are now four or more.
+- Sizes are checked once more just before the deletion, since the reading may be hours old.
+
+## A deletion beside a publisher
+
+`backup delete` needs no cluster, and a destination has only "create if absent" and listings.
+
+| Option | Why not, or why |
+|---|---|
+| Check again after the manifest, and take it back | It is listed meanwhile, and for good if the publisher dies |
+| Send deletions through the cluster | The cluster is often gone when its backups are deleted |
+| A lock that expires | A paused holder outlives it, and it trusts clocks |
+| The deleter takes the manifest's name first | It leaves a file that older readers call damaged |
+| **Each writes an intent, and then lists the other's** | Chosen. At least one sees the other. It costs a round a write, a listing and a delete |
+
+If both see each other, both give way: the deletion is refused and the round is made again. A dead deleter's intent never
+blocks: new incrementals only avoid those backups. A dead publisher's goes with its other files, and the refusal names the
+command for that. Intents are listed before manifests, in a listing of their own, because one listing is not a snapshot.
+
+The same race lay between two deletions: pruning on the word of a full that an operator was deleting, because the older
+chain ran past it. So pruning and folding announce theirs too. `DeletionRaceTest` runs each side at every call of the other.
+
+`backup delete --without-manifest` is the operator's word that a job has ended, and is not guarded against one that has not.
+
+## In the simulator
+
+A task there is atomic, so no seed could split a publisher's check from its write. The `continuous` scenario deletes from
+inside the destination's calls, and looks at the collection at each change of a manifest. A look once a second would miss
+the fault, since an incremental fills the gap within milliseconds.
