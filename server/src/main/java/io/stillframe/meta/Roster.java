@@ -47,7 +47,12 @@ public final class Roster {
 
     /** See {@link Cluster#isUpgraded}. */
     public boolean isUpgraded() {
-        return release >= Release.CURRENT;
+        return release >= Release.V0_4;
+    }
+
+    /** See {@link Cluster#release}. */
+    public int release() {
+        return release;
     }
 
     public @Nullable Member member(int node) {

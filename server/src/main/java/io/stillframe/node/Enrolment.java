@@ -188,7 +188,7 @@ final class Enrolment {
 
     /** As a founder, an older node would create its replica without the gate. */
     private static void requireGates(String address, Standing standing) {
-        if (standing.release() < Release.CURRENT) {
+        if (standing.release() < Release.V0_4) {
             throw new StillframeException(
                     ErrorCode.ERR, address + " runs a version of Stillframe without `init --restore`; upgrade it");
         }

@@ -184,6 +184,11 @@ public final class Agent implements Cluster, AutoCloseable {
     }
 
     @Override
+    public int release() {
+        return roster.release();
+    }
+
+    @Override
     public void watchSettings(Consumer<Settings> listener) {
         settingsListeners.add(listener);
         listener.accept(settings());

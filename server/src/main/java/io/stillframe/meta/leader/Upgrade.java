@@ -7,7 +7,7 @@ import io.stillframe.protocol.StillframeException;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Notes, once and for all, that every node runs this release. Until then nodes keep to the messages and log entries
+ * Notes, once and for all, which release every node runs at least. Until then nodes keep to the messages and log entries
  * that the release before it knows, so that a cluster can be upgraded one node at a time.
  */
 final class Upgrade {
@@ -26,16 +26,20 @@ final class Upgrade {
         return (int) rows.number(NUMBER);
     }
 
-    /** Whether every node that may return has now reported this release, which is not yet noted. */
+    /** Whether every node that may return has now reported a release that is not yet noted. */
     boolean isDue() {
-        return reached() < Release.CURRENT
-                && members.all().stream()
-                        .filter(member -> member.state().mayReturn())
-                        .allMatch(member -> members.figures(member.id()).release() >= Release.CURRENT);
+        return reached() < Release.CURRENT && reached() < lowestReported();
     }
 
     CompletableFuture<Void> note() {
-        return rows.changes().set(NUMBER, Release.CURRENT).commit();
+        return rows.changes().set(NUMBER, lowestReported()).commit();
+    }
+
+    private int lowestReported() {
+        return members.all().stream()
+                .filter(member -> member.state().mayReturn())
+                .mapToInt(member -> members.figures(member.id()).release())
+                .reduce(Release.CURRENT, Math::min);
     }
 
     void admit(Join request) {
