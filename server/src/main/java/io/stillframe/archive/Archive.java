@@ -9,7 +9,6 @@ import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupReader;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
-import io.stillframe.archive.format.Catalog;
 import io.stillframe.archive.format.CatalogWriter;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.DataFileWriter;
@@ -22,6 +21,7 @@ import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Parallel;
 import io.stillframe.archive.format.Piece;
+import io.stillframe.archive.format.PieceIndex;
 import io.stillframe.archive.format.PieceLists;
 import io.stillframe.archive.format.RangeStarts;
 import io.stillframe.archive.format.RecordedFingerprints;
@@ -140,7 +140,7 @@ public final class Archive implements AutoCloseable {
 
     /** Where the cluster's run of plain incrementals ends, if this key is about to start encrypting it. Otherwise 0. */
     public long endOfPlainIncrementals(String clusterId) {
-        List<Manifest> own = keys.given() == null ? List.of() : new Timeline(list()).backupsOf(clusterId);
+        List<Manifest> own = keys.given() == null ? List.of() : new RestorableTimes(list()).backupsOf(clusterId);
         return own.isEmpty() || own.getLast().keyId() != null || own.getLast().startsChain()
                 ? 0
                 : own.getLast().asOf();
@@ -203,7 +203,7 @@ public final class Archive implements AutoCloseable {
 
     public Iterator<Version> dump(String id, Executor executor) {
         Manifest backup = manifests.get(id);
-        return new BackupReader(new SectionsAhead(files.of(backup), new Catalog(files, backup, Span.ALL), executor));
+        return new BackupReader(new SectionsAhead(files.of(backup), new PieceIndex(files, backup, Span.ALL), executor));
     }
 
     /** Reads all of one backup and those it builds on or, given no id, all of every backup. */
@@ -224,7 +224,7 @@ public final class Archive implements AutoCloseable {
 
     /** Keeps the cluster's fingerprint with its backups of that time, for {@link #verify} to compare them with. */
     public void recordFingerprint(String clusterId, long asOf, Fingerprint fingerprint) {
-        List<Manifest> backups = new Timeline(list())
+        List<Manifest> backups = new RestorableTimes(list())
                 .backupsOf(clusterId).stream()
                         .filter(backup -> backup.asOf() == asOf)
                         .toList();
@@ -249,7 +249,7 @@ public final class Archive implements AutoCloseable {
 
     /** The incrementals that lead on from a time as far as they can; the first may start before it. Null if none does. */
     public @Nullable Chain following(String clusterId, long reached) {
-        Chain chain = new Timeline(manifests.readNew()).following(clusterId, reached);
+        Chain chain = new RestorableTimes(manifests.readNew()).following(clusterId, reached);
         return chain == null ? null : readable(chain);
     }
 
@@ -260,7 +260,7 @@ public final class Archive implements AutoCloseable {
 
     /** Opens a chain that was chosen earlier, whatever has been added to the collection since. */
     public Chain chain(List<String> ids, long asOf) {
-        return readable(new Timeline(manifests.reopen(ids)).at(asOf));
+        return readable(new RestorableTimes(manifests.reopen(ids)).at(asOf));
     }
 
     /** Opens incrementals that {@link #following} chose earlier. */
@@ -313,7 +313,7 @@ public final class Archive implements AutoCloseable {
     }
 
     /** Slices that tile the span, in order. There is always at least one. */
-    public List<Slice> slices(Chain chain, Span span, long sliceBytes) {
+    public List<RestoreSlice> slices(Chain chain, Span span, long sliceBytes) {
         return Slicer.cut(files, chain, span, sliceBytes);
     }
 
@@ -391,7 +391,7 @@ public final class Archive implements AutoCloseable {
 
     /** Whether the cluster's backups have a chain to the time. It is cheap to ask again. */
     public boolean covers(String clusterId, long timestamp) {
-        return new Timeline(manifests.readNew()).chainTo(clusterId, timestamp) != null;
+        return new RestorableTimes(manifests.readNew()).chainTo(clusterId, timestamp) != null;
     }
 
     /** Deletes the files of backups whose deletion was cut short. */
@@ -422,7 +422,7 @@ public final class Archive implements AutoCloseable {
     private <T> List<T> readSlices(Chain chain, Span span, Executor executor, Function<VersionSource, T> reader) {
         List<T> results = new ArrayList<>();
         Parallel<T> reads = new Parallel<>(executor, results::add);
-        for (Slice slice : Slicer.forReading(files, chain, span)) {
+        for (RestoreSlice slice : Slicer.forReading(files, chain, span)) {
             reads.submit(() -> reader.apply(liveKeys(chain, slice.span())));
         }
         reads.awaitAll();
@@ -451,7 +451,7 @@ public final class Archive implements AutoCloseable {
     private Manifest extendChain(BackupSpec spec, Manifest manifest, RandomGenerator random) {
         List<String> intent = List.of(intents.announce(spec, random));
         Set<String> going = intents.beingDeleted();
-        if (!new Timeline(manifests.readNew())
+        if (!new RestorableTimes(manifests.readNew())
                 .without(going)
                 .coversPartOf(spec.clusterId(), spec.from(), spec.asOf())) {
             intents.withdraw(intent);
@@ -523,7 +523,7 @@ public final class Archive implements AutoCloseable {
 
     private Parents parents() {
         Set<String> going = intents.beingDeleted();
-        return new Parents(new Timeline(list()).without(going), keys);
+        return new Parents(new RestorableTimes(list()).without(going), keys);
     }
 
     private Eraser eraser() {

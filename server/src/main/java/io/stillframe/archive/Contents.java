@@ -19,19 +19,19 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
 
     /** The periods, with both ends, in which every moment can be restored. */
     public List<Period> restorable() {
-        return new Timeline(backups).restorable();
+        return new RestorableTimes(backups).restorable();
     }
 
     /** The time of the cluster's newest backup, or 0. */
     public long newestAsOf(String clusterId) {
-        List<Manifest> own = new Timeline(backups).backupsOf(clusterId);
+        List<Manifest> own = new RestorableTimes(backups).backupsOf(clusterId);
         return own.isEmpty() ? 0 : own.getLast().asOf();
     }
 
     /** Why one who has the cluster's state at this time, and finds no later backup of it, may still lack saved writes. */
     public Optional<String> doubtAboutNewest(String clusterId, long reached) {
         if (newestAsOf(clusterId) < reached) {
-            return Optional.of("the collection no longer has the backups up to " + Timeline.describe(reached)
+            return Optional.of("the collection no longer has the backups up to " + RestorableTimes.describe(reached)
                     + ". Check that its share is mounted");
         }
         Manifest newest = backups.getLast();
@@ -44,10 +44,10 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
 
     /** The backups that give the state at a time or, given none, the newest state; of any cluster, given none. */
     Chain chain(@Nullable Long asOf, @Nullable String clusterId) {
-        Timeline timeline = new Timeline(backups);
+        RestorableTimes timeline = new RestorableTimes(backups);
         Chain chain;
         try {
-            Timeline chosen = clusterId == null ? timeline : timeline.of(clusterId.strip());
+            RestorableTimes chosen = clusterId == null ? timeline : timeline.of(clusterId.strip());
             chain = asOf == null ? chosen.newest() : chosen.at(asOf);
         } catch (ArchiveException refusal) {
             throw damaged.isEmpty() ? refusal : besides(refusal.getMessage() + ". ", damaged.lastKey());

@@ -4,9 +4,9 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.UploadLimits;
-import io.stillframe.archive.format.Catalog;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.PieceIndex;
 import io.stillframe.archive.format.Section;
 import io.stillframe.protocol.Span;
 import java.util.ArrayList;
@@ -139,7 +139,7 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
     }
 
     private void forEachSectionOf(Manifest backup, Consumer<Section> action) {
-        Catalog catalog = new Catalog(files, backup, Span.ALL);
+        PieceIndex catalog = new PieceIndex(files, backup, Span.ALL);
         for (Section section = catalog.nextSection(); section != null; section = catalog.nextSection()) {
             action.accept(section);
         }

@@ -19,8 +19,8 @@ record FoldedRounds(Destination destination, Manifests manifests, Keyring keys, 
     /** Uses only the incrementals that end by the time, which gives readers a while to finish. Returns what went. */
     List<String> delete(String clusterId, long endedBy, Evidence evidence) {
         Set<String> going = intents.beingDeleted();
-        Timeline timeline = new Timeline(manifests.readNew()).without(going);
-        Timeline ended = new Timeline(timeline.backupsOf(clusterId).stream()
+        RestorableTimes timeline = new RestorableTimes(manifests.readNew()).without(going);
+        RestorableTimes ended = new RestorableTimes(timeline.backupsOf(clusterId).stream()
                 .filter(backup -> backup.asOf() <= endedBy)
                 .toList());
         List<String> folded = new ArrayList<>();

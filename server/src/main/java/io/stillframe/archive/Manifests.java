@@ -88,7 +88,7 @@ final class Manifests {
     List<Manifest> reopen(List<String> ids) {
         Map<String, Manifest> found = read(ids, DamagedRecord.class::isInstance).backups().stream()
                 .collect(Collectors.toMap(Manifest::id, backup -> backup));
-        Timeline present = new Timeline(found.size() == ids.size() ? List.of() : readNew());
+        RestorableTimes present = new RestorableTimes(found.size() == ids.size() ? List.of() : readNew());
         Set<Manifest> backups = new TreeSet<>(OLDEST_FIRST);
         for (String id : ids) {
             RoundId round = found.containsKey(id) ? null : RoundId.parse(id);

@@ -34,8 +34,8 @@ record NamedDeletion(Manifests manifests, Holds holds, Intents intents, Eraser e
     private Set<Manifest> replacements(List<Manifest> going, Set<String> goingToo) {
         List<Intents.Publication> publications = intents.publications();
         List<Manifest> backups = manifests.readNew();
-        Timeline before = new Timeline(backups);
-        Timeline after = before.without(ids).without(goingToo);
+        RestorableTimes before = new RestorableTimes(backups);
+        RestorableTimes after = before.without(ids).without(goingToo);
         for (Manifest backup : going) {
             requireNotHeld(backup, before);
             publications.forEach(next -> requireParentStays(next, backup.clusterId(), before, after));
@@ -57,7 +57,8 @@ record NamedDeletion(Manifests manifests, Holds holds, Intents intents, Eraser e
         return replacements;
     }
 
-    private void requireParentStays(Intents.Publication next, String clusterId, Timeline before, Timeline after) {
+    private void requireParentStays(
+            Intents.Publication next, String clusterId, RestorableTimes before, RestorableTimes after) {
         if (!ids.contains(next.id())
                 && before.coversPartOf(clusterId, next.from(), next.asOf())
                 && !after.coversPartOf(clusterId, next.from(), next.asOf())) {
@@ -67,13 +68,13 @@ record NamedDeletion(Manifests manifests, Holds holds, Intents intents, Eraser e
         }
     }
 
-    private void requireNotHeld(Manifest backup, Timeline timeline) {
+    private void requireNotHeld(Manifest backup, RestorableTimes timeline) {
         holds.oldest(backup.clusterId(), now).ifPresent(hold -> {
             Chain read = timeline.chainTo(backup.clusterId(), hold.from());
             if (backup.asOf() >= hold.from() || (read != null && read.backups().contains(backup))) {
                 throw ArchiveException.refused("backup " + backup.id() + " is held by a restore, " + hold.reader()
                         + ". Wait for it to end, or cancel it. Unless renewed, the hold expires at "
-                        + Timeline.describe(hold.expiresAt()));
+                        + RestorableTimes.describe(hold.expiresAt()));
             }
         });
     }

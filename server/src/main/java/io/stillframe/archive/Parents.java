@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Chooses the backup that a new incremental follows. */
-record Parents(Timeline timeline, Keyring keys) {
+record Parents(RestorableTimes timeline, Keyring keys) {
     Manifest newest(String clusterId) {
         List<Manifest> own = timeline.backupsOf(clusterId);
         if (own.isEmpty()) {

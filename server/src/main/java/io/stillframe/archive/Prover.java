@@ -69,13 +69,15 @@ final class Prover {
     }
 
     private @Nullable Chain chainOf(Manifest backup) {
-        return backup.startsChain() ? new Chain(List.of(backup), backup.asOf()) : new Timeline(backups).chainTo(backup);
+        return backup.startsChain()
+                ? new Chain(List.of(backup), backup.asOf())
+                : new RestorableTimes(backups).chainTo(backup);
     }
 
     private @Nullable Chain chainWithout(Manifest full) {
         return full.restoreOfAllKeysAt(full.asOf()).isPresent()
                 ? null
-                : new Timeline(backups.stream()
+                : new RestorableTimes(backups.stream()
                                 .filter(other -> !other.equals(full))
                                 .toList())
                         .chainTo(full);

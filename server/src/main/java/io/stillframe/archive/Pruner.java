@@ -13,7 +13,7 @@ record Pruner(Manifests manifests, Holds holds, Intents intents, Eraser eraser) 
     /** Everything from the newest usable full backup at or before the oldest time that anybody needs stays. */
     List<String> prune(Retention retention, Evidence evidence) {
         Set<String> going = intents.beingDeleted();
-        List<Manifest> ofCluster = new Timeline(manifests.readAll().backups()).backupsOf(retention.clusterId());
+        List<Manifest> ofCluster = new RestorableTimes(manifests.readAll().backups()).backupsOf(retention.clusterId());
         long keepFrom = oldestNeeded(ofCluster, retention);
         List<Manifest> bases = ofCluster.reversed().stream()
                 .filter(backup -> backup.startsChain() && backup.asOf() <= keepFrom && !going.contains(backup.id()))

@@ -1,10 +1,10 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
-import io.stillframe.archive.format.Catalog;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Parallel;
+import io.stillframe.archive.format.PieceIndex;
 import io.stillframe.archive.format.Section;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
@@ -24,12 +24,12 @@ public final class ReadBack {
 
     /** The sections that hold some of a span, in order. One thread at a time may use it. */
     public final class Part {
-        private final Catalog catalog;
+        private final PieceIndex catalog;
         private int sections;
         private boolean done;
 
         private Part(Span span, int skipped) {
-            catalog = new Catalog(files, backup, span);
+            catalog = new PieceIndex(files, backup, span);
             while (sections < skipped && catalog.nextSection() != null) {
                 sections++;
             }
@@ -89,7 +89,7 @@ public final class ReadBack {
                 backup.logicalBytes() / PARTS_PER_READER / Math.max(1, readers), PART_BYTES_MIN, PART_BYTES_MAX);
         return Slicer.bySections(files, new Chain(List.of(backup), backup.asOf()), Span.ALL.withStart(from), bytes)
                 .stream()
-                .map(Slice::span)
+                .map(RestoreSlice::span)
                 .toList();
     }
 

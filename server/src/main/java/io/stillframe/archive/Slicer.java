@@ -1,10 +1,10 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.format.Block;
-import io.stillframe.archive.format.Catalog;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Piece;
+import io.stillframe.archive.format.PieceIndex;
 import io.stillframe.archive.format.Section;
 import io.stillframe.archive.format.SectionIndex;
 import io.stillframe.protocol.Key;
@@ -31,7 +31,7 @@ final class Slicer {
 
     private Slicer() {}
 
-    static List<Slice> cut(DataFiles files, Chain chain, Span span, long sliceBytes) {
+    static List<RestoreSlice> cut(DataFiles files, Chain chain, Span span, long sliceBytes) {
         boolean mayOpenFiles =
                 chain.backups().stream().mapToLong(Manifest::files).sum() <= FILES_TO_OPEN_MAX;
         return cut(files, chain, span, sliceBytes, mayOpenFiles, 0);
@@ -41,16 +41,16 @@ final class Slicer {
      * Slices for one machine to read side by side, cut only where sections start. A small section counts for what its
      * request costs, and each slice of a longer chain has more to open, so it is larger.
      */
-    static List<Slice> forReading(DataFiles files, Chain chain, Span span) {
+    static List<RestoreSlice> forReading(DataFiles files, Chain chain, Span span) {
         return bySections(files, chain, span, READ_SLICE_BYTES * chain.backups().size());
     }
 
     /** The same with a size of the caller's. It reads only catalogs. */
-    static List<Slice> bySections(DataFiles files, Chain chain, Span span, long sliceBytes) {
+    static List<RestoreSlice> bySections(DataFiles files, Chain chain, Span span, long sliceBytes) {
         return cut(files, chain, span, sliceBytes, false, REQUEST_BYTES);
     }
 
-    private static List<Slice> cut(
+    private static List<RestoreSlice> cut(
             DataFiles files, Chain chain, Span span, long sliceBytes, boolean mayOpenFiles, long weightBytesMin) {
         PriorityQueue<Weights> backups = new PriorityQueue<>(
                 Comparator.comparing(weights -> weights.pending.element().key()));
@@ -58,7 +58,7 @@ final class Slicer {
             long grainBytes = mayOpenFiles ? (long) (sliceBytes * chain.shareOf(backup) / 2) : Long.MAX_VALUE;
             new Weights(files, backup, span, grainBytes).enqueueIn(backups);
         }
-        List<Slice> slices = new ArrayList<>();
+        List<RestoreSlice> slices = new ArrayList<>();
         Key start = span.start();
         long bytes = 0;
         while (!backups.isEmpty()) {
@@ -67,13 +67,13 @@ final class Slicer {
             backup.enqueueIn(backups);
             Key cut = weight.key().group();
             if (bytes > 0 && bytes + weight.bytes() / 2 >= sliceBytes && start.isBefore(cut) && span.endsAfter(cut)) {
-                slices.add(new Slice(new Span(start, cut), bytes));
+                slices.add(new RestoreSlice(new Span(start, cut), bytes));
                 start = cut;
                 bytes = 0;
             }
             bytes += Math.max(weightBytesMin, weight.bytes());
         }
-        slices.add(new Slice(span.withStart(start), bytes));
+        slices.add(new RestoreSlice(span.withStart(start), bytes));
         return slices;
     }
 
@@ -81,7 +81,7 @@ final class Slicer {
     private static final class Weights {
         private final ArrayDeque<Weight> pending = new ArrayDeque<>();
         private final DataFiles files;
-        private final Catalog catalog;
+        private final PieceIndex catalog;
         private final Span span;
         private final long grainBytes;
 
@@ -89,7 +89,7 @@ final class Slicer {
             this.files = files.of(backup);
             this.span = span;
             this.grainBytes = grainBytes;
-            catalog = new Catalog(files, backup, span);
+            catalog = new PieceIndex(files, backup, span);
         }
 
         void enqueueIn(PriorityQueue<Weights> queue) {

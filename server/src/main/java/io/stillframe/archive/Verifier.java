@@ -1,12 +1,12 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
-import io.stillframe.archive.format.Catalog;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Fingerprint;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Parallel;
 import io.stillframe.archive.format.Piece;
+import io.stillframe.archive.format.PieceIndex;
 import io.stillframe.archive.format.Positions;
 import io.stillframe.archive.format.RoundReplaced;
 import io.stillframe.archive.format.Section;
@@ -70,14 +70,14 @@ final class Verifier {
         Contents contents = manifests.readAllLeniently();
         if (contents.damaged().isEmpty()) {
             // Refuses an empty collection, so that a mistyped location does not pass.
-            new Timeline(contents.backups()).newestBackup();
+            new RestorableTimes(contents.backups()).newestBackup();
         }
         contents.damaged().forEach((id, damage) -> problems.put(damage, id));
         List<Manifest> backups = contents.backups().stream().filter(wanted).toList();
         read(backups);
         List<String> unfinished = withoutManifest.get();
         Contents atEnd = manifests.readAllLeniently();
-        return result(backups, atEnd, new Timeline(atEnd.backups()).gaps(), unfinished);
+        return result(backups, atEnd, new RestorableTimes(atEnd.backups()).gaps(), unfinished);
     }
 
     /** Checks the backup, and those that a restore of it would read. */
@@ -127,8 +127,8 @@ final class Verifier {
 
     private Verification result(
             Collection<Manifest> read, Contents atEnd, List<Period> gaps, List<String> withoutManifest) {
-        Timeline plain = timelineOf(atEnd, true);
-        Timeline encrypted = timelineOf(atEnd, false);
+        RestorableTimes plain = timelineOf(atEnd, true);
+        RestorableTimes encrypted = timelineOf(atEnd, false);
         read.stream()
                 .filter(backup -> (isPlain(backup) ? plain : encrypted).chainTo(backup) == null)
                 .forEach(this::reportCutOff);
@@ -146,8 +146,8 @@ final class Verifier {
     }
 
     /** Plain and encrypted backups never combine. */
-    private static Timeline timelineOf(Contents contents, boolean plain) {
-        return new Timeline(contents.backups().stream()
+    private static RestorableTimes timelineOf(Contents contents, boolean plain) {
+        return new RestorableTimes(contents.backups().stream()
                 .filter(backup -> isPlain(backup) == plain)
                 .toList());
     }
@@ -159,12 +159,12 @@ final class Verifier {
     private void reportCutOff(Manifest backup) {
         problems.put(
                 "backup " + backup.id() + " cannot be restored: no full backup and unbroken run of the same"
-                        + " cluster's incrementals reaches its start, " + Timeline.describe(backup.from()),
+                        + " cluster's incrementals reaches its start, " + RestorableTimes.describe(backup.from()),
                 backup.id());
     }
 
     private void checkBackup(Manifest backup, boolean hashed, Parallel<Checked> checks) {
-        Catalog catalog = new Catalog(files, backup, Span.ALL);
+        PieceIndex catalog = new PieceIndex(files, backup, Span.ALL);
         Tiling tiling = new Tiling(backup.id());
         Set<String> listedFiles = new HashSet<>();
         long listedVersions = 0;

@@ -3,8 +3,8 @@ package io.stillframe.audit;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
+import io.stillframe.meta.MetaTable;
 import io.stillframe.meta.NodeStatus;
-import io.stillframe.meta.Table;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Span;
 import io.stillframe.runtime.Futures;
@@ -39,7 +39,7 @@ final class DamagedNodes {
     private final Cluster cluster;
     private final MetaLeader leader;
     private final LongSupplier now;
-    private final Table<Report> table;
+    private final MetaTable<Report> table;
     private boolean reviewing;
 
     private DamagedNodes(Cluster cluster, MetaLeader leader, LongSupplier now) {

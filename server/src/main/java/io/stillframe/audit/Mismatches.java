@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaLeader;
-import io.stillframe.meta.Table;
+import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Timestamps;
@@ -60,7 +60,7 @@ public final class Mismatches {
 
     private final MetaLeader leader;
     private final LongSupplier now;
-    private final Table<Mismatch> table;
+    private final MetaTable<Mismatch> table;
 
     private Mismatches(MetaLeader leader, LongSupplier now) {
         this.leader = leader;

@@ -4,9 +4,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** One atomic change to the metadata. Nothing happens until {@link #commit()}. Keep one under a few megabytes. */
 public interface Changes {
-    <T> Changes put(Table<T> table, String key, T row);
+    <T> Changes put(MetaTable<T> table, String key, T row);
 
-    Changes delete(Table<?> table, String key);
+    Changes delete(MetaTable<?> table, String key);
 
     /** Creates or replaces its owner's protection. */
     Changes protect(Protection protection);

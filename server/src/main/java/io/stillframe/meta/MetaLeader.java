@@ -29,7 +29,7 @@ public interface MetaLeader {
     void repeat(Duration period, Runnable task);
 
     /** Loads a table. Ask once a term for each name, which has no slash. */
-    <T> Table<T> table(String name, Class<T> rowType);
+    <T> MetaTable<T> table(String name, Class<T> rowType);
 
     /** Starts an atomic change to tables and protections. */
     Changes changes();

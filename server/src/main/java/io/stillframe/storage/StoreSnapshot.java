@@ -18,7 +18,7 @@ import io.stillframe.storage.read.CurrentLayers;
 import io.stillframe.storage.read.DeadSpans;
 import io.stillframe.storage.read.Demand;
 import io.stillframe.storage.read.Layers;
-import io.stillframe.storage.read.PageScan;
+import io.stillframe.storage.read.PageReader;
 import io.stillframe.storage.run.GcThreshold;
 import io.stillframe.storage.run.StoreSizes;
 import java.util.List;
@@ -62,10 +62,10 @@ final class StoreSnapshot implements Store.Snapshot {
         if (!new Span(cursor.key(), end).endsAfter(cursor.key())) {
             return new Page(List.of(), null, 0);
         }
-        if (PageScan.isForeground(selection, limits)) {
+        if (PageReader.isForeground(selection, limits)) {
             demand.onScan();
         }
-        return PageScan.read(layers(), deadSpans, cursor, end, selection, limits);
+        return PageReader.read(layers(), deadSpans, cursor, end, selection, limits);
     }
 
     @Override

@@ -88,7 +88,7 @@ class ArchiveModelTest {
 
         List<Version> restored = new ArrayList<>();
         Key reached = span.start();
-        for (Slice slice : archive.slices(chain, span, 1 + random.nextInt(200_000))) {
+        for (RestoreSlice slice : archive.slices(chain, span, 1 + random.nextInt(200_000))) {
             assertThat(slice.span().start()).isEqualTo(reached).isEqualTo(reached.group());
             Span rest = slice.span();
             for (Iterator<Version> keys = archive.liveKeys(chain, rest); keys.hasNext(); ) {

@@ -67,7 +67,7 @@ class CollectionRulesTest {
         assertThat(History.backUpExactly(archive, History.full(5), List.of()).files())
                 .isZero();
         assertThat(History.restore(archive, null)).isEmpty();
-        assertThat(archive.slices(archive.chain(null), Span.ALL, 1)).containsExactly(new Slice(Span.ALL, 0));
+        assertThat(archive.slices(archive.chain(null), Span.ALL, 1)).containsExactly(new RestoreSlice(Span.ALL, 0));
     }
 
     @Test

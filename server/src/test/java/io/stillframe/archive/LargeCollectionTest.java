@@ -71,11 +71,11 @@ class LargeCollectionTest {
                 .toList();
         History.backUpExactly(archive, History.full(1), versions);
         Chain chain = archive.chain(null);
-        List<Slice> slices = archive.slices(chain, Span.ALL, 1 << 20);
+        List<RestoreSlice> slices = archive.slices(chain, Span.ALL, 1 << 20);
         AtomicInteger reads = new AtomicInteger();
         destination.beforeEachCall((_, name) -> reads.addAndGet(name.endsWith(".data") ? 1 : 0));
 
-        for (Slice slice : slices.subList(0, slices.size() - 1)) {
+        for (RestoreSlice slice : slices.subList(0, slices.size() - 1)) {
             assertThat(History.drain(archive.liveKeys(chain, slice.span())).size())
                     .isBetween(950, 1_150);
         }

@@ -6,7 +6,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.raft.Entry;
 import io.stillframe.raft.RaftMessage;
 import io.stillframe.range.peer.PeerMessage;
-import io.stillframe.range.state.Command;
+import io.stillframe.range.state.LogCommand;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,8 +39,8 @@ class CommitProofTest {
         cluster.run(5000);
         loseLeaderDuringCopyAfter(
                 new RangeChange.Merge(Key.of("m")),
-                entry ->
-                        entry.kind() == Entry.Kind.CONTROL && Command.decode(entry.payload()) instanceof Command.Merge);
+                entry -> entry.kind() == Entry.Kind.CONTROL
+                        && LogCommand.decode(entry.payload()) instanceof LogCommand.Merge);
         assertEveryKeyIsServed();
     }
 

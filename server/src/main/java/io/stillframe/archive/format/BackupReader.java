@@ -24,7 +24,7 @@ public final class BackupReader implements VersionSource {
 
     /** Fetches each section only when its turn has come. */
     public BackupReader(DataFiles files, Manifest backup, Span span, int readAheadBytes) {
-        Catalog catalog = new Catalog(files, backup, span);
+        PieceIndex catalog = new PieceIndex(files, backup, span);
         DataFiles ofBackup = files.of(backup);
         sections = () -> {
             Piece next = catalog.nextStored();

@@ -34,7 +34,7 @@ public final class CatalogWriter {
         }
         check(Layout.belongsTo(spec.id(), section.file()), "a backup holds only its own files");
         endEmptyStretch();
-        catalog.add(Catalog.entryOf(piece));
+        catalog.add(PieceIndex.entryOf(piece));
         // A backup has all of a file's sections or none, so the first ones count the files.
         files += section.offset() == 0 ? 1 : 0;
         versions += section.versions();
@@ -73,7 +73,7 @@ public final class CatalogWriter {
     private void endEmptyStretch() {
         if (emptyStretch != null
                 && (emptyStretch.endsOpen() || !emptyStretch.start().equals(emptyStretch.end()))) {
-            catalog.add(Catalog.entryOf(emptyStretch));
+            catalog.add(PieceIndex.entryOf(emptyStretch));
         }
         emptyStretch = null;
     }

@@ -31,7 +31,7 @@ public final class PieceLists {
     /** There must be a piece. */
     public Section store(List<Piece> pieces, RandomGenerator random) {
         DataFileWriter list = files.create(backupId, "pieces", random);
-        pieces.stream().sorted(ORDER).map(Catalog::entryOf).forEach(list::add);
+        pieces.stream().sorted(ORDER).map(PieceIndex::entryOf).forEach(list::add);
         list.endPiece(Positions.EDGE, Positions.EDGE);
         return Objects.requireNonNull(list.upload().getFirst().section());
     }
@@ -52,7 +52,7 @@ public final class PieceLists {
         VersionSource entries = files.read(list, Span.ALL, 0);
         return Stream.generate(() -> entries)
                 .takeWhile(VersionSource::hasNext)
-                .map(source -> Catalog.pieceOf(source.next(), backupId, list.file()))
+                .map(source -> PieceIndex.pieceOf(source.next(), backupId, list.file()))
                 .iterator();
     }
 

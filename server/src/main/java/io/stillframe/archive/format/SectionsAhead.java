@@ -13,12 +13,12 @@ public final class SectionsAhead implements BackupReader.Sections {
     private record Fetch(CompletableFuture<VersionSource> source, long bytes) {}
 
     private final DataFiles files;
-    private final Catalog catalog;
+    private final PieceIndex catalog;
     private final Executor executor;
     private final Queue<Fetch> fetches = new ArrayDeque<>();
     private long bytes;
 
-    public SectionsAhead(DataFiles files, Catalog catalog, Executor executor) {
+    public SectionsAhead(DataFiles files, PieceIndex catalog, Executor executor) {
         this.files = files;
         this.catalog = catalog;
         this.executor = executor;

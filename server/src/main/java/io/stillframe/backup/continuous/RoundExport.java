@@ -10,8 +10,8 @@ import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.jobs.Portion;
 import io.stillframe.backup.jobs.ReadTimes;
 import io.stillframe.backup.jobs.Term;
-import io.stillframe.backup.work.Dispatcher;
 import io.stillframe.backup.work.Extent;
+import io.stillframe.backup.work.ExtentDispatcher;
 import io.stillframe.backup.work.OpenCollection;
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Work;
@@ -49,7 +49,7 @@ final class RoundExport {
     private final long stream;
     private final LongSupplier serials;
     private final List<Piece> pieces = new ArrayList<>();
-    private @Nullable Dispatcher dispatcher;
+    private @Nullable ExtentDispatcher dispatcher;
     private boolean stopped;
 
     /** {@code stream} stands in for a job's number on the nodes, which keep one assignment for each. */
@@ -160,14 +160,14 @@ final class RoundExport {
         if (stopped) {
             return finished;
         }
-        dispatcher = new Dispatcher(
+        dispatcher = new ExtentDispatcher(
                 term.cluster(),
                 term.leader(),
                 stream,
                 new Work.Export(collection.location(), id.toString(), selection),
                 spans.stream().map(Extent::of).toList(),
                 serials,
-                new Dispatcher.Listener() {
+                new ExtentDispatcher.Listener() {
                     @Override
                     public void onOutputs(List<Output> outputs) {
                         pieces.addAll(Output.piecesOf(outputs));

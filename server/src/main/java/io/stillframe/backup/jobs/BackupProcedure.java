@@ -36,7 +36,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     private static final long STAMP_LEAD_NANOS_MAX = 2 * ClusterClock.WIDTH_MAX.toNanos();
 
     @Override
-    public CompletableFuture<Job> step(Job job, Run run) {
+    public CompletableFuture<Job> step(Job job, PhaseRun run) {
         return switch (job.phase()) {
             case PREPARING -> prepare(job, run);
             case WORKING ->
@@ -54,7 +54,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         };
     }
 
-    private CompletableFuture<Job> prepare(Job job, Run run) {
+    private CompletableFuture<Job> prepare(Job job, PhaseRun run) {
         Location location = job.order().collection();
         // First, so that a wait of hours does not ask the destination and every node twice a second.
         times.requireNoRestoreAhead(job.order());
@@ -125,7 +125,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     }
 
     /** Gives the reason why the backup can never be complete, if there is one. */
-    private CompletableFuture<Optional<String>> publish(Job job, Run run) {
+    private CompletableFuture<Optional<String>> publish(Job job, PhaseRun run) {
         run.waitFor("the destination to store the manifest");
         Plan plan = job.plan();
         BackupSpec spec = new BackupSpec(

@@ -50,7 +50,7 @@ public final class Coordinator {
     private final Procedure backups;
     private final Procedure restores;
     private final Procedure fingerprints;
-    private final Map<Long, Run> runs = new TreeMap<>();
+    private final Map<Long, PhaseRun> runs = new TreeMap<>();
     private BiConsumer<Job, Changes> endListener = (_, _) -> {};
     private long assignments;
 
@@ -79,7 +79,7 @@ public final class Coordinator {
         term.leader().addWarnings(coordinator::outageWarnings);
         term.leader().addWarnings(coordinator::deadlineWarnings);
         term.leader().addWarnings(coordinator.times::warnings);
-        term.leader().ended().whenComplete((_, _) -> coordinator.runs.values().forEach(Run::stop));
+        term.leader().ended().whenComplete((_, _) -> coordinator.runs.values().forEach(PhaseRun::stop));
         coordinator.store.unfinished().forEach(coordinator::begin);
         return coordinator;
     }
@@ -144,7 +144,7 @@ public final class Coordinator {
     }
 
     @Nullable
-    Run runOf(long job) {
+    PhaseRun runOf(long job) {
         return runs.get(job);
     }
 
@@ -159,7 +159,7 @@ public final class Coordinator {
 
     private void save(Job job, Changes changes) {
         protections.apply(job, changes);
-        Run run = runs.remove(job.id());
+        PhaseRun run = runs.remove(job.id());
         if (run != null) {
             run.stop();
         }
@@ -194,13 +194,13 @@ public final class Coordinator {
                 && !job.paused()
                 && store.find(job.id()) == job
                 && !term.leader().ended().isDone()) {
-            Run run = new Run(term, store, job, () -> ++assignments);
+            PhaseRun run = new PhaseRun(term, store, job, () -> ++assignments);
             runs.put(job.id(), run);
             attempt(job, run);
         }
     }
 
-    private void attempt(Job job, Run run) {
+    private void attempt(Job job, PhaseRun run) {
         if (run.isStopped()) {
             return;
         }
@@ -218,7 +218,7 @@ public final class Coordinator {
         });
     }
 
-    private void onFailure(Job job, Run run, Throwable failure) {
+    private void onFailure(Job job, PhaseRun run, Throwable failure) {
         if (Defects.isDefect(failure)) {
             onDefect(job, run, failure);
             return;
@@ -238,7 +238,7 @@ public final class Coordinator {
     }
 
     /** A job that can no longer fail stays as it is, until an operator steers it or another coordinator takes it up. */
-    private void onDefect(Job job, Run run, Throwable defect) {
+    private void onDefect(Job job, PhaseRun run, Throwable defect) {
         LOG.error("Job {} ({}) met an internal error", job.id(), job.kind(), defect);
         String reason =
                 "an internal error, which the log of node " + term.cluster().nodeId() + " shows: " + defect;
@@ -251,7 +251,7 @@ public final class Coordinator {
     }
 
     /** A restore, a job that has begun its work, and one that a schedule started wait out an outage instead. */
-    private boolean isForOperatorToMend(Job job, Run run, Throwable failure) {
+    private boolean isForOperatorToMend(Job job, PhaseRun run, Throwable failure) {
         return job.phase() == Phase.PREPARING
                 && job.order().schedule() == Order.BY_OPERATOR
                 && failure instanceof ArchiveException refusal
@@ -260,7 +260,7 @@ public final class Coordinator {
     }
 
     private void watch(Job job) {
-        Run run = runs.get(job.id());
+        PhaseRun run = runs.get(job.id());
         if (run != null) {
             run.progress().sample();
         }
@@ -281,7 +281,7 @@ public final class Coordinator {
     }
 
     private @Nullable String deadlineWarning(Job job) {
-        Run run = runs.get(job.id());
+        PhaseRun run = runs.get(job.id());
         if (run != null) {
             return run.deadlineWarning();
         }

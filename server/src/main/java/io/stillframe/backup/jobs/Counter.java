@@ -2,7 +2,7 @@ package io.stillframe.backup.jobs;
 
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaLeader;
-import io.stillframe.meta.Table;
+import io.stillframe.meta.MetaTable;
 
 /** Gives out ids that are never used again, even after their rows have been deleted. */
 public final class Counter {
@@ -10,7 +10,7 @@ public final class Counter {
 
     record Row(long value) {}
 
-    private final Table<Row> table;
+    private final MetaTable<Row> table;
 
     public Counter(MetaLeader leader, String name) {
         table = leader.table(name, Row.class);

@@ -26,7 +26,7 @@ record Deadline(Term term, Job job) {
     private static final double NANOS_PER_SECOND = 1e9;
 
     /** Once the deadline has passed, nothing justifies more than the usual pace. */
-    JobRate rate(Progress progress, int nodes) {
+    JobRate rate(JobProgress progress, int nodes) {
         Long bytesLeft = progress.bytesLeft();
         if (pace().deadlineNanos() == 0 || bytesLeft == null || secondsLeft(1) <= 0) {
             return new JobRate(0, pace().bytesPerSecondMax());
@@ -37,7 +37,7 @@ record Deadline(Term term, Job job) {
 
     /** The progress is null while the job is paused. */
     @Nullable
-    String warning(@Nullable Progress progress, int nodes) {
+    String warning(@Nullable JobProgress progress, int nodes) {
         if (pace().deadlineNanos() == 0) {
             return null;
         }
@@ -52,7 +52,7 @@ record Deadline(Term term, Job job) {
         return why == null ? null : "job " + job.id() + " will miss " + deadline + ": " + why;
     }
 
-    private @Nullable String whyTooSlow(Progress progress, int nodes) {
+    private @Nullable String whyTooSlow(JobProgress progress, int nodes) {
         Long bytesLeft = progress.bytesLeft();
         if (bytesLeft == null || job.phase() != Phase.WORKING) {
             return null;

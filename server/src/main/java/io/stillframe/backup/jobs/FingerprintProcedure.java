@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 /** A fingerprint: an export that hashes its pages and stores none of them. */
 record FingerprintProcedure(Term term, JobStore store, ReadTimes times) implements Procedure {
     @Override
-    public CompletableFuture<Job> step(Job job, Run run) {
+    public CompletableFuture<Job> step(Job job, PhaseRun run) {
         return switch (job.phase()) {
             case PREPARING ->
                 term.cluster()
@@ -27,7 +27,7 @@ record FingerprintProcedure(Term term, JobStore store, ReadTimes times) implemen
         };
     }
 
-    private CompletableFuture<Void> record(Job job, Run run) {
+    private CompletableFuture<Void> record(Job job, PhaseRun run) {
         Location location = job.order().location();
         if (location == null) {
             return CompletableFuture.completedFuture(null);

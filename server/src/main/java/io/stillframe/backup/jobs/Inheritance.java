@@ -5,7 +5,7 @@ import io.stillframe.meta.Admin;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
-import io.stillframe.meta.Table;
+import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import java.util.Map;
@@ -31,7 +31,7 @@ final class Inheritance {
     private final Cluster cluster;
     private final MetaLeader leader;
     private final SavedSchedules schedules;
-    private final Table<Configuration> pending;
+    private final MetaTable<Configuration> pending;
 
     Inheritance(Term term, SavedSchedules schedules) {
         this.cluster = term.cluster();

@@ -136,7 +136,7 @@ final class JobDesk {
 
     private CompletableFuture<JobInfo> afterChecks(long id, long sinceNanos) {
         Job job = find(id);
-        Run run = coordinator.runOf(id);
+        PhaseRun run = coordinator.runOf(id);
         if (job.state() == JobState.FAILED && job.plan().equals(Plan.NONE)) {
             return Futures.failed(ErrorCode.ERR, String.valueOf(job.error()));
         }

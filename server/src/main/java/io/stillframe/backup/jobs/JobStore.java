@@ -4,7 +4,7 @@ import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Totals;
 import io.stillframe.environment.Knob;
 import io.stillframe.meta.Changes;
-import io.stillframe.meta.Table;
+import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.Timestamps;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -28,10 +28,10 @@ final class JobStore {
     record RoundTime(long timestamp) {}
 
     private final Term term;
-    private final Table<Job> jobs;
-    private final Table<Output> checkpoints;
-    private final Table<Summary> summaries;
-    private final Table<RoundTime> roundTimes;
+    private final MetaTable<Job> jobs;
+    private final MetaTable<Output> checkpoints;
+    private final MetaTable<Summary> summaries;
+    private final MetaTable<RoundTime> roundTimes;
     private final Counter ids;
     private final Map<Long, Totals> totalsByJob = new HashMap<>();
 
@@ -130,7 +130,7 @@ final class JobStore {
         return deleteSome(checkpoints, job) || deleteSome(summaries, job);
     }
 
-    private boolean deleteSome(Table<?> table, long job) {
+    private boolean deleteSome(MetaTable<?> table, long job) {
         List<String> keys = table.rows(prefix(job)).keySet().stream()
                 .limit(term.cluster().tuning().valueOf(DELETES_PER_COMMIT))
                 .toList();
@@ -142,7 +142,7 @@ final class JobStore {
         return !keys.isEmpty();
     }
 
-    private static long nextSerial(Table<?> table, long job) {
+    private static long nextSerial(MetaTable<?> table, long job) {
         NavigableMap<String, ?> rows = table.rows(prefix(job));
         return rows.isEmpty()
                 ? 0

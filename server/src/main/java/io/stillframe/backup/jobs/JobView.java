@@ -20,7 +20,7 @@ final class JobView {
         this.protections = protections;
     }
 
-    JobInfo describe(Job job, @Nullable Run run) {
+    JobInfo describe(Job job, @Nullable PhaseRun run) {
         Outcome outcome = job.outcome();
         Totals totals = outcome == null ? store.totals(job.id()) : outcome.totals();
         Fingerprint fingerprint = outcome == null ? null : outcome.fingerprint();
@@ -63,8 +63,8 @@ final class JobView {
                 / 1e3;
     }
 
-    private double fraction(Job job, @Nullable Run run) {
-        return (run == null ? new Progress(term, store, job) : run.progress()).fraction();
+    private double fraction(Job job, @Nullable PhaseRun run) {
+        return (run == null ? new JobProgress(term, store, job) : run.progress()).fraction();
     }
 
     private long historyHeldSeconds(Job job) {

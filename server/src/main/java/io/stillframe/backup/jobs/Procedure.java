@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 /** The steps of one kind of job. */
 interface Procedure {
     /** Carries out the job's phase, and gives its next row. It may be cut short and repeated, on any node. */
-    CompletableFuture<Job> step(Job job, Run run);
+    CompletableFuture<Job> step(Job job, PhaseRun run);
 
     /** May add to the commit that ends the job. */
     default void onEnd(Job job, Changes changes) {}

@@ -3,7 +3,7 @@ package io.stillframe.backup.jobs;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.meta.Changes;
-import io.stillframe.meta.Table;
+import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FindOrigin;
 import io.stillframe.protocol.Origin;
@@ -27,7 +27,7 @@ final class Provenance {
 
     private final Term term;
     private final JobStore store;
-    private final Table<Row> table;
+    private final MetaTable<Row> table;
 
     Provenance(Term term, JobStore store) {
         this.term = term;

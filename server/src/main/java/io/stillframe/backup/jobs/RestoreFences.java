@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The steps that one run of a restore takes in every range of its span. */
-record RestoreFences(Term term, ReadTimes times, Job job, Run run) {
+record RestoreFences(Term term, ReadTimes times, Job job, PhaseRun run) {
     private static final String TOO_SLOW = "the check that no key is in use took too long";
 
     /** The fence behind which the job loads at present. */

@@ -2,7 +2,7 @@ package io.stillframe.backup.jobs;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.stillframe.archive.Slice;
+import io.stillframe.archive.RestoreSlice;
 import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.restore.Fence;
 import io.stillframe.backup.work.Location;
@@ -45,7 +45,7 @@ final class RestoreProcedure implements Procedure {
     }
 
     @Override
-    public CompletableFuture<Job> step(Job job, Run run) {
+    public CompletableFuture<Job> step(Job job, PhaseRun run) {
         RestoreFences fences = new RestoreFences(term, times, job, run);
         return switch (job.phase()) {
             case PREPARING -> prepare(job, run, fences);
@@ -86,7 +86,7 @@ final class RestoreProcedure implements Procedure {
     }
 
     /** A fence stops traffic, so whatever can be refused is refused without one. */
-    private CompletableFuture<Job> prepare(Job job, Run run, RestoreFences fences) {
+    private CompletableFuture<Job> prepare(Job job, PhaseRun run, RestoreFences fences) {
         run.waitFor("the collection");
         RestoreSpace space = RestoreSpace.of(term.leader());
         return term.archives()
@@ -100,7 +100,7 @@ final class RestoreProcedure implements Procedure {
     }
 
     /** A standby may be of another size than its source, so it keeps its own settings until it is promoted. */
-    private CompletableFuture<?> inherit(Job job, Run run, RestoreSource source) {
+    private CompletableFuture<?> inherit(Job job, PhaseRun run, RestoreSource source) {
         boolean follows = job.order().mode() == RestoreMode.FOLLOW;
         if (!run.isStopped() && job.order().restoresAllKeys() && (follows || provenance.isGated())) {
             inheritance.expect(job, source.configuration());
@@ -116,7 +116,7 @@ final class RestoreProcedure implements Procedure {
         return !order.restoresAllKeys() && order.mode() != RestoreMode.REPLACE;
     }
 
-    private CompletableFuture<Job> splitAndFence(Job job, Run run, RestoreFences fences) {
+    private CompletableFuture<Job> splitAndFence(Job job, PhaseRun run, RestoreFences fences) {
         boolean replaces = job.order().mode() == RestoreMode.REPLACE;
         if (!term.cluster().isUpgraded() && provenance.isGated()) {
             // An older replica would refuse a fence behind the gate, and so come to differ from the others.
@@ -131,11 +131,12 @@ final class RestoreProcedure implements Procedure {
                 .thenCompose(ranges -> (replaces ? CompletableFuture.allOf() : ranges.createIn(term.leader()))
                         .thenCompose(_ -> fences.raise(fences.current()))
                         .thenCompose(_ -> fences.baseline())
-                        .thenApply(baseline -> job.with(job.plan().fenced(baseline, Slice.bytesOf(ranges.slices())))
+                        .thenApply(baseline -> job.with(
+                                        job.plan().fenced(baseline, RestoreSlice.bytesOf(ranges.slices())))
                                 .in(Phase.WORKING)));
     }
 
-    private CompletableFuture<Job> load(Job job, Run run, Fence fence) {
+    private CompletableFuture<Job> load(Job job, PhaseRun run, Fence fence) {
         Plan plan = job.plan();
         Location location = job.order().collection();
         Work work = job.order().mode() == RestoreMode.REPLACE
@@ -147,7 +148,7 @@ final class RestoreProcedure implements Procedure {
                         : afterLastWrite(job.with(outcome), Phase.FINISHING));
     }
 
-    private CompletableFuture<?> undo(Job job, Run run, RestoreFences fences) {
+    private CompletableFuture<?> undo(Job job, PhaseRun run, RestoreFences fences) {
         run.waitFor("its writes to be undone");
         Fence fence = fences.undoing();
         return fences.raise(fence).thenCompose(_ -> {

@@ -1,6 +1,6 @@
 package io.stillframe.backup.jobs;
 
-import io.stillframe.archive.Slice;
+import io.stillframe.archive.RestoreSlice;
 import io.stillframe.archive.format.RangeStarts;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.protocol.Key;
@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param slices of about equal size, and at most half of what a range may hold
  */
-record RestoreRanges(List<Slice> slices, RangeStarts ofSource) {
+record RestoreRanges(List<RestoreSlice> slices, RangeStarts ofSource) {
     /** A small cluster that restores a large one's backup does not want all of its ranges. */
     static final int PER_NODE_MAX = 500;
 
@@ -43,7 +43,7 @@ record RestoreRanges(List<Slice> slices, RangeStarts ofSource) {
         NavigableSet<Key> saved = new TreeSet<>();
         ofSource.starts().forEach(start -> saved.add(start.key()));
         NavigableSet<Key> starts = new TreeSet<>(saved);
-        for (Slice slice : slices.subList(0, slices.size() - 1)) {
+        for (RestoreSlice slice : slices.subList(0, slices.size() - 1)) {
             if (saved.subSet(slice.span().start(), false, slice.span().end(), true)
                     .isEmpty()) {
                 starts.add(slice.span().end());

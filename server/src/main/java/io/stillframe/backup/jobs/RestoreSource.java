@@ -2,7 +2,7 @@ package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
-import io.stillframe.archive.Slice;
+import io.stillframe.archive.RestoreSlice;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.RestoreMode;
@@ -38,8 +38,9 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration) {
     static RestoreRanges divide(Archive archive, Job job, int nodes, long bytesMax) {
         Chain chain = archive.chain(job.plan().chain(), job.plan().asOf());
         Span span = job.order().span();
-        long spanBytes =
-                span.equals(Span.ALL) ? chain.logicalBytes() : Slice.bytesOf(archive.slices(chain, span, bytesMax));
+        long spanBytes = span.equals(Span.ALL)
+                ? chain.logicalBytes()
+                : RestoreSlice.bytesOf(archive.slices(chain, span, bytesMax));
         long sliceBytes = Math.min(Math.max(spanBytes / SLICES_PER_NODE / nodes, SLICE_BYTES_MIN), bytesMax);
         return new RestoreRanges(
                 archive.slices(chain, span, sliceBytes),

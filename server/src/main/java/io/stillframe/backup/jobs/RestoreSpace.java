@@ -2,7 +2,7 @@ package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
-import io.stillframe.archive.Slice;
+import io.stillframe.archive.RestoreSlice;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.VersionSource;
 import io.stillframe.meta.MetaLeader;
@@ -44,9 +44,9 @@ record RestoreSpace(List<Long> roomByNode, int replicas) {
         if (holds(storedBytes)) {
             return;
         }
-        List<Slice> slices = archive.slices(chain, span, SLICE_BYTES);
+        List<RestoreSlice> slices = archive.slices(chain, span, SLICE_BYTES);
         double storedShare = (double) storedBytes / Math.max(1, chain.logicalBytes());
-        long withOverwritten = Math.round(storedShare * Slice.bytesOf(slices));
+        long withOverwritten = Math.round(storedShare * RestoreSlice.bytesOf(slices));
         long needed = holds(withOverwritten) || chain.backups().getLast().kind() == Kind.FULL
                 ? withOverwritten
                 : Math.round(withOverwritten * liveShare(archive, chain, slices));
@@ -68,7 +68,7 @@ record RestoreSpace(List<Long> roomByNode, int replicas) {
         return roomByNode.stream().mapToLong(room -> Math.min(room, bytes)).sum();
     }
 
-    private static double liveShare(Archive archive, Chain chain, List<Slice> slices) {
+    private static double liveShare(Archive archive, Chain chain, List<RestoreSlice> slices) {
         long allBytes = 0;
         long liveBytes = 0;
         for (int i = 0; i < slices.size(); i += Math.ceilDiv(slices.size(), SAMPLES_MAX)) {

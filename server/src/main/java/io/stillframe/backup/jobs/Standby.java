@@ -65,7 +65,7 @@ final class Standby {
     }
 
     /** Gives the job's next row, which has an outcome if the keys are to open. */
-    CompletableFuture<Job> step(Job job, Run run) {
+    CompletableFuture<Job> step(Job job, PhaseRun run) {
         Following following = job.plan().standby();
         Round round = following.round();
         if (following.promotion() == Promotion.AT_ONCE) {
@@ -121,7 +121,7 @@ final class Standby {
                 : Optional.empty();
     }
 
-    private CompletableFuture<Job> openAtOnce(Job job, Run run, @Nullable Round round) {
+    private CompletableFuture<Job> openAtOnce(Job job, PhaseRun run, @Nullable Round round) {
         if (round == null) {
             return completedFuture(job.with(run.success()));
         }
@@ -132,7 +132,7 @@ final class Standby {
         return completedFuture(with(job, job.plan().standby().beginning(reversal)));
     }
 
-    private CompletableFuture<Job> apply(Job job, Run run, Round round) {
+    private CompletableFuture<Job> apply(Job job, PhaseRun run, Round round) {
         run.waitFor("its keys to reach " + Timestamps.toInstant(round.asOf()));
         RestoreFences fences = new RestoreFences(term, times, job, run);
         Fence fence = fences.current();
@@ -153,14 +153,14 @@ final class Standby {
                 });
     }
 
-    private CompletableFuture<Job> awaitRound(Job job, Run run) {
+    private CompletableFuture<Job> awaitRound(Job job, PhaseRun run) {
         run.waitFor("the collection's next backup");
         CompletableFuture<Job> next = new CompletableFuture<>();
         poll(job, run, next);
         return next;
     }
 
-    private void poll(Job job, Run run, CompletableFuture<Job> next) {
+    private void poll(Job job, PhaseRun run, CompletableFuture<Job> next) {
         if (run.isStopped() || term.leader().ended().isDone()) {
             return;
         }
@@ -187,7 +187,7 @@ final class Standby {
         });
     }
 
-    private CompletableFuture<Job> begin(Job job, Run run, NextRound found) {
+    private CompletableFuture<Job> begin(Job job, PhaseRun run, NextRound found) {
         Following following = job.plan().standby();
         Job next = with(job, following.beginning(found.round()));
         if (!run.isStopped() && job.order().restoresAllKeys()) {

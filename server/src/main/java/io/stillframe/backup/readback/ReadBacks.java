@@ -5,7 +5,7 @@ import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.meta.Changes;
-import io.stillframe.meta.Table;
+import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.runtime.Futures;
@@ -33,7 +33,7 @@ public final class ReadBacks implements AutoCloseable {
     record Progress(Key readUpTo) {}
 
     private final Term term;
-    private final Table<Progress> rows;
+    private final MetaTable<Progress> rows;
     private final String prefix;
     private final SequencedSet<String> sound = new LinkedHashSet<>();
     private CompletableFuture<Void> reading = CompletableFuture.allOf();
@@ -48,7 +48,7 @@ public final class ReadBacks implements AutoCloseable {
 
     /** Adds to the commit that drops the schedule. */
     public static void forget(Term term, long schedule, Changes changes) {
-        Table<Progress> rows = table(term);
+        MetaTable<Progress> rows = table(term);
         rows.rows(prefixOf(schedule)).keySet().forEach(key -> changes.delete(rows, key));
     }
 
@@ -126,7 +126,7 @@ public final class ReadBacks implements AutoCloseable {
         return closed || term.leader().ended().isDone();
     }
 
-    private static Table<Progress> table(Term term) {
+    private static MetaTable<Progress> table(Term term) {
         return term.leader().table("read-backs.1", Progress.class);
     }
 

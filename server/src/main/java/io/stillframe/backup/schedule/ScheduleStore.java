@@ -8,9 +8,9 @@ import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.readback.ReadBacks;
 import io.stillframe.backup.work.Location;
 import io.stillframe.meta.Changes;
+import io.stillframe.meta.MetaTable;
 import io.stillframe.meta.Protection;
 import io.stillframe.meta.Setting;
-import io.stillframe.meta.Table;
 import io.stillframe.protocol.Json;
 import java.util.List;
 import java.util.Objects;
@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** The rows of schedules, and the history that each protects. */
 final class ScheduleStore implements SavedSchedules {
     private final Term term;
-    private final Table<Schedule> schedules;
-    private final Table<Reach> reaches;
+    private final MetaTable<Schedule> schedules;
+    private final MetaTable<Reach> reaches;
     private final Counter ids;
 
     ScheduleStore(Term term) {

@@ -78,7 +78,7 @@ public final class Agent implements Cluster, AutoCloseable {
         time = new ClusterTime(this, roster::nodes);
         timekeeper = new Timekeeper(this, roster, ranges.timelines(), config.host(), config.random());
         answerPeers();
-        answerLookups(new Locator(this, ranges, roster, link));
+        answerLookups(new RouteFinder(this, ranges, roster, link));
         LeaderCalls.forward(this);
         new WaitCalls(this, roster, link).register(config.host());
         watchSettings(settings -> {
@@ -292,7 +292,7 @@ public final class Agent implements Cluster, AutoCloseable {
         });
     }
 
-    private void answerLookups(Locator locator) {
+    private void answerLookups(RouteFinder locator) {
         handle(Locate.class, Role.READ, locator::locate);
         handle(Now.class, Role.READ, _ -> now().thenApply(Now.Reply::new));
         handle(

@@ -3,11 +3,11 @@ package io.stillframe.meta.leader;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.MetaLeader;
+import io.stillframe.meta.MetaTable;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Protection;
 import io.stillframe.meta.Setting;
 import io.stillframe.meta.Settings;
-import io.stillframe.meta.Table;
 import io.stillframe.meta.calls.Handlers;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.placement.SizeMap;
@@ -108,7 +108,7 @@ final class JobLeader implements MetaLeader {
     }
 
     @Override
-    public <T> Table<T> table(String name, Class<T> rowType) {
+    public <T> MetaTable<T> table(String name, Class<T> rowType) {
         return rows.table(name, rowType);
     }
 

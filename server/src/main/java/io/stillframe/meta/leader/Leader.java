@@ -4,9 +4,9 @@ import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Founding;
+import io.stillframe.meta.MetaTable;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Settings;
-import io.stillframe.meta.Table;
 import io.stillframe.meta.calls.Handlers;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.protocol.Call;
@@ -47,12 +47,12 @@ public final class Leader {
     private final JobLeader jobs;
     private volatile Settings settings;
     private volatile Nodes publishedNodes;
-    private final Table<Settings> settingsTable;
+    private final MetaTable<Settings> settingsTable;
     final Rows rows;
     final JobReports jobReports;
     final Members members;
     final Upgrade upgrade;
-    final Catalog catalog;
+    final DirectoryStore catalog;
     final NodeCommands nodeCommands;
     final RangeCommands rangeCommands;
 
@@ -66,7 +66,7 @@ public final class Leader {
         settings = settingsTable.rows().getOrDefault(CURRENT, Settings.DEFAULTS);
         members = new Members(rows, loop);
         upgrade = new Upgrade(rows, members);
-        catalog = new Catalog(rows, loop);
+        catalog = new DirectoryStore(rows, loop);
         if (rows.isNew()) {
             Rows.Batch first = rows.firstChanges();
             members.found(founding, first);

@@ -4,8 +4,8 @@ import io.stillframe.meta.Changes;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.Join;
 import io.stillframe.meta.Member;
+import io.stillframe.meta.MetaTable;
 import io.stillframe.meta.NodeStatus;
-import io.stillframe.meta.Table;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.calls.ReportPeriod;
 import io.stillframe.meta.placement.Topology;
@@ -29,7 +29,7 @@ final class Members {
 
     private final Rows rows;
     private final Loop loop;
-    private final Table<Member> table;
+    private final MetaTable<Member> table;
     private final TreeMap<Integer, Member> byId = new TreeMap<>();
     private final TreeMap<Long, Member> byVersion = new TreeMap<>();
     private final Map<Integer, Heard> heard = new HashMap<>();

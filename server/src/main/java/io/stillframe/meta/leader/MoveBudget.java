@@ -1,7 +1,7 @@
 package io.stillframe.meta.leader;
 
+import io.stillframe.meta.placement.DirectoryEntry;
 import io.stillframe.meta.placement.Move;
-import io.stillframe.meta.placement.RangeState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +20,7 @@ final class MoveBudget {
 
     /** Takes a move's share and returns what gives it back, or null if the move must wait. */
     @Nullable
-    Runnable take(RangeState state, Move move) {
+    Runnable take(DirectoryEntry state, Move move) {
         return switch (move) {
             case Move.Split _, Move.MoveLease _ -> take(quick, List.of(state.leader()), 1, QUICK_PER_NODE);
             case Move.Relocate(List<Integer> voters, boolean repair) -> takeCopy(state, voters, repair);
@@ -29,7 +29,7 @@ final class MoveBudget {
     }
 
     /** Moves for balance get only half of the budget, which leaves room for repairs. */
-    private @Nullable Runnable takeCopy(RangeState state, List<Integer> voters, boolean repair) {
+    private @Nullable Runnable takeCopy(DirectoryEntry state, List<Integer> voters, boolean repair) {
         List<Integer> nodes = Stream.concat(
                         Stream.of(state.leader()),
                         voters.stream().filter(node -> !state.voters().contains(node)))

@@ -6,7 +6,7 @@ import io.stillframe.meta.Setting;
 import io.stillframe.meta.Settings;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.placement.Directory;
-import io.stillframe.meta.placement.RangeState;
+import io.stillframe.meta.placement.DirectoryEntry;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.StillframeException;
@@ -69,7 +69,7 @@ final class NodeCommands {
         }
         BitSet liveNodes = members.live();
         for (long rangeId : held) {
-            RangeState state = Objects.requireNonNull(directory.get(rangeId));
+            DirectoryEntry state = Objects.requireNonNull(directory.get(rangeId));
             if (2 * countIn(liveNodes, state.voters()) <= state.voters().size()) {
                 throw refusal("range %d has no majority without node %d; bring back its nodes %s first"
                         .formatted(rangeId, id, state.voters()));
@@ -84,7 +84,7 @@ final class NodeCommands {
         BitSet liveNodes = members.live();
         int underReplicated = 0;
         int unavailable = 0;
-        for (RangeState state : directory.from(Key.EMPTY)) {
+        for (DirectoryEntry state : directory.from(Key.EMPTY)) {
             int live = countIn(liveNodes, state.voters());
             // A dead voter that has a successor still raises the majority, until it is removed.
             int spare = live - (state.voters().size() / 2 + 1);

@@ -4,8 +4,8 @@ import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Setting;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.placement.Directory;
+import io.stillframe.meta.placement.DirectoryEntry;
 import io.stillframe.meta.placement.Move;
-import io.stillframe.meta.placement.RangeState;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
@@ -41,12 +41,12 @@ final class Operations {
     private static final int PARALLEL_HALVINGS = 7;
 
     private final Cluster cluster;
-    private final Catalog catalog;
+    private final DirectoryStore catalog;
     private final Directory directory;
     private final Members members;
     private final BooleanSupplier leading;
 
-    Operations(Cluster cluster, Catalog catalog, Members members, BooleanSupplier leading) {
+    Operations(Cluster cluster, DirectoryStore catalog, Members members, BooleanSupplier leading) {
         this.cluster = cluster;
         this.catalog = catalog;
         this.directory = catalog.directory();
@@ -74,7 +74,7 @@ final class Operations {
     }
 
     /** Carries out a move. Completing the future from outside ends the move after the present step. */
-    CompletableFuture<Void> run(RangeState state, Move move) {
+    CompletableFuture<Void> run(DirectoryEntry state, Move move) {
         long id = state.id();
         return switch (move) {
             case Move.Split(Key key) -> persist(QUICK_TIMEOUT, () -> true, () -> stepSplit(key, false));
@@ -110,15 +110,15 @@ final class Operations {
     }
 
     private boolean canReach(long rangeId, List<Integer> voters) {
-        RangeState state = directory.get(rangeId);
+        DirectoryEntry state = directory.get(rangeId);
         return state == null
                 || (members.isLive(state.leader())
                         && voters.stream().allMatch(node -> state.voters().contains(node) || members.isLive(node)));
     }
 
     /** A merge that waited for a dead node would keep placement from repairing the range. */
-    private boolean canMerge(RangeState right) {
-        RangeState left = directory.endingAt(right.span().start());
+    private boolean canMerge(DirectoryEntry right) {
+        DirectoryEntry left = directory.endingAt(right.span().start());
         return left == null || (allLive(left.range().members()) && canReach(right.id(), left.voters()));
     }
 
@@ -127,7 +127,7 @@ final class Operations {
     }
 
     private CompletableFuture<Void> stepSplit(Key key, boolean pinned) {
-        RangeState state = directory.at(key);
+        DirectoryEntry state = directory.at(key);
         if (state == null) {
             return notYet("the directory does not know the range of " + key);
         }
@@ -140,7 +140,7 @@ final class Operations {
     }
 
     private CompletableFuture<Void> stepLease(long rangeId, int node) {
-        RangeState state = existing(rangeId);
+        DirectoryEntry state = existing(rangeId);
         return state.leader() == node
                 ? done()
                 : change(state, new RangeChange.MoveLease(node)).thenCompose(_ -> stepLease(rangeId, node));
@@ -148,8 +148,8 @@ final class Operations {
 
     /** The right range follows the left one wherever placement takes that, so the two never fight over it. */
     private CompletableFuture<Void> stepMerge(long rightId, Key boundary) {
-        RangeState left = directory.endingAt(boundary);
-        RangeState right = directory.at(boundary);
+        DirectoryEntry left = directory.endingAt(boundary);
+        DirectoryEntry right = directory.at(boundary);
         // Another id means that the merge happened, even if the boundary has since been made again.
         if (right != null && right.id() != rightId) {
             return done();
@@ -167,7 +167,7 @@ final class Operations {
 
     /** Adds a voter before it removes one, so that the range never has fewer copies than it should. */
     private CompletableFuture<Void> stepRelocate(long rangeId, List<Integer> target) {
-        RangeState state = existing(rangeId);
+        DirectoryEntry state = existing(rangeId);
         List<Integer> learners = state.range().learners();
         List<Integer> missing = without(target, state.range().members());
         List<Integer> surplus = without(state.voters(), target);
@@ -190,7 +190,7 @@ final class Operations {
     }
 
     /** Removes a voter that is down if there is one, and the leader last, once its lease has moved. */
-    private RangeChange shed(RangeState state, List<Integer> surplus, List<Integer> target, int votersMin) {
+    private RangeChange shed(DirectoryEntry state, List<Integer> surplus, List<Integer> target, int votersMin) {
         int leaver = Collections.min(
                 surplus, Comparator.comparing(members::isLive).thenComparing(node -> node == state.leader()));
         if (leaver != state.leader()) {
@@ -205,22 +205,22 @@ final class Operations {
     }
 
     /** Asks for one change. Succeeds only if the directory has moved on, so that callers cannot spin. */
-    private CompletableFuture<Void> change(RangeState state, RangeChange change) {
+    private CompletableFuture<Void> change(DirectoryEntry state, RangeChange change) {
         if (state.leader() == RangeDescriptor.NO_NODE || !leading.getAsBoolean()) {
             return notYet("range " + state.id() + " has no leader; see `stillframe status`");
         }
         return cluster.call(state.leader(), new Internal.ChangeRange(state.id(), change), STEP_TIMEOUT)
                 .thenCompose(changed -> {
                     catalog.offer(changed.routes());
-                    RangeState now = directory.get(state.id());
+                    DirectoryEntry now = directory.get(state.id());
                     return now != null && now.route().equals(state.route())
                             ? notYet("range " + state.id() + " has not changed yet")
                             : done();
                 });
     }
 
-    private RangeState existing(long rangeId) {
-        RangeState state = directory.get(rangeId);
+    private DirectoryEntry existing(long rangeId) {
+        DirectoryEntry state = directory.get(rangeId);
         if (state == null) {
             throw new StillframeException(ErrorCode.ERR, "range " + rangeId + " was merged away meanwhile; try again");
         }

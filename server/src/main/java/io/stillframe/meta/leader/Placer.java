@@ -4,11 +4,11 @@ import io.stillframe.meta.Setting;
 import io.stillframe.meta.Settings;
 import io.stillframe.meta.calls.ReportPeriod;
 import io.stillframe.meta.placement.Directory;
+import io.stillframe.meta.placement.DirectoryEntry;
 import io.stillframe.meta.placement.Move;
 import io.stillframe.meta.placement.Planner;
+import io.stillframe.meta.placement.PlanningRound;
 import io.stillframe.meta.placement.Policy;
-import io.stillframe.meta.placement.RangeState;
-import io.stillframe.meta.placement.Round;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.StillframeException;
@@ -80,7 +80,7 @@ final class Placer {
 
     Placer(
             Loop loop,
-            Catalog catalog,
+            DirectoryStore catalog,
             Members members,
             Operations operations,
             Supplier<Settings> settings,
@@ -153,7 +153,7 @@ final class Placer {
     }
 
     /** Runs an operator's move in place of any other, and keeps balancing from undoing it for a while. */
-    CompletableFuture<Void> command(RangeState state, Move move) {
+    CompletableFuture<Void> command(DirectoryEntry state, Move move) {
         involved(state, move).forEach(this::standAside);
         return start(state, move, true, () -> {}, REST_AFTER_OPERATOR);
     }
@@ -174,7 +174,8 @@ final class Placer {
                 now.get(Setting.RANGE_MAX_SIZE),
                 now.get(Setting.RANGE_MERGE_AFTER),
                 now.get(Setting.BALANCE) && balanceHolds == 0);
-        Round round = planner.round(members.topology(now.get(Setting.DEAD_AFTER), ramp), policy, loop.nanoTime());
+        PlanningRound round =
+                planner.round(members.topology(now.get(Setting.DEAD_AFTER), ramp), policy, loop.nanoTime());
         for (long id : List.copyOf(running.keySet())) {
             review(id, round);
         }
@@ -187,9 +188,9 @@ final class Placer {
     }
 
     /** The next ranges in turn. A stream would first count all the later ones, by walking them. */
-    private List<RangeState> sweep(int count) {
-        List<RangeState> swept = new ArrayList<>();
-        Iterator<RangeState> later = directory.from(sweepAt).iterator();
+    private List<DirectoryEntry> sweep(int count) {
+        List<DirectoryEntry> swept = new ArrayList<>();
+        Iterator<DirectoryEntry> later = directory.from(sweepAt).iterator();
         while (swept.size() < count && later.hasNext()) {
             swept.add(later.next());
         }
@@ -198,9 +199,9 @@ final class Placer {
     }
 
     /** Counts on a running move, or ends it so that a better one can be planned. */
-    private void review(long rangeId, Round round) {
+    private void review(long rangeId, PlanningRound round) {
         Running current = running.get(rangeId);
-        RangeState state = directory.get(rangeId);
+        DirectoryEntry state = directory.get(rangeId);
         if (current == null || state == null) {
             return;
         }
@@ -214,7 +215,7 @@ final class Placer {
         }
     }
 
-    private void consider(@Nullable RangeState state, Round round) {
+    private void consider(@Nullable DirectoryEntry state, PlanningRound round) {
         if (state == null || running.size() >= RUNNING_MAX || running.containsKey(state.id())) {
             return;
         }
@@ -234,14 +235,14 @@ final class Placer {
     }
 
     /** A merge also needs the left-hand range to stay where it is. */
-    private List<Long> involved(RangeState state, Move move) {
-        RangeState left =
+    private List<Long> involved(DirectoryEntry state, Move move) {
+        DirectoryEntry left =
                 move instanceof Move.MergeLeft ? directory.endingAt(state.span().start()) : null;
         return left == null ? List.of(state.id()) : List.of(state.id(), left.id());
     }
 
     private CompletableFuture<Void> start(
-            RangeState state, Move move, boolean commanded, Runnable giveBack, Duration restAfter) {
+            DirectoryEntry state, Move move, boolean commanded, Runnable giveBack, Duration restAfter) {
         CompletableFuture<Void> done = operations.run(state, move);
         List<Long> ids = involved(state, move);
         ids.forEach(id -> running.put(id, new Running(move, commanded, done)));

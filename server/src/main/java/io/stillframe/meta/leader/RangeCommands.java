@@ -4,8 +4,8 @@ import io.stillframe.meta.Admin;
 import io.stillframe.meta.Member;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.placement.Directory;
+import io.stillframe.meta.placement.DirectoryEntry;
 import io.stillframe.meta.placement.Move;
-import io.stillframe.meta.placement.RangeState;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
@@ -56,7 +56,7 @@ final class RangeCommands {
     Admin.RangeList list(Key from) {
         List<Admin.RangeInfo> page = new ArrayList<>();
         long bytes = 0;
-        for (RangeState state : directory.from(from)) {
+        for (DirectoryEntry state : directory.from(from)) {
             if (bytes > LIST_BYTES_MAX) {
                 return new Admin.RangeList(page, state.span().start());
             }
@@ -123,7 +123,7 @@ final class RangeCommands {
                         // The call was sent again after a leader change, and had already had its effect.
                         return CompletableFuture.<Void>completedFuture(null);
                     }
-                    RangeState left = directory.endingAt(boundary);
+                    DirectoryEntry left = directory.endingAt(boundary);
 
                     return placer.command(right, new Move.MergeLeft((left == null ? right : left).voters()));
                 })
@@ -133,7 +133,7 @@ final class RangeCommands {
     /** A merge takes both ranges from placement, so it must not begin while it needs placement to repair one. */
     private CompletableFuture<Void> awaitLiveVotersLeftOf(Key boundary) {
         BooleanSupplier allLive = () -> {
-            RangeState left = directory.endingAt(boundary);
+            DirectoryEntry left = directory.endingAt(boundary);
             return left == null || left.voters().stream().allMatch(members::isLive);
         };
         return await(
@@ -156,7 +156,7 @@ final class RangeCommands {
     }
 
     /** The new node takes the place of a voter in its own zone if there is one, and otherwise of the fullest. */
-    private List<Integer> votersWith(RangeState state, Member added) {
+    private List<Integer> votersWith(DirectoryEntry state, Member added) {
         int dropped = Collections.max(
                 state.voters(),
                 Comparator.<Integer, Boolean>comparing(node -> !members.isLive(node))
@@ -191,13 +191,13 @@ final class RangeCommands {
 
     /** A new leader's first report calls its followers lagging, unless the network is very fast. */
     private boolean isFitToMove(Key key) {
-        RangeState state = directory.at(key);
+        DirectoryEntry state = directory.at(key);
         return state != null
                 && state.figures().measured()
                 && state.figures().lagging().stream().noneMatch(members::isLive);
     }
 
-    private CompletableFuture<RangeState> rangeAt(Key key) {
+    private CompletableFuture<DirectoryEntry> rangeAt(Key key) {
         return await(LOOKUP_TIMEOUT, () -> directory.at(key) != null, "the range of " + key + " has not reported")
                 .thenApply(_ -> Objects.requireNonNull(directory.at(key)));
     }
@@ -222,7 +222,7 @@ final class RangeCommands {
                 null);
     }
 
-    private Admin.RangeInfo describe(RangeState state) {
+    private Admin.RangeInfo describe(DirectoryEntry state) {
         RangeDescriptor range = state.range();
         return new Admin.RangeInfo(
                 range.id(),

@@ -1,8 +1,8 @@
 package io.stillframe.meta.leader;
 
 import io.stillframe.meta.Changes;
+import io.stillframe.meta.MetaTable;
 import io.stillframe.meta.Protection;
-import io.stillframe.meta.Table;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Timestamps;
@@ -26,8 +26,8 @@ final class Rows {
     private final MetaLease lease;
     private final Loop loop;
     private final SortedMap<String, byte[]> initialRows;
-    private final Table<Long> numbers;
-    private final Table<Protection> protections;
+    private final MetaTable<Long> numbers;
+    private final MetaTable<Protection> protections;
     private CompletableFuture<Void> lastCommit = CompletableFuture.completedFuture(null);
 
     Rows(MetaLease lease, Loop loop) {
@@ -40,7 +40,7 @@ final class Rows {
         protections = table("meta.protections", Protection.class);
     }
 
-    <T> Table<T> table(String name, Class<T> rowType) {
+    <T> MetaTable<T> table(String name, Class<T> rowType) {
         StoredTable<T> table = new StoredTable<>(name);
         initialRows
                 .subMap(table.prefix, table.prefix + Character.MAX_VALUE)
@@ -93,14 +93,14 @@ final class Rows {
         private long oldestProtected = Long.MAX_VALUE;
 
         @Override
-        public <T> Batch put(Table<T> table, String key, T row) {
+        public <T> Batch put(MetaTable<T> table, String key, T row) {
             encoded.put(StoredTable.of(table).prefix + key, Json.toBytes(row));
             inMemory.add(() -> StoredTable.of(table).rows.put(key, row));
             return this;
         }
 
         @Override
-        public Batch delete(Table<?> table, String key) {
+        public Batch delete(MetaTable<?> table, String key) {
             encoded.put(StoredTable.of(table).prefix + key, null);
             inMemory.add(() -> StoredTable.of(table).rows.remove(key));
             return this;
@@ -122,7 +122,7 @@ final class Rows {
         }
 
         /** Writes a row that its owner keeps in memory in a form of its own; null deletes it. */
-        Batch store(Table<?> table, String key, @Nullable Object row) {
+        Batch store(MetaTable<?> table, String key, @Nullable Object row) {
             encoded.put(StoredTable.of(table).prefix + key, row == null ? null : Json.toBytes(row));
             return this;
         }

@@ -1,12 +1,12 @@
 package io.stillframe.meta.leader;
 
-import io.stillframe.meta.Table;
+import io.stillframe.meta.MetaTable;
 import java.util.Collections;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** A table as {@link Rows} holds it, which alone may change it. */
-final class StoredTable<T> implements Table<T> {
+final class StoredTable<T> implements MetaTable<T> {
     final String prefix;
     final NavigableMap<String, T> rows = new TreeMap<>();
 
@@ -14,7 +14,7 @@ final class StoredTable<T> implements Table<T> {
         prefix = name + "/";
     }
 
-    static <T> StoredTable<T> of(Table<T> table) {
+    static <T> StoredTable<T> of(MetaTable<T> table) {
         return (StoredTable<T>) table;
     }
 

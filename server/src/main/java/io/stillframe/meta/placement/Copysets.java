@@ -65,7 +65,7 @@ final class Copysets {
 
     private static List<List<Integer>> mostUsedFirst(Directory directory) {
         Map<List<Integer>, Integer> uses = new LinkedHashMap<>();
-        for (RangeState state : directory.from(Key.EMPTY)) {
+        for (DirectoryEntry state : directory.from(Key.EMPTY)) {
             uses.merge(state.voters().stream().sorted().toList(), 1, Integer::sum);
         }
         return uses.entrySet().stream()

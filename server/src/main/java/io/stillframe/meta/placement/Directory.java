@@ -21,8 +21,8 @@ public final class Directory {
     /** A range with more requests a second than this is not cold, so it is not merged. */
     static final long COLD_LOAD_MAX = 50;
 
-    private final RangeMap<RangeState> byKey = new RangeMap<>(RangeState::range);
-    private final Map<Long, RangeState> byId = new HashMap<>();
+    private final RangeMap<DirectoryEntry> byKey = new RangeMap<>(DirectoryEntry::range);
+    private final Map<Long, DirectoryEntry> byId = new HashMap<>();
     private final Map<Integer, Holdings> holdings = new HashMap<>();
 
     /**
@@ -32,7 +32,7 @@ public final class Directory {
      */
     public List<Long> offer(Route route, long nowNanos) {
         RangeDescriptor range = route.range();
-        RangeState known = byId.get(range.id());
+        DirectoryEntry known = byId.get(range.id());
         if (known != null && known.range().generation() >= range.generation()) {
             if (route.term() >= known.route().term() && range.hasMember(route.leader())) {
                 offerLeader(known, route);
@@ -42,36 +42,36 @@ public final class Directory {
         if (range.holdsKeys() && byKey.hasNewerThan(range)) {
             return List.of();
         }
-        RangeState next = known != null && known.span().equals(range.span())
-                ? new RangeState(route, known.figures(), known.settledSinceNanos(), known.unused())
-                : new RangeState(route, RangeFigures.UNKNOWN, nowNanos, route.leader() != RangeDescriptor.NO_NODE);
+        DirectoryEntry next = known != null && known.span().equals(range.span())
+                ? new DirectoryEntry(route, known.figures(), known.settledSinceNanos(), known.unused())
+                : new DirectoryEntry(route, RangeFigures.UNKNOWN, nowNanos, route.leader() != RangeDescriptor.NO_NODE);
         return put(next);
     }
 
     /** Notes a leaseholder's figures, if they are about the range as it is now. */
     public void measure(Route route, RangeFigures figures, long nowNanos) {
-        RangeState known = byId.get(route.range().id());
+        DirectoryEntry known = byId.get(route.range().id());
         if (known != null && known.span().equals(route.range().span()) && known.leader() == route.leader()) {
             boolean busy = Math.max(figures.load(), known.figures().load()) > COLD_LOAD_MAX;
             boolean unused = known.unused() && figures.load() == 0;
-            put(new RangeState(known.route(), figures, busy ? nowNanos : known.settledSinceNanos(), unused));
+            put(new DirectoryEntry(known.route(), figures, busy ? nowNanos : known.settledSinceNanos(), unused));
         }
     }
 
-    public @Nullable RangeState get(long rangeId) {
+    public @Nullable DirectoryEntry get(long rangeId) {
         return byId.get(rangeId);
     }
 
-    public @Nullable RangeState at(Key key) {
+    public @Nullable DirectoryEntry at(Key key) {
         return byKey.at(key);
     }
 
-    public @Nullable RangeState endingAt(Key boundary) {
-        RangeState left = byKey.before(boundary);
+    public @Nullable DirectoryEntry endingAt(Key boundary) {
+        DirectoryEntry left = byKey.before(boundary);
         return left != null && left.span().end().equals(boundary) ? left : null;
     }
 
-    public RangeState metaGroup() {
+    public DirectoryEntry metaGroup() {
         return Objects.requireNonNull(byId.get(RangeDescriptor.META_ID));
     }
 
@@ -81,7 +81,7 @@ public final class Directory {
     }
 
     /** A live view of the key's range and all later ones. */
-    public Collection<RangeState> from(Key key) {
+    public Collection<DirectoryEntry> from(Key key) {
         return byKey.from(key);
     }
 
@@ -96,7 +96,7 @@ public final class Directory {
         if (range.span().contains(key)) {
             return near;
         }
-        Iterator<RangeState> later = byKey.from(key).iterator();
+        Iterator<DirectoryEntry> later = byKey.from(key).iterator();
         Key start =
                 key.isBefore(range.span().start()) ? Key.EMPTY : range.span().end();
         Span gap = new Span(start, later.hasNext() ? later.next().span().start() : Key.EMPTY);
@@ -117,17 +117,17 @@ public final class Directory {
         return routes;
     }
 
-    private void offerLeader(RangeState known, Route route) {
+    private void offerLeader(DirectoryEntry known, Route route) {
         Route next = new Route(known.range(), route.leader(), route.term());
         if (known.range().hasMember(next.leader()) && !next.equals(known.route())) {
-            put(new RangeState(next, known.figures(), known.settledSinceNanos(), known.unused()));
+            put(new DirectoryEntry(next, known.figures(), known.settledSinceNanos(), known.unused()));
         }
     }
 
-    private synchronized List<Long> put(RangeState state) {
+    private synchronized List<Long> put(DirectoryEntry state) {
         List<Long> changed = new ArrayList<>(List.of(state.id()));
         forget(state.id());
-        for (RangeState replaced : state.range().holdsKeys() ? byKey.put(state) : List.<RangeState>of()) {
+        for (DirectoryEntry replaced : state.range().holdsKeys() ? byKey.put(state) : List.<DirectoryEntry>of()) {
             if (replaced.id() != state.id()) {
                 forget(replaced.id());
                 changed.add(replaced.id());
@@ -139,7 +139,7 @@ public final class Directory {
     }
 
     private void forget(long rangeId) {
-        RangeState old = byId.remove(rangeId);
+        DirectoryEntry old = byId.remove(rangeId);
         if (old != null) {
             old.range().members().forEach(node -> holdings(node).remove(node, old));
         }

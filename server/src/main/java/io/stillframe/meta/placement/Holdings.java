@@ -40,17 +40,17 @@ public final class Holdings {
         return sharedWith.getOrDefault(other, 0);
     }
 
-    void add(int node, RangeState state) {
+    void add(int node, DirectoryEntry state) {
         rangeIds.add(state.id());
         count(node, state, 1);
     }
 
-    void remove(int node, RangeState state) {
+    void remove(int node, DirectoryEntry state) {
         rangeIds.remove(state.id());
         count(node, state, -1);
     }
 
-    private void count(int node, RangeState state, int sign) {
+    private void count(int node, DirectoryEntry state, int sign) {
         digest += sign * digestOf(state.id());
         if (!state.range().holdsKeys()) {
             return;

@@ -15,10 +15,10 @@ public final class Planner {
     }
 
     /** Starts a round of decisions about the cluster as it is now. */
-    public Round round(Topology topology, Policy policy, long nowNanos) {
+    public PlanningRound round(Topology topology, Policy policy, long nowNanos) {
         if (copysets == null || !copysets.isFor(topology, policy.replicas())) {
             copysets = new Copysets(topology, directory, policy.replicas());
         }
-        return new Round(directory, topology, copysets, policy, nowNanos);
+        return new PlanningRound(directory, topology, copysets, policy, nowNanos);
     }
 }

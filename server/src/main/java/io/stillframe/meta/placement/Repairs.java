@@ -28,7 +28,7 @@ final class Repairs {
 
     /** Null if the range is sound, or if there are no nodes that would make it better. */
     @Nullable
-    List<Integer> votersFor(RangeState state) {
+    List<Integer> votersFor(DirectoryEntry state) {
         RangeDescriptor range = state.range();
         int size = range.holdsKeys() ? dataVoters : metaVoters;
         if (isSound(range, size)) {
@@ -53,7 +53,7 @@ final class Repairs {
         return range.voters().size() == size && range.learners().isEmpty() && topology.isDiverse(range.voters());
     }
 
-    private List<Integer> choose(RangeState state, int size) {
+    private List<Integer> choose(DirectoryEntry state, int size) {
         List<Integer> kept = worthKeeping(state);
         boolean inCopyset = state.range().holdsKeys();
         List<Integer> listed = inCopyset ? copysetSharing(kept, Math.min(kept.size(), size)) : null;
@@ -79,7 +79,7 @@ final class Repairs {
     }
 
     /** Members that need no copy, best first. */
-    private List<Integer> worthKeeping(RangeState state) {
+    private List<Integer> worthKeeping(DirectoryEntry state) {
         return state.range().members().stream()
                 .filter(id -> !topology.node(id).leaving())
                 .filter(id -> state.voters().contains(id) || topology.node(id).takesReplicas())

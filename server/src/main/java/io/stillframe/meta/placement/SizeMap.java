@@ -24,7 +24,7 @@ public final class SizeMap {
         int rangesPerMark = Math.ceilDiv(directory.size(), MARKS_MAX);
         long bytes = 0;
         int ranges = 0;
-        for (RangeState state : directory.from(Key.EMPTY)) {
+        for (DirectoryEntry state : directory.from(Key.EMPTY)) {
             if (ranges++ % rangesPerMark == 0) {
                 bytesBefore.put(state.span().start(), bytes);
             }

@@ -10,8 +10,8 @@ import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.Stopwatch;
 import io.stillframe.range.state.Applied;
 import io.stillframe.range.state.ApplyTask;
-import io.stillframe.range.state.Command;
 import io.stillframe.range.state.LargeWrite;
+import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.storage.Store;
 import java.time.Duration;
@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Hands committed entries to the store's writer in bounded batches, taking the ranges in turn. A range whose next write
  * needs the disk is parked until {@link ColdKeys} has read for it.
+ *
+ * <p>An entry that changes the range, or needs more than the store, goes in a task of its own: a merge needs the right
+ * half idle, a parcel its file, and a very large write a thread. Only that range waits for it. See
+ * {@code journal/cold-conditional-writes.md}.
  */
 public final class Applier {
     private static final Knob BATCH_BYTES = Knob.limit("bytes of a batch", 512 << 10);
@@ -167,7 +171,8 @@ public final class Applier {
             return null;
         }
         Entry first = entries.getFirst();
-        if (first.kind() == Entry.Kind.CONTROL && Command.decode(first.payload()) instanceof Command.Merge merge) {
+        if (first.kind() == Entry.Kind.CONTROL
+                && LogCommand.decode(first.payload()) instanceof LogCommand.Merge merge) {
             RangeState right = claimRight(replica, merge);
             return right == null ? null : new ApplyTask(replica.state(), List.of(first), right);
         }
@@ -175,7 +180,8 @@ public final class Applier {
             applyLargeWrite(replica, first);
             return null;
         }
-        if (Command.Ingest.isIn(first) && !claimParcel(replica, (Command.Ingest) Command.decode(first.payload()))) {
+        if (LogCommand.Ingest.isIn(first)
+                && !claimParcel(replica, (LogCommand.Ingest) LogCommand.decode(first.payload()))) {
             return null;
         }
         int count = 1;
@@ -205,7 +211,7 @@ public final class Applier {
     }
 
     /** Whether the entry can be applied now. Only an idle replica's shape tells whether it needs its file. */
-    private boolean claimParcel(Replica replica, Command.Ingest ingest) {
+    private boolean claimParcel(Replica replica, LogCommand.Ingest ingest) {
         if (replica.isApplying()) {
             scheduler.retrySoon(() -> enqueue(replica));
             return false;
@@ -219,7 +225,7 @@ public final class Applier {
     }
 
     /** The right half's state, once it is frozen and idle. After a restart it may first have entries to replay. */
-    private @Nullable RangeState claimRight(Replica left, Command.Merge merge) {
+    private @Nullable RangeState claimRight(Replica left, LogCommand.Merge merge) {
         Replica right = replicas.get(merge.rightId());
         boolean leftIsIdle = !left.isApplying();
         if (leftIsIdle && (right == null || !right.hasData() || right.raft.commit() < merge.freezeIndex())) {
@@ -273,7 +279,7 @@ public final class Applier {
 
     /** A change to the range does, so that the loop hears of each one. */
     private static boolean goesAlone(Entry entry) {
-        return entry.kind().changesGroup() || LargeWrite.isIn(entry) || Command.Ingest.isIn(entry);
+        return entry.kind().changesGroup() || LargeWrite.isIn(entry) || LogCommand.Ingest.isIn(entry);
     }
 
     static long bytesOf(List<Entry> entries) {

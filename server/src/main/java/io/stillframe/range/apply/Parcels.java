@@ -17,7 +17,7 @@ import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.Waiter;
-import io.stillframe.range.state.Command;
+import io.stillframe.range.state.LogCommand;
 import io.stillframe.runtime.Futures;
 import io.stillframe.storage.Store;
 import io.stillframe.storage.run.Parcel;
@@ -130,7 +130,7 @@ public final class Parcels implements ParcelPost {
     @Override
     public CompletableFuture<Void> ingest(Waybill waybill, Parcel parcel) {
         return onLoop(() -> {
-            Proposal proposal = new Proposal(new Command.Ingest(waybill.job(), waybill.generation(), parcel));
+            Proposal proposal = new Proposal(new LogCommand.Ingest(waybill.job(), waybill.generation(), parcel));
             Replica replica = replicaAt(waybill.key());
             if (replica == null) {
                 throw refusal("has no replica for the parcel");
@@ -216,9 +216,9 @@ public final class Parcels implements ParcelPost {
      */
     private final class Proposal implements Waiter {
         final CompletableFuture<Void> applied = new CompletableFuture<>();
-        private final Command.Ingest command;
+        private final LogCommand.Ingest command;
 
-        Proposal(Command.Ingest command) {
+        Proposal(LogCommand.Ingest command) {
             this.command = command;
         }
 

@@ -17,7 +17,7 @@ import io.stillframe.range.ReplicaStatus;
 import io.stillframe.range.WriteTrace;
 import io.stillframe.range.olddisk.Probation;
 import io.stillframe.range.state.Applied;
-import io.stillframe.range.state.Command;
+import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.LogPosition;
 import io.stillframe.range.state.MergeRole;
 import io.stillframe.range.state.RangeShape;
@@ -233,13 +233,13 @@ public final class Replica {
         proposals.abandonAfter(commit);
     }
 
-    public void proposeChange(Command command) {
+    public void proposeChange(LogCommand command) {
         Entry entry = requireNonNull(changer()).propose(command.kind(), command.encode());
         changeIndex = entry.index();
         servedDuringChange = switch (command) {
-            case Command.Split split
+            case LogCommand.Split split
             when !split.key().equals(start) -> shape.span().withEnd(split.key());
-            case Command.TakeRole(MergeRole.Frozen _) -> null;
+            case LogCommand.TakeRole(MergeRole.Frozen _) -> null;
             default -> shape.span();
         };
         publish();

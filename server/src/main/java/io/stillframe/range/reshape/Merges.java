@@ -9,7 +9,7 @@ import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Messenger;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.Waiter;
-import io.stillframe.range.state.Command;
+import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.MergeRole;
 import java.time.Duration;
 
@@ -53,13 +53,13 @@ public final class Merges {
         MergeRole wanted = new MergeRole.Left(frozen.rightId(), frozen.rightGeneration(), false);
         if (left.changer() != null && left.shape().merge().equals(wanted)) {
             clock.stampAbove(frozen.timestamp());
-            left.proposeChange(new Command.Merge(frozen.rightId(), frozen.index()));
+            left.proposeChange(new LogCommand.Merge(frozen.rightId(), frozen.index()));
         }
     }
 
     public void onThawed(Replica left, PeerMessage.Thawed thawed) {
         if (left.changer() != null && isAbout(left, thawed.rightId(), thawed.rightGeneration())) {
-            left.proposeChange(new Command.TakeRole(new MergeRole.None()));
+            left.proposeChange(new LogCommand.TakeRole(new MergeRole.None()));
         }
     }
 
@@ -95,7 +95,7 @@ public final class Merges {
             askedNanos = now;
             boolean givenUp = ((MergeRole.Left) left.shape().merge()).givenUp();
             if (!givenUp && now - startNanos > node.valueOf(GIVE_UP)) {
-                left.proposeChange(new Command.TakeRole(new MergeRole.Left(rightId, rightGeneration, true)));
+                left.proposeChange(new LogCommand.TakeRole(new MergeRole.Left(rightId, rightGeneration, true)));
             } else {
                 long generation = left.shape().generation();
                 FreezeRequest request = new FreezeRequest(rightId, rightGeneration, left.id, generation, !givenUp);
@@ -134,12 +134,12 @@ public final class Merges {
                 return true;
             }
             if (!request.freeze()) {
-                right.proposeChange(new Command.TakeRole(new MergeRole.None()));
+                right.proposeChange(new LogCommand.TakeRole(new MergeRole.None()));
             } else if (role instanceof MergeRole.Frozen frozen) {
                 return confirm(right, leadership, frozen);
             } else {
                 MergeRole frozen = new MergeRole.Frozen(request.leftId(), request.leftGeneration(), 0, 0);
-                right.proposeChange(new Command.TakeRole(frozen));
+                right.proposeChange(new LogCommand.TakeRole(frozen));
             }
             return false;
         }

@@ -18,7 +18,7 @@ import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.Waiter;
-import io.stillframe.range.state.Command;
+import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.MergeRole;
 import io.stillframe.range.state.RangeShape;
 import io.stillframe.range.state.Tombstone;
@@ -166,7 +166,7 @@ public final class RangeChanger implements Waiter {
         if (tombstone.exists() || wal.log(split.rightId()).term() > 0) {
             refuseId(split);
         } else {
-            replica.proposeChange(new Command.Split(split.key(), split.rightId(), split.pinned()));
+            replica.proposeChange(new LogCommand.Split(split.key(), split.rightId(), split.pinned()));
             proposed = true;
         }
     }
@@ -192,7 +192,7 @@ public final class RangeChanger implements Waiter {
             failSoon("a merge needs every replica of both ranges to be up and idle");
         } else {
             MergeRole role = new MergeRole.Left(right.id, right.shape().generation(), false);
-            left.proposeChange(new Command.TakeRole(role));
+            left.proposeChange(new LogCommand.TakeRole(role));
             proposed = true;
         }
     }

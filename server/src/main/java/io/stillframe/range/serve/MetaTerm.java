@@ -9,7 +9,7 @@ import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.replica.Waiter;
-import io.stillframe.range.state.Command;
+import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.MetaRows;
 import io.stillframe.storage.Store;
 import java.time.Duration;
@@ -70,7 +70,8 @@ public final class MetaTerm implements MetaLease, Waiter {
 
     @Override
     public CompletableFuture<Void> commit(Map<String, byte @Nullable []> rows) {
-        Commit commit = new Commit(new Command.SetRows(MetaRows.toVersions(rows)).encode(), new CompletableFuture<>());
+        Commit commit =
+                new Commit(new LogCommand.SetRows(MetaRows.toVersions(rows)).encode(), new CompletableFuture<>());
         node.loop().execute(() -> {
             unproposed.add(commit);
             advance(replica);

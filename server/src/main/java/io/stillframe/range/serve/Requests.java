@@ -19,7 +19,7 @@ import io.stillframe.range.replica.ReplicaScheduler;
 import io.stillframe.range.replica.ReplicaServices;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.Waiter;
-import io.stillframe.range.state.Command;
+import io.stillframe.range.state.LogCommand;
 import io.stillframe.storage.Store;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -107,7 +107,7 @@ public final class Requests {
     }
 
     private void write(Request request, long notBefore, Consumer<Response> reply) {
-        byte[] command = new Command.Client(request).encode();
+        byte[] command = new LogCommand.Client(request).encode();
         submit(new Pending(request, command, notBefore, reply));
     }
 

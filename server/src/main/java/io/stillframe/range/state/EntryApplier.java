@@ -58,7 +58,7 @@ final class EntryApplier {
         for (Entry entry : entries) {
             check(entry.index() == state.applied.index() + 1, "entries are applied in order");
             check(entry.timestamp() > state.applied.timestamp(), "timestamps rise in log order");
-            Command command = commandIn(entry);
+            LogCommand command = commandIn(entry);
             state.parked = task.large() == null && !areAtHand(keysRead(command));
             if (state.parked) {
                 break;
@@ -72,16 +72,17 @@ final class EntryApplier {
         return new Applied(state.shape, state.applied, outcomes, born, coldKeys);
     }
 
-    private @Nullable Command commandIn(Entry entry) {
+    private @Nullable LogCommand commandIn(Entry entry) {
         LargeWrite large = task.large();
         return switch (entry.kind()) {
             case EMPTY, MEMBERSHIP -> null;
-            case DATA, CONTROL -> large == null ? Command.decode(entry.payload()) : new Command.Client(large.attempt());
+            case DATA, CONTROL ->
+                large == null ? LogCommand.decode(entry.payload()) : new LogCommand.Client(large.attempt());
         };
     }
 
-    private static List<Key> keysRead(@Nullable Command command) {
-        return command instanceof Command.Client(Request.Attempt attempt)
+    private static List<Key> keysRead(@Nullable LogCommand command) {
+        return command instanceof LogCommand.Client(Request.Attempt attempt)
                 ? WriteEvaluator.keysRead(attempt.write())
                 : List.of();
     }
@@ -121,21 +122,21 @@ final class EntryApplier {
         return done();
     }
 
-    private Response apply(Command command) {
+    private Response apply(LogCommand command) {
         switch (command) {
-            case Command.Client(Request request) -> {
+            case LogCommand.Client(Request request) -> {
                 return serve(request);
             }
-            case Command.Ingest ingest -> {
+            case LogCommand.Ingest ingest -> {
                 if (!ingest.fits(state.shape)) {
                     return NOT_SERVED;
                 }
                 batch.ingest(ingest.parcel(), timestamp);
             }
-            case Command.SetRows(List<Version> rows) -> MetaRows.write(rows, batch);
-            case Command.Split split -> split(split);
-            case Command.TakeRole(MergeRole role) -> takeRole(role);
-            case Command.Merge _ -> merge(requireNonNull(task.absorbed()));
+            case LogCommand.SetRows(List<Version> rows) -> MetaRows.write(rows, batch);
+            case LogCommand.Split split -> split(split);
+            case LogCommand.TakeRole(MergeRole role) -> takeRole(role);
+            case LogCommand.Merge _ -> merge(requireNonNull(task.absorbed()));
         }
         return done();
     }
@@ -224,7 +225,7 @@ final class EntryApplier {
         return done();
     }
 
-    private void split(Command.Split split) {
+    private void split(LogCommand.Split split) {
         RangeShape whole = state.shape;
         Span span = whole.span();
         Membership members = whole.membership();

@@ -14,12 +14,12 @@ import java.util.List;
  */
 public record LargeWrite(Request.Attempt attempt, Response outcome, List<Version> versions) {
     public static boolean isIn(Entry entry) {
-        return entry.kind() == Entry.Kind.DATA && Command.isLargeWrite(entry.payload());
+        return entry.kind() == Entry.Kind.DATA && LogCommand.isLargeWrite(entry.payload());
     }
 
     /** The store must hold all earlier entries of the range, and take no later one until this has been applied. */
     public static LargeWrite evaluate(Entry entry, Store store) {
-        Request.Attempt attempt = (Request.Attempt) ((Command.Client) Command.decode(entry.payload())).request();
+        Request.Attempt attempt = (Request.Attempt) ((LogCommand.Client) LogCommand.decode(entry.payload())).request();
         List<Version> versions = new ArrayList<>();
         Response outcome = WriteEvaluator.apply(attempt.write(), entry.timestamp(), store::latest, versions::add);
         return new LargeWrite(attempt, outcome, versions);

@@ -2,7 +2,7 @@ package io.stillframe.backup.work;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.backup.work.Round.Unassigned;
+import io.stillframe.backup.work.DispatchPass.Unassigned;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Route;
@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class RoundTest {
     private final TreeSet<Key> starts = new TreeSet<>(List.of(Key.EMPTY));
     private final List<Extent> handedOut = new ArrayList<>();
-    private final Round round = new Round(1, this::route, (next, route) -> {
+    private final DispatchPass round = new DispatchPass(1, this::route, (next, route) -> {
         assertThat(next.extent().span()).isEqualTo(route.range().span());
         handedOut.add(next.extent());
     });

@@ -29,7 +29,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** Counts what a job costs the metadata leader's loop, which splits and lookups share, in a very large cluster. */
-class WideDispatchTest implements Dispatcher.Listener {
+class WideDispatchTest implements ExtentDispatcher.Listener {
     private static final int NODES = 1_000;
     private static final int RANGES = 100_000;
 
@@ -114,7 +114,7 @@ class WideDispatchTest implements Dispatcher.Listener {
             default -> throw new AssertionError(method);
         });
         List<Extent> all = List.of(Extent.of(Span.ALL));
-        new Dispatcher(cluster, leader, 1, new Work.Hash(1), all, new AtomicLong()::incrementAndGet, this);
+        new ExtentDispatcher(cluster, leader, 1, new Work.Hash(1), all, new AtomicLong()::incrementAndGet, this);
     }
 
     private Route route(Key key) {

@@ -35,7 +35,7 @@ class DirectoryTest {
     @Test
     void stretchesOfASizeMapAddUpToTheTotalAndAreCloseToTheirOwnSizes() {
         ModelCluster cluster = new ModelCluster(3, 1, 10_000);
-        List<RangeState> ranges = cluster.ranges();
+        List<DirectoryEntry> ranges = cluster.ranges();
         ranges.subList(0, 1_000)
                 .forEach(range ->
                         cluster.directory.measure(range.route(), new RangeFigures(List.of(), 100, 0, null), 0));

@@ -46,7 +46,7 @@ final class ModelCluster {
 
     void setDead(int id, boolean dead) {
         nodes.put(id, new Topology.Node(id, nodes.get(id).zone(), !dead, dead, !dead, dead ? 0 : Long.MAX_VALUE));
-        for (RangeState state : ranges()) {
+        for (DirectoryEntry state : ranges()) {
             if (dead && state.leader() == id) {
                 lead(
                         state,
@@ -56,7 +56,7 @@ final class ModelCluster {
         }
     }
 
-    void setLoad(RangeState state, long load) {
+    void setLoad(DirectoryEntry state, long load) {
         directory.measure(state.route(), new RangeFigures(List.of(), 0, load, null), 0);
     }
 
@@ -71,11 +71,11 @@ final class ModelCluster {
     /** Looks at every range once, a few to a round as the leader does. Returns the number of moves. */
     int pass() {
         int moves = 0;
-        List<RangeState> all = ranges();
+        List<DirectoryEntry> all = ranges();
         for (int first = 0; first < all.size(); first += 500) {
             Policy policy = new Policy(3, 1 << 20, Duration.ofHours(1), true);
-            Round round = planner.round(new Topology(List.copyOf(nodes.values())), policy, 0);
-            for (RangeState state : all.subList(first, Math.min(all.size(), first + 500))) {
+            PlanningRound round = planner.round(new Topology(List.copyOf(nodes.values())), policy, 0);
+            for (DirectoryEntry state : all.subList(first, Math.min(all.size(), first + 500))) {
                 Move move = round.plan(state, false);
                 if (move != null && !(refusesCopies && move instanceof Move.Relocate)) {
                     round.expect(state, move);
@@ -87,11 +87,11 @@ final class ModelCluster {
         return moves;
     }
 
-    List<RangeState> ranges() {
+    List<DirectoryEntry> ranges() {
         return List.copyOf(directory.from(Key.EMPTY));
     }
 
-    long zonesOf(RangeState state) {
+    long zonesOf(DirectoryEntry state) {
         return state.voters().stream()
                 .map(id -> nodes.get(id).zone())
                 .distinct()
@@ -117,7 +117,7 @@ final class ModelCluster {
     /** The largest part of any node's ranges that it shares with one other node. */
     double greatestOverlap() {
         Map<List<Integer>, Integer> shared = new HashMap<>();
-        for (RangeState state : ranges()) {
+        for (DirectoryEntry state : ranges()) {
             for (int node : state.voters()) {
                 NodeTally.without(state.voters(), List.of(node))
                         .forEach(other -> shared.merge(List.of(node, other), 1, Integer::sum));
@@ -130,11 +130,11 @@ final class ModelCluster {
                 .orElseThrow();
     }
 
-    void place(RangeState state, List<Integer> voters) {
+    void place(DirectoryEntry state, List<Integer> voters) {
         apply(state, new Move.Relocate(voters, false));
     }
 
-    private void apply(RangeState state, Move move) {
+    private void apply(DirectoryEntry state, Move move) {
         RangeDescriptor range = state.range();
         switch (move) {
             case Move.MoveLease(int node) -> lead(state, range, node);
@@ -149,7 +149,7 @@ final class ModelCluster {
         }
     }
 
-    private void lead(RangeState state, RangeDescriptor range, int leader) {
+    private void lead(DirectoryEntry state, RangeDescriptor range, int leader) {
         directory.offer(new Route(range, leader, state.route().term() + 1), 0);
     }
 

@@ -2,7 +2,7 @@ package io.stillframe.range.peer;
 
 import io.stillframe.fuzz.Decoding;
 import io.stillframe.protocol.ByteWriter;
-import io.stillframe.range.state.Command;
+import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.RangeState;
 
 /** What one node sends another: frames, the commands in log entries, and the state that comes with a copy. */
@@ -11,7 +11,7 @@ public final class PeerFuzzTarget {
 
     public static void fuzzerTestOneInput(byte[] input) {
         Decoding.check(input, PeerCodec::read, PeerFuzzTarget::encode);
-        Decoding.check(input, Command::decode, Command::encode);
+        Decoding.check(input, LogCommand::decode, LogCommand::encode);
         Decoding.check(input, RangeState::decode, RangeState::encode);
     }
 

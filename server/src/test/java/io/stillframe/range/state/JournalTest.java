@@ -68,7 +68,7 @@ class JournalTest {
                 0,
                 new long[0],
                 new Write(List.of(), List.of(swap), false));
-        byte[] command = new Command.Client(attempt).encode();
+        byte[] command = new LogCommand.Client(attempt).encode();
         return new ApplyTask(
                 state, List.of(new Entry(state.applied().index() + 1, 1, timestamp, Entry.Kind.DATA, command)), null);
     }

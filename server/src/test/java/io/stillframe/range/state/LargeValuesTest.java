@@ -98,7 +98,7 @@ class LargeValuesTest {
                 .mapToObj(sequence -> {
                     long index = state.applied().index() + 1 + sequence - firstSequence;
                     Request attempt = new Request.Attempt(7, sequence, 1, 1, 0, new long[0], write);
-                    return new Entry(index, 1, index, Entry.Kind.DATA, new Command.Client(attempt).encode());
+                    return new Entry(index, 1, index, Entry.Kind.DATA, new LogCommand.Client(attempt).encode());
                 })
                 .toList();
         return ranges.apply(List.of(new ApplyTask(state, entries, null)))

@@ -15,8 +15,8 @@ class PackedLoadsTest {
         List<Version> rows = IntStream.range(100, 200)
                 .mapToObj(number -> new Version(Key.of("key" + number), 1, number == 150 ? null : new byte[10_000]))
                 .toList();
-        Command load = new Command.Client(new Request.Load(7, rows));
+        LogCommand load = new LogCommand.Client(new Request.Load(7, rows));
         assertThat(load.encode().length).isBetween(120_000, 130_000);
-        assertThat(Command.decode(load.encode())).isEqualTo(load);
+        assertThat(LogCommand.decode(load.encode())).isEqualTo(load);
     }
 }

@@ -12,12 +12,12 @@ import io.stillframe.storage.run.Parcel;
 import java.util.List;
 
 /** The payload of a log entry. A leader proposes a control command only when it is valid, and one at a time. */
-public sealed interface Command {
+public sealed interface LogCommand {
     /** An attempt at a write, or a restore's fence, load or unfence. */
-    record Client(Request request) implements Command {}
+    record Client(Request request) implements LogCommand {}
 
     /** Adds a parcel's rows behind a restore's fence. Every member of this generation has the file on its disk. */
-    record Ingest(long job, long generation, Parcel parcel) implements Command {
+    record Ingest(long job, long generation, Parcel parcel) implements LogCommand {
         private static final int TAG = 7;
 
         public static boolean isIn(Entry entry) {
@@ -33,16 +33,16 @@ public sealed interface Command {
     }
 
     /** Sets and deletes rows of the metadata group. */
-    record SetRows(List<Version> rows) implements Command {}
+    record SetRows(List<Version> rows) implements LogCommand {}
 
     /** Splits at the key. If the key already starts the range, only pins it. */
-    record Split(Key key, long rightId, boolean pinned) implements Command {}
+    record Split(Key key, long rightId, boolean pinned) implements LogCommand {}
 
     /** Begins, gives up or ends the left range's part in a merge, or freezes or thaws the right range. */
-    record TakeRole(MergeRole role) implements Command {}
+    record TakeRole(MergeRole role) implements LogCommand {}
 
     /** Takes in the right range, every replica of which knows that its freeze at this index is committed. */
-    record Merge(long rightId, long freezeIndex) implements Command {}
+    record Merge(long rightId, long freezeIndex) implements LogCommand {}
 
     default Entry.Kind kind() {
         return this instanceof Client || this instanceof Ingest || this instanceof SetRows
@@ -80,7 +80,7 @@ public sealed interface Command {
         return in.readByte() == 1 && Codec.isLargeRequest(in);
     }
 
-    static Command decode(byte[] payload) {
+    static LogCommand decode(byte[] payload) {
         ByteReader in = new ByteReader(payload);
         return switch (in.readByte()) {
             case 1 -> new Client(Codec.readRequest(in));

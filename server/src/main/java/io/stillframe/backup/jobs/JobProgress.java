@@ -10,7 +10,7 @@ import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates how far a job's work has come, and how fast it goes. No right answer relies on it. */
-final class Progress {
+final class JobProgress {
     private static final Duration WINDOW = Duration.ofSeconds(30);
     private static final double NANOS_PER_SECOND = 1e9;
 
@@ -32,7 +32,7 @@ final class Progress {
     private long coveredBytes;
     private long samplesTaken;
 
-    Progress(Term term, JobStore store, Job job) {
+    JobProgress(Term term, JobStore store, Job job) {
         this.term = term;
         this.store = store;
         this.job = job;

@@ -1,6 +1,6 @@
 package io.stillframe.backup.work;
 
-import io.stillframe.backup.work.Round.Unassigned;
+import io.stillframe.backup.work.DispatchPass.Unassigned;
 import io.stillframe.backup.work.WorkCalls.AssignmentId;
 import io.stillframe.backup.work.WorkCalls.Report;
 import io.stillframe.environment.Knob;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each range is looked at when it is handed out and when it is finished. The loop also serves splits and
  * lookups, so no turn of it takes on more than a slice of the ranges, and the rate of polls does not grow with the nodes.
  */
-public final class Dispatcher {
+public final class ExtentDispatcher {
     private static final Duration TICK = Duration.ofMillis(200);
 
     /** In an outage every range may be without a node, and looking at them all is not worth doing each tick. */
@@ -74,7 +74,7 @@ public final class Dispatcher {
     private final NodeBackoff backoff;
     private final Loop.Timer ticking;
     private final List<Unassigned> unassigned = new ArrayList<>();
-    private final Round round;
+    private final DispatchPass round;
 
     private int busyWorkers;
     private long ticks;
@@ -83,7 +83,7 @@ public final class Dispatcher {
     private boolean stopped;
 
     /** Starts at once. The serials must rise over all the term's dispatchers. */
-    public Dispatcher(
+    public ExtentDispatcher(
             Cluster cluster,
             MetaLeader leader,
             long job,
@@ -97,7 +97,7 @@ public final class Dispatcher {
         this.work = work;
         this.serials = serials;
         this.listener = listener;
-        this.round = new Round(job, leader::route, this::handOutInRange);
+        this.round = new DispatchPass(job, leader::route, this::handOutInRange);
         this.backoff = new NodeBackoff(cluster.loop());
         extents.forEach(unfinished::add);
         release(extents, RangeDescriptor.NO_NODE);

@@ -1,10 +1,10 @@
 package io.stillframe.meta.leader;
 
 import io.stillframe.meta.Founding;
-import io.stillframe.meta.Table;
+import io.stillframe.meta.MetaTable;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.placement.Directory;
-import io.stillframe.meta.placement.RangeState;
+import io.stillframe.meta.placement.DirectoryEntry;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Route;
 import io.stillframe.runtime.Loop;
@@ -14,19 +14,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
 /** Keeps the directory's descriptors in the metadata group, and hands out range ids. Leaders and load are not stored. */
-final class Catalog {
+final class DirectoryStore {
     private static final String IDS_RESERVED = "range-ids-reserved";
     private static final int IDS_PER_RESERVATION = 256;
 
     private final Rows rows;
     private final Loop loop;
-    private final Table<RangeDescriptor> table;
+    private final MetaTable<RangeDescriptor> table;
     private final Directory directory = new Directory();
     private LongConsumer onNews = _ -> {};
     private long lastId;
     private CompletableFuture<Void> reservation = CompletableFuture.completedFuture(null);
 
-    Catalog(Rows rows, Loop loop) {
+    DirectoryStore(Rows rows, Loop loop) {
         this.rows = rows;
         this.loop = loop;
         table = rows.table("meta.ranges", RangeDescriptor.class);
@@ -69,8 +69,8 @@ final class Catalog {
         List<Internal.Newer> newer = new ArrayList<>();
         for (Route replica : replicas) {
             RangeDescriptor range = replica.range();
-            RangeState sameId = directory.get(range.id());
-            RangeState current =
+            DirectoryEntry sameId = directory.get(range.id());
+            DirectoryEntry current =
                     sameId != null ? sameId : directory.at(range.span().start());
             if (current != null && current.range().generation() > range.generation()) {
                 newer.add(new Internal.Newer(range.id(), current.range()));
@@ -91,7 +91,7 @@ final class Catalog {
 
     private void offer(Route route, Rows.Batch changes) {
         for (long id : directory.offer(route, loop.nanoTime())) {
-            RangeState state = directory.get(id);
+            DirectoryEntry state = directory.get(id);
             changes.store(table, Long.toString(id), state == null ? null : state.range());
         }
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The pieces of a backup that overlap a span, in order. The list is itself a data file, keyed by where each piece
  * ends, so it is checksummed and encrypted like any other, and a reader fetches only the part that it needs.
  */
-public final class Catalog {
+public final class PieceIndex {
     /** Stands for the open end. It is longer than any key, so it sorts after them all. */
     private static final Key LAST = lastKey();
 
@@ -26,7 +26,7 @@ public final class Catalog {
     private final Span span;
     private boolean finished;
 
-    public Catalog(DataFiles files, Manifest backup, Span span) {
+    public PieceIndex(DataFiles files, Manifest backup, Span span) {
         this.backup = backup;
         this.span = span;
         entries = files.of(backup).read(owned(backup.catalog(), backup.id()), span.withEnd(Key.EMPTY), 0);

@@ -18,7 +18,7 @@ import java.util.function.Function;
  * them at random. Neighbours tend to have the same replicas, so in key order a node would be given its fill of early
  * ranges before anyone knew how many later ones need it, and the job would end with a long tail.
  */
-final class Round {
+final class DispatchPass {
     /** An extent without a worker, and the node that has just let go of it, if any. */
     record Unassigned(Extent extent, int avoid) {}
 
@@ -28,7 +28,7 @@ final class Round {
     private final Deque<Unassigned> uncut = new ArrayDeque<>();
     private final List<Unassigned> cut = new ArrayList<>();
 
-    Round(long seed, Function<Key, Route> routes, BiConsumer<Unassigned, Route> handOut) {
+    DispatchPass(long seed, Function<Key, Route> routes, BiConsumer<Unassigned, Route> handOut) {
         this.random = new SplittableRandom(seed);
         this.routes = routes;
         this.handOut = handOut;

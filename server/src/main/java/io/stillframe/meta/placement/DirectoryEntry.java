@@ -12,7 +12,7 @@ import java.util.List;
  * @param unused whether it was seen to be made, and has had no request since. A load of 0 does not show that, since each
  *     new leaseholder reports that at first
  */
-public record RangeState(Route route, RangeFigures figures, long settledSinceNanos, boolean unused) {
+public record DirectoryEntry(Route route, RangeFigures figures, long settledSinceNanos, boolean unused) {
     public RangeDescriptor range() {
         return route.range();
     }

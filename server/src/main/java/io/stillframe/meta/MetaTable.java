@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <T> the rows
  */
-public interface Table<T> {
+public interface MetaTable<T> {
     /** A live view, in key order. */
     NavigableMap<String, T> rows();
 

@@ -1,8 +1,8 @@
 package io.stillframe.backup.jobs;
 
 import io.stillframe.backup.api.JobState;
-import io.stillframe.backup.work.Dispatcher;
 import io.stillframe.backup.work.Extent;
+import io.stillframe.backup.work.ExtentDispatcher;
 import io.stillframe.backup.work.ExtentSet;
 import io.stillframe.backup.work.JobRate;
 import io.stillframe.backup.work.Output;
@@ -23,25 +23,25 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The carrying out of one phase of one job. Any change to the job's row stops it, and its result is then ignored. */
-final class Run {
+final class PhaseRun {
     private final Term term;
     private final JobStore store;
     private final Job job;
     private final LongSupplier serials;
-    private final Progress progress;
+    private final JobProgress progress;
     private final Checkpoints checkpoints;
     private final Outage outage;
-    private @Nullable Dispatcher dispatcher;
+    private @Nullable ExtentDispatcher dispatcher;
     private @Nullable String activity;
     private @Nullable String setback;
     private boolean stopped;
 
-    Run(Term term, JobStore store, Job job, LongSupplier serials) {
+    PhaseRun(Term term, JobStore store, Job job, LongSupplier serials) {
         this.term = term;
         this.store = store;
         this.job = job;
         this.serials = serials;
-        this.progress = new Progress(term, store, job);
+        this.progress = new JobProgress(term, store, job);
         this.checkpoints = new Checkpoints(term.cluster().loop(), this::checkpoint);
         this.outage = new Outage(term.cluster().loop());
     }
@@ -77,8 +77,8 @@ final class Run {
         if (stopped) {
             return finished;
         }
-        dispatcher = new Dispatcher(
-                term.cluster(), term.leader(), job.id(), work, extents, serials, new Dispatcher.Listener() {
+        dispatcher = new ExtentDispatcher(
+                term.cluster(), term.leader(), job.id(), work, extents, serials, new ExtentDispatcher.Listener() {
                     @Override
                     public void onOutputs(List<Output> outputs) {
                         outage.end();
@@ -139,7 +139,7 @@ final class Run {
         return ofNodes != null ? ofNodes : setback != null ? setback : activity;
     }
 
-    Progress progress() {
+    JobProgress progress() {
         return progress;
     }
 

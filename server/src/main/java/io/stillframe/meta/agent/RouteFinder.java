@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * Tells clients where ranges are: from this node's own replicas, a recent answer, or the directory. With the metadata
  * group down it asks the other nodes about their replicas instead.
  */
-public final class Locator {
+public final class RouteFinder {
     private static final int CACHED_MAX = 200_000;
     private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -45,7 +45,7 @@ public final class Locator {
 
     private record Cached(Route route, long atNanos) {}
 
-    Locator(Cluster cluster, Ranges ranges, Roster roster, LeaderLink link) {
+    RouteFinder(Cluster cluster, Ranges ranges, Roster roster, LeaderLink link) {
         this.cluster = cluster;
         this.ranges = ranges;
         this.roster = roster;

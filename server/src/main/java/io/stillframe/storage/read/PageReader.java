@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Reads one page from the merged rows of all layers. Whether GC has reached a version makes no difference: it is at or
  * below the selection's start, where only a key's newest version counts.
  */
-public final class PageScan {
+public final class PageReader {
     /** After this many unwanted versions of one key, it is cheaper to jump over the rest. */
     private static final int STEPS_BEFORE_JUMP = 32;
 
@@ -47,7 +47,7 @@ public final class PageScan {
     private long scannedBytes;
     private int leadingDeadKeys;
 
-    private PageScan(MergedRows rows, Selection selection, PageLimits limits) {
+    private PageReader(MergedRows rows, Selection selection, PageLimits limits) {
         this.rows = rows;
         this.selection = selection;
         this.limits = limits;
@@ -66,7 +66,7 @@ public final class PageScan {
             return readPastDeadSpan(layers, deadSpans, interval, selection, limits);
         }
         try (MergedRows rows = layers.rows(interval, selection, Access.BULK)) {
-            return new PageScan(rows, selection, limits).read();
+            return new PageReader(rows, selection, limits).read();
         }
     }
 
@@ -77,7 +77,7 @@ public final class PageScan {
         DeadSpans.Note note = deadSpans.find(start, seen, selection.to());
         LongFunction<Interval> intervals = note == null ? _ -> interval : arrival -> note.unsettled(interval, arrival);
         try (MergedRows rows = layers.rows(intervals, selection, Access.REQUEST)) {
-            PageScan scan = new PageScan(rows, selection, limits);
+            PageReader scan = new PageReader(rows, selection, limits);
             Page page = scan.read();
             Key end = endOfDeadKeys(page, interval);
             boolean filledWithDead = page.packs().isEmpty() && page.resume() != null;

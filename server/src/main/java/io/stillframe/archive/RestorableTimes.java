@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Which times a set of backups can restore, and with which of them. Backups of two clusters never combine. */
-final class Timeline {
+final class RestorableTimes {
     private static final int WINDOWS_SHOWN_MAX = 5;
 
     /** Oldest first within each cluster. */
@@ -25,24 +25,24 @@ final class Timeline {
 
     private final List<Manifest> backups;
 
-    Timeline(List<Manifest> backups) {
+    RestorableTimes(List<Manifest> backups) {
         this.backups = backups.stream().sorted(Manifests.OLDEST_FIRST).toList();
         byCluster = this.backups.stream()
                 .collect(Collectors.groupingBy(Manifest::clusterId, TreeMap::new, Collectors.toList()));
     }
 
     /** One cluster's backups alone. */
-    Timeline of(String clusterId) {
+    RestorableTimes of(String clusterId) {
         newestBackup();
         if (!byCluster.containsKey(clusterId)) {
             throw ArchiveException.refused(
                     "the collection has no backup of cluster " + clusterId + ". It has those of " + clusters());
         }
-        return new Timeline(backupsOf(clusterId));
+        return new RestorableTimes(backupsOf(clusterId));
     }
 
-    Timeline without(Set<String> ids) {
-        return new Timeline(
+    RestorableTimes without(Set<String> ids) {
+        return new RestorableTimes(
                 backups.stream().filter(backup -> !ids.contains(backup.id())).toList());
     }
 
@@ -83,7 +83,7 @@ final class Timeline {
 
     /** Wider backups that together hold all of the round's window. Empty if there are none. */
     List<Manifest> replacing(RoundId round) {
-        Chain chain = new Timeline(
+        Chain chain = new RestorableTimes(
                         backups.stream().filter(round::mayBeReplacedBy).toList())
                 .following(round.clusterId(), round.from());
         return chain != null && chain.asOf() >= round.asOf() ? chain.backups() : List.of();

@@ -13,7 +13,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One round of the {@link Planner}'s decisions. Each takes account of the moves that the round has been told of. */
-public final class Round {
+public final class PlanningRound {
     private static final double HOT_LEASES = 1.2;
 
     /** Higher than for leases, since moving a replica copies data. */
@@ -55,7 +55,7 @@ public final class Round {
         }
     }
 
-    Round(Directory directory, Topology topology, Copysets copysets, Policy policy, long nowNanos) {
+    PlanningRound(Directory directory, Topology topology, Copysets copysets, Policy policy, long nowNanos) {
         this.directory = directory;
         this.topology = topology;
         this.copysets = copysets;
@@ -80,7 +80,7 @@ public final class Round {
      *
      * @param resting whether it was moved a short while ago, so that it must not move again only for balance
      */
-    public @Nullable Move plan(RangeState state, boolean resting) {
+    public @Nullable Move plan(DirectoryEntry state, boolean resting) {
         if (!topology.node(state.leader()).live() || !topology.hasLiveMajority(state.voters())) {
             return null;
         }
@@ -103,7 +103,7 @@ public final class Round {
      * Whether a move under way leads to nodes that have since begun to leave, while better ones can be had. It might
      * never end, since they take no lease.
      */
-    public boolean isOutdated(RangeState state, Move move) {
+    public boolean isOutdated(DirectoryEntry state, Move move) {
         long leaving = switch (move) {
             case Move.Relocate(List<Integer> voters, boolean _) -> countLeaving(voters);
             case Move.MergeLeft(List<Integer> voters) -> countLeaving(voters);
@@ -114,7 +114,7 @@ public final class Round {
     }
 
     /** Whether a lease is on its way to a node that may no longer be given it, such as one that has since died. */
-    public boolean isUnwelcome(RangeState state, Move move) {
+    public boolean isUnwelcome(DirectoryEntry state, Move move) {
         return move instanceof Move.MoveLease(int node) && state.leader() != node && !isReadyFor(state, node);
     }
 
@@ -123,7 +123,7 @@ public final class Round {
     }
 
     /** Counts a move as done, so that the next decisions do not all pick the same idle node. */
-    public void expect(RangeState state, Move move) {
+    public void expect(DirectoryEntry state, Move move) {
         long load = state.figures().load();
         switch (move) {
             case Move.MoveLease(int node) -> leases.shift(List.of(state.leader()), List.of(node), load);
@@ -133,7 +133,7 @@ public final class Round {
         }
     }
 
-    private void expectOn(RangeState state, List<Integer> voters) {
+    private void expectOn(DirectoryEntry state, List<Integer> voters) {
         replicas.shift(state.range().members(), voters, state.figures().load());
         overlaps.shift(state.range().members(), voters);
         fruitless.clear();
@@ -147,13 +147,13 @@ public final class Round {
     }
 
     /** A hot node sheds leases first, since copies are slow and few may run at once. */
-    private @Nullable Move balance(RangeState state) {
+    private @Nullable Move balance(DirectoryEntry state) {
         Move relief = leases.isHot(state.leader()) ? betterLeaseholder(state) : null;
         if (relief != null) {
             return relief;
         }
         if (isWhole(state)) {
-            RangeState left = mergePartner(state);
+            DirectoryEntry left = mergePartner(state);
             if (left != null) {
                 return new Move.MergeLeft(left.voters());
             }
@@ -165,7 +165,7 @@ public final class Round {
         return betterLeaseholder(state);
     }
 
-    private boolean isWhole(RangeState state) {
+    private boolean isWhole(DirectoryEntry state) {
         for (int voter : state.voters()) {
             if (!topology.node(voter).live()) {
                 return false;
@@ -174,23 +174,23 @@ public final class Round {
         return state.figures().lagging().isEmpty() && state.range().learners().isEmpty();
     }
 
-    private @Nullable RangeState mergePartner(RangeState right) {
+    private @Nullable DirectoryEntry mergePartner(DirectoryEntry right) {
         if (right.range().pinned() || !isSmallAndCold(right)) {
             return null;
         }
-        RangeState left = directory.endingAt(right.span().start());
+        DirectoryEntry left = directory.endingAt(right.span().start());
         return left != null && isSmallAndCold(left) && isWhole(left) && canMove(right, left.voters()) ? left : null;
     }
 
     /** Two such ranges make one that is well short of splitting again. */
-    private boolean isSmallAndCold(RangeState state) {
+    private boolean isSmallAndCold(DirectoryEntry state) {
         return state.figures().measured()
                 && state.figures().bytes() < policy.rangeBytesMax() / 8
                 && state.figures().load() <= Directory.COLD_LOAD_MAX
                 && nowNanos - state.settledSinceNanos() >= policy.mergeAfter().toNanos();
     }
 
-    private @Nullable List<Integer> betterCopyset(RangeState state) {
+    private @Nullable List<Integer> betterCopyset(DirectoryEntry state) {
         Search search = new Search(state.voters(), state.figures().load());
         if (emptiestFirst.isEmpty() || fruitless.contains(search)) {
             return null;
@@ -205,7 +205,7 @@ public final class Round {
         return best;
     }
 
-    private @Nullable List<Integer> searchCopysets(RangeState state) {
+    private @Nullable List<Integer> searchCopysets(DirectoryEntry state) {
         List<Integer> voters = state.voters();
         boolean stray = topology.receivers().size() >= NODES_FOR_STRICT_COPYSETS
                 && !copysets.contains(voters.stream().sorted().toList());
@@ -226,7 +226,7 @@ public final class Round {
     }
 
     /** Swaps one voter of a crowded pair. A small cluster needs no copysets, so any node may take its place. */
-    private @Nullable List<Integer> lessCrowded(RangeState state) {
+    private @Nullable List<Integer> lessCrowded(DirectoryEntry state) {
         List<Integer> voters = state.voters();
         if (!overlaps.isCrowded(voters, List.of())) {
             return null;
@@ -260,7 +260,7 @@ public final class Round {
         return nodes;
     }
 
-    private boolean canMove(RangeState state, List<Integer> voters) {
+    private boolean canMove(DirectoryEntry state, List<Integer> voters) {
         for (int node : voters) {
             if (!state.voters().contains(node) && !topology.node(node).takesReplicas()) {
                 return false;
@@ -275,7 +275,7 @@ public final class Round {
                 .toList());
     }
 
-    private @Nullable Move betterLeaseholder(RangeState state) {
+    private @Nullable Move betterLeaseholder(DirectoryEntry state) {
         Move best = null;
         double bestGain = 0;
         for (int voter : state.voters()) {
@@ -292,7 +292,7 @@ public final class Round {
     }
 
     /** A new, idle range asks nothing of a cold node, and a new cluster must spread such ranges at once. */
-    private boolean isReadyFor(RangeState state, int node) {
+    private boolean isReadyFor(DirectoryEntry state, int node) {
         long leasesMax = topology.node(node).leasesMax();
         boolean newAndIdle =
                 state.figures().measured() && state.unused() && nowNanos - state.settledSinceNanos() < NEW_RANGE_NANOS;
