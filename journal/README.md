@@ -42,6 +42,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | Entry | About |
 |---|---|
 | [Our own Raft core, with leases on node heartbeats](raft-core.md) | Why no library; leases and epochs |
+| [The layout of `range`](range-layout.md) | Packages by job, and no object that reaches everything |
 | [The write-ahead log](write-ahead-log.md) | One log for all of a node's ranges |
 | [A failed fsync](failed-fsync.md) | What Linux does with the pages, and how recovery copes |
 | [Retries that apply once, at one store row a batch](at-most-once-writes.md) | Sessions and receipts |

@@ -197,6 +197,31 @@ believes this only under a lease, or once it has been elected since it heard.
 The seed passes at e327dd9 with this fix alone. `CommitProofTest` has the story for a split, a merge and a new member, and all
 three left the range without a leader before.
 
+## Seeds that vary timeouts and limits
+
+The constants were sized for real clusters. A simulated one has a few ranges and kilobytes, so no seed filled a window, trimmed the
+range journal or summarised a job's checkpoints.
+
+| Option (only the last was built) | Why not, or why |
+|---|---|
+| Make them settings | Operators would get fifty switches that nobody should touch |
+| Rewrite the constants as classes load | The compiler has already copied numbers into the code, and seeds on different threads share classes |
+| Scale every timer in the simulated loop | It reaches no size, and would also shorten the waits that safety rests on |
+| A `Knob` beside its use, with the bounds within which the system must work | Chosen. A real node reads the usual value |
+
+A seed turns none, a tenth, a quarter or half of them. Turning all would make every run a crawl, in which little else happens.
+
+| Planted bug | Cluster seeds that failed, of 100, without knobs | With them |
+|---|--:|--:|
+| The range journal is trimmed past what is still needed | 0 | 2 |
+| A summary of checkpoints loses a piece | 0 | 3 |
+| The log is released up to what is applied when a flush ends, not when it began | 0 | 0 |
+
+The last is probably out of the simulator's reach: a flush is one task there, so nothing is applied during it.
+
+We expected the first runs with knobs to fail, if only by running out of time. They did not: 5,100 cluster seeds, 200 of recovery
+and 3,000 of Raft passed, the last 700 of the cluster's with the knobs of reports and jobs too.
+
 ## Cost
 
 After warm-up, on a busy shared machine, a cluster seed took 0.22 to 0.33 CPU-seconds for about 25 simulated seconds. A

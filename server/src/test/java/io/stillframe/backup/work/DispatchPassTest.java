@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
-class RoundTest {
+class DispatchPassTest {
     private final TreeSet<Key> starts = new TreeSet<>(List.of(Key.EMPTY));
     private final List<Extent> handedOut = new ArrayList<>();
     private final DispatchPass round = new DispatchPass(1, this::route, (next, route) -> {

@@ -27,7 +27,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
-class SchedulerTest {
+class SequencerTest {
     @Test
     void pipelineAnswersAsIfRunOneAtATimeWhateverOrderTheStoreWorksIn() {
         for (int seed = 0; seed < 2000; seed++) {
