@@ -26,8 +26,10 @@ record Replicas(
         DiskAge diskAge,
         Store store,
         Loop rangeLoop,
+        Loop copyLoop,
         Wal log,
         PeerLinks links,
+        PeerLinks copyLinks,
         RangeHost ranges) {
 
     /** Waits for the disk. */
@@ -47,7 +49,12 @@ record Replicas(
         DiskAge diskAge = config.disk().age(log.durablePosition());
         // On the range loop, so that nothing the control loop does can delay a heartbeat or an entry.
         PeerLinks links = new PeerLinks(environment, rangeLoop, self, roster::addressOf);
-        Peers peers = (node, lane, frame) -> links.send(node, lane.ordinal(), frame);
+        // But not those for copies, whose socket calls would take most of that loop's time. See
+        // journal/copying-files.md.
+        Loop copyLoop = environment.newLoop("copy-links");
+        PeerLinks copyLinks = new PeerLinks(environment, copyLoop, self, roster::addressOf);
+        Peers peers =
+                (node, lane, frame) -> (lane == Peers.Lane.BULK ? copyLinks : links).send(node, lane.ordinal(), frame);
         RangeHost ranges = RangeHost.start(new RangeHostConfig(
                 identity.nodeId(),
                 environment,
@@ -59,13 +66,19 @@ record Replicas(
                 diskAge != DiskAge.CURRENT,
                 roster::isUpgraded,
                 listener));
-        return new Replicas(identity, roster, diskAge, store, rangeLoop, log, links, ranges);
+        return new Replicas(identity, roster, diskAge, store, rangeLoop, copyLoop, log, links, copyLinks, ranges);
+    }
+
+    /** Takes a peer's frame, and gives the loop that its link belongs on. */
+    Loop receive(byte[] frame) {
+        return ranges.receive(frame).isOfCopy() ? copyLoop : rangeLoop;
     }
 
     /** Waits, so not for a loop or a worker. */
     void close() {
         ranges.close();
         links.close();
+        copyLinks.close();
         Futures.await(CompletableFuture.runAsync(() -> {}, rangeLoop));
         log.close();
     }

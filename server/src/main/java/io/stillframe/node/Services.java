@@ -107,7 +107,7 @@ final class Services implements AgentConfig.Host {
         silentPeers = new SilentPeers(config, loop, caller, replicas, agent::introduceTo);
         fullPeers = new FullPeers(agent, ranges);
         frontDoor = new FrontDoor(identity.nodeId(), ranges, fullPeers, loop, governor, onWrite);
-        server.onPeerFrame(replicas.rangeLoop(), ranges::receive).onRequest(frontDoor::serve);
+        server.onPeerFrame(replicas::receive).onRequest(frontDoor::serve);
         dateLastDoubt(loop);
         checkDisk();
         loop.repeat(DISK_CHECK_PERIOD, this::checkDisk);

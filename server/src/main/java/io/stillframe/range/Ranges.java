@@ -7,6 +7,7 @@ import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import io.stillframe.range.peer.PeerFrame;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -24,8 +25,8 @@ public interface Ranges {
     @Nullable
     Version latestAtHand(Key key);
 
-    /** Takes a frame that a peer gave to its {@link Peers#send}. */
-    void receive(byte[] frame);
+    /** Takes a frame that a peer gave to its {@link Peers#send}, and gives it back decoded. */
+    PeerFrame receive(byte[] frame);
 
     /** A time that cluster time has reached, as this node knows it. */
     long now();

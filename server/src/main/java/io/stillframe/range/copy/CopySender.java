@@ -165,7 +165,7 @@ public final class CopySender {
         private @Nullable CopySource source;
 
         /** Null while a part is being read, or waits for the rate. Only then is the source in another's hands. */
-        private @Nullable PeerMessage unanswered;
+        private PeerMessage.@Nullable OfCopy unanswered;
 
         private long number;
         private boolean sentLast;
@@ -234,7 +234,7 @@ public final class CopySender {
             });
         }
 
-        private void send(PeerMessage message) {
+        private void send(PeerMessage.OfCopy message) {
             unanswered = message;
             firstSentNanos = node.loop().nanoTime();
             lastSentNanos = firstSentNanos;

@@ -157,9 +157,10 @@ public final class RangeHost implements Ranges, AutoCloseable {
     }
 
     @Override
-    public void receive(byte[] bytes) {
+    public PeerFrame receive(byte[] bytes) {
         PeerFrame frame = PeerCodec.read(bytes);
         node.loop().execute(() -> parts.inbox.onFrame(frame));
+        return frame;
     }
 
     @Override

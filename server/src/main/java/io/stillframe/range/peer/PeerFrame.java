@@ -20,4 +20,10 @@ public record PeerFrame(
         long sentBytes,
         long receivedBytes,
         List<PeerMessage> messages,
-        List<Long> timelines) {}
+        List<Long> timelines) {
+
+    /** Such messages travel alone, in {@link Peers.Lane#BULK}. */
+    public boolean isOfCopy() {
+        return messages.size() == 1 && messages.getFirst() instanceof PeerMessage.OfCopy;
+    }
+}

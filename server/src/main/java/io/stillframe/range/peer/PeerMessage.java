@@ -59,11 +59,13 @@ public sealed interface PeerMessage {
     /** Tells the left range that the right one is not frozen at this generation, and never will be. */
     record Thawed(long rangeId, long rightId, long rightGeneration) implements ForRange {}
 
+    sealed interface OfCopy extends ForRange {}
+
     /** Offers a replica's encoded state; it is part 0 of the copy. */
-    record CopyOffer(long rangeId, long copyId, byte[] state, long gcThreshold) implements ForRange {}
+    record CopyOffer(long rangeId, long copyId, byte[] state, long gcThreshold) implements OfCopy {}
 
     /** What follows an offer. They are numbered from 1. */
-    sealed interface CopyStep extends ForRange {
+    sealed interface CopyStep extends OfCopy {
         long copyId();
 
         long number();
@@ -98,7 +100,7 @@ public sealed interface PeerMessage {
     }
 
     /** Answers the offer or part with this number. */
-    record CopyReply(long rangeId, long copyId, long number, Verdict verdict) implements ForRange {}
+    record CopyReply(long rangeId, long copyId, long number, Verdict verdict) implements OfCopy {}
 
     enum Verdict {
         SEND_NEXT,

@@ -40,7 +40,7 @@ public final class Messenger {
     }
 
     /** It goes at once, on the connection for copies. */
-    public void sendBulk(int to, PeerMessage message) {
+    public void sendBulk(int to, PeerMessage.OfCopy message) {
         outbox.sendNow(to, Peers.Lane.BULK, message);
     }
 

@@ -45,8 +45,7 @@ public final class RpcServer implements AutoCloseable {
     private final Map<String, CallHandler> callHandlers = new ConcurrentHashMap<>();
     private volatile BiConsumer<Request, Consumer<Response>> requestHandler =
             (_, reply) -> reply.accept(new Response.Failure(ErrorCode.UNAVAILABLE, "the node is not serving data yet"));
-    private volatile Consumer<byte[]> peerHandler = _ -> {};
-    private volatile @Nullable Loop peerLoop;
+    private volatile @Nullable Function<byte[], Loop> peerHandler;
     private volatile @Nullable AutoCloseable listener;
 
     private record CallHandler(
@@ -67,11 +66,10 @@ public final class RpcServer implements AutoCloseable {
     }
 
     /**
-     * The handler gets only frames that a node of this cluster meant for this node. Most arrive on the given loop, so
-     * that they do not wait behind clients' requests.
+     * The handler gets only frames that a node of this cluster meant for this node. It names the loop on which the
+     * link's later frames should arrive, so that they do not wait behind clients' requests.
      */
-    public RpcServer onPeerFrame(Loop loop, Consumer<byte[]> handler) {
-        peerLoop = loop;
+    public RpcServer onPeerFrame(Function<byte[], Loop> handler) {
         peerHandler = handler;
         return this;
     }
@@ -134,11 +132,10 @@ public final class RpcServer implements AutoCloseable {
     }
 
     void receive(Connection link, byte[] peerFrame) {
-        Loop loop = peerLoop;
-        if (loop != null) {
-            link.preferLoop(loop);
+        Function<byte[], Loop> handler = peerHandler;
+        if (handler != null) {
+            link.preferLoop(handler.apply(peerFrame));
         }
-        peerHandler.accept(peerFrame);
     }
 
     CompletableFuture<?> answer(Role caller, String name, byte[] json, ByteBuffer cargo) {

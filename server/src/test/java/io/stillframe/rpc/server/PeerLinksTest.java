@@ -46,8 +46,12 @@ class PeerLinksTest {
 
     private SimProcess receiveAs(Self self) {
         SimProcess process = receiver.start();
+        Loop loop = process.newLoop("peers");
         new RpcServer(process, self)
-                .onPeerFrame(process.newLoop("peers"), received::add)
+                .onPeerFrame(frame -> {
+                    received.add(frame);
+                    return loop;
+                })
                 .listen("n2:7000");
         return process;
     }
