@@ -190,6 +190,7 @@ def latencies(windows: list[Figures]) -> Figures:
         "write_p50_ms": statistics.median(each("writes", "p50_ms")),
         "median_window_write_p99_ms": statistics.median(each("writes", "p99_ms")),
         "worst_window_write_p99_ms": max(each("writes", "p99_ms")),
+        "worst_window_write_request_p99_ms": max(each("write_requests", "p99_ms")),
         "worst_window_read_p99_ms": max(each("reads", "p99_ms")),
         "longest_stall_ms": max(each("writes", "max_ms") + each("reads", "max_ms")),
     }

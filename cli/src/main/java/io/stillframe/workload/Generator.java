@@ -120,13 +120,31 @@ final class Generator {
         Kind kind = kindsByWeight.get(random.nextInt(kindsByWeight.size()));
         Driver driver = drivers.get((int) (started++ % drivers.size()));
         inFlight++;
-        Futures.attempt(() -> operations.start(kind, driver))
-                .whenComplete((_, failure) -> finish(kind, dueNanos, failure));
+        Timing timing = new Timing(dueNanos);
+        Futures.attempt(() -> operations.start(kind, driver, timing))
+                .whenComplete((_, failure) -> finish(kind, timing, failure));
     }
 
-    private void finish(Kind kind, long dueNanos, @Nullable Throwable failure) {
+    /** When an operation was due. It is run when the operation sends a further request. */
+    private final class Timing implements Runnable {
+        final long dueNanos;
+        long lastRequestNanos;
+
+        Timing(long dueNanos) {
+            this.dueNanos = dueNanos;
+            this.lastRequestNanos = dueNanos;
+        }
+
+        @Override
+        public void run() {
+            lastRequestNanos = loop.nanoTime();
+        }
+    }
+
+    private void finish(Kind kind, Timing timing, @Nullable Throwable failure) {
         inFlight--;
-        tally.record(kind, loop.nanoTime() - dueNanos);
+        long nowNanos = loop.nanoTime();
+        tally.record(kind, nowNanos - timing.dueNanos, nowNanos - timing.lastRequestNanos);
         if (failure != null) {
             tally.problems.add(failure);
         }

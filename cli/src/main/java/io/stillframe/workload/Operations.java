@@ -30,7 +30,7 @@ final class Operations {
         payments = new Payments(run, chooser);
     }
 
-    CompletableFuture<?> start(Kind kind, Driver driver) {
+    CompletableFuture<?> start(Kind kind, Driver driver, Runnable onSecondRequest) {
         return switch (kind) {
             case GET -> get(driver, target(chooser.forRead()));
             case ABSENT -> getAbsent(driver);
@@ -38,7 +38,7 @@ final class Operations {
             case SCAN -> scan(driver);
             case ASOF -> getAsOf(driver);
             case PUT -> put(driver);
-            case CONDITIONAL -> putIfUnchanged(driver);
+            case CONDITIONAL -> putIfUnchanged(driver, onSecondRequest);
             case TRANSFER -> transfer(driver);
             case INCREMENT -> increment(driver);
             case INSERT -> payments.insert(driver);
@@ -111,9 +111,10 @@ final class Operations {
         });
     }
 
-    private CompletableFuture<?> putIfUnchanged(Driver driver) {
+    private CompletableFuture<?> putIfUnchanged(Driver driver, Runnable onRead) {
         Target target = target(chooser.loaded());
         return get(driver, target).thenCompose(found -> {
+            onRead.run();
             long writeId = run.newWriteId();
             return driver.putIfVersion(target.key(), newValue(target, writeId), found.timestamp())
                     .whenComplete((timestamp, failure) -> {

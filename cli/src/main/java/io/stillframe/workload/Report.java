@@ -3,6 +3,7 @@ package io.stillframe.workload;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 
@@ -31,8 +32,18 @@ public record Report(
         List<Window> windows) {
     public static final int FORMAT = 1;
 
-    /** The operations that finished in one window of the wall clock. */
-    public record Window(long startMillis, long millis, long errors, Latency reads, Latency writes) {
+    /**
+     * The operations that finished in one window of the wall clock.
+     *
+     * @param writeRequests the same as {@code writes}, but without the get that a {@link Kind#CONDITIONAL} sends first
+     */
+    public record Window(
+            long startMillis, long millis, long errors, Latency reads, Latency writes, Latency writeRequests) {
+        public Window {
+            // Reports of 0.4.0 and before lack it.
+            writeRequests = Objects.requireNonNullElse(writeRequests, writes);
+        }
+
         public long operations() {
             return reads.count() + writes.count() - errors;
         }
@@ -43,7 +54,8 @@ public record Report(
                     Math.max(millis, other.millis),
                     errors + other.errors,
                     reads.plus(other.reads),
-                    writes.plus(other.writes));
+                    writes.plus(other.writes),
+                    writeRequests.plus(other.writeRequests));
         }
     }
 

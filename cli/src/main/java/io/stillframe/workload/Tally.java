@@ -9,9 +9,14 @@ import org.HdrHistogram.Histogram;
 final class Tally {
     final Map<Kind, Histogram> microsByKind = new EnumMap<>(Kind.class);
     final Problems problems = new Problems();
+    private final Histogram writeRequestMicros = Latency.newHistogram();
 
-    void record(Kind kind, long nanos) {
+    /** Takes the time of the whole operation, and of its last request. */
+    void record(Kind kind, long nanos, long lastRequestNanos) {
         histogramOf(kind).recordValue(TimeUnit.NANOSECONDS.toMicros(nanos));
+        if (kind.writes) {
+            writeRequestMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(lastRequestNanos));
+        }
     }
 
     Histogram histogramOf(Kind kind) {
@@ -20,6 +25,7 @@ final class Tally {
 
     void add(Tally other) {
         other.microsByKind.forEach((kind, micros) -> histogramOf(kind).add(micros));
+        writeRequestMicros.add(other.writeRequestMicros);
         problems.add(other.problems);
     }
 
@@ -27,6 +33,12 @@ final class Tally {
         Histogram reads = Latency.newHistogram();
         Histogram writes = Latency.newHistogram();
         microsByKind.forEach((kind, micros) -> (kind.writes ? writes : reads).add(micros));
-        return new Report.Window(startMillis, millis, problems.errors(), Latency.of(reads), Latency.of(writes));
+        return new Report.Window(
+                startMillis,
+                millis,
+                problems.errors(),
+                Latency.of(reads),
+                Latency.of(writes),
+                Latency.of(writeRequestMicros));
     }
 }

@@ -152,7 +152,7 @@ class OperationsTest {
             run.pastTimestamp = store.clock;
             Operations operations = new Operations(run);
             for (int i = 0; i < 5000; i++) {
-                operations.start(kinds[i % kinds.length], store).exceptionally(failure -> {
+                operations.start(kinds[i % kinds.length], store, () -> {}).exceptionally(failure -> {
                     problems.add(failure);
                     return null;
                 });

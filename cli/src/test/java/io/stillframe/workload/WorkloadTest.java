@@ -81,10 +81,26 @@ class WorkloadTest {
         assertThat(merged.kinds().get(Kind.PUT).count()).isEqualTo(10_000);
     }
 
+    @Test
+    void aConditionalUpdateCountsWholeAmongWritesAndByItsPutAmongWriteRequests() {
+        Tally tally = new Tally();
+        tally.record(
+                Kind.CONDITIONAL,
+                Duration.ofMillis(30).toNanos(),
+                Duration.ofMillis(20).toNanos());
+        tally.record(
+                Kind.GET, Duration.ofMillis(90).toNanos(), Duration.ofMillis(90).toNanos());
+
+        Report.Window window = tally.asWindow(5000, 5000);
+
+        assertThat(window.writes().maxMs()).isBetween(30.0, 30.5);
+        assertThat(window.writeRequests().maxMs()).isBetween(20.0, 20.5);
+    }
+
     private static Report reportOf(Duration latency, int count) {
         Tally tally = new Tally();
         for (int i = 0; i < count; i++) {
-            tally.record(Kind.PUT, latency.toNanos());
+            tally.record(Kind.PUT, latency.toNanos(), latency.toNanos());
         }
         Report.Window window = tally.asWindow(5000, 5000);
         return Report.of(List.of(window), Map.of(Kind.PUT, window.writes()), new Problems(), 0);
