@@ -12,6 +12,7 @@ import java.util.List;
  * @param lagging on a leader, the members that are down or far behind
  * @param requests reads and writes that it has served as leader
  * @param writtenBytes key and value bytes that it has applied
+ * @param restoredBytes those of them that came while a restore had it fenced
  * @param sampledKeys the keys of some recent requests
  */
 public record ReplicaStatus(
@@ -22,4 +23,5 @@ public record ReplicaStatus(
         List<Integer> lagging,
         long requests,
         long writtenBytes,
+        long restoredBytes,
         List<Key> sampledKeys) {}

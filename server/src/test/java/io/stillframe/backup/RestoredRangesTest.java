@@ -51,6 +51,18 @@ class RestoredRangesTest extends ClusterFixture {
                 .doesNotContain(TestCluster.key(90), TestCluster.key(210));
     }
 
+    @Test
+    void restoredRowsDoNotMakeARangeLookBusy() {
+        cluster.load(KEYS, 40_000);
+        cluster.completed(cluster.startFull());
+        target.set("restore.rate", "1MiB");
+
+        target.until(target.startRestore(NEWEST, ""), shown -> shown.doneBytes() > 10 << 20);
+
+        assertThat(rangesOf(target)).anyMatch(range -> range.bytes() > 100_000);
+        assertThat(rangesOf(target)).allMatch(range -> range.requestsPerSecond() < 20);
+    }
+
     private static List<Key> startsOf(TestCluster some) {
         return rangesOf(some).stream().map(Admin.RangeInfo::start).toList();
     }

@@ -116,8 +116,9 @@ final class RangeGauge {
         sent = report;
     }
 
+    /** A restore's rows are no load. Placement would move the very ranges that they are going to, and stop their parcels. */
     private long work() {
-        return status.requests() + status.writtenBytes() / BYTES_PER_REQUEST;
+        return status.requests() + (status.writtenBytes() - status.restoredBytes()) / BYTES_PER_REQUEST;
     }
 
     private static boolean isClose(@Nullable RangeFigures old, @Nullable RangeFigures now) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.raft.Entry;
@@ -79,6 +80,7 @@ public final class Replica {
     private boolean gone;
     private @Nullable Seal lastSeal;
     private long writtenBytes;
+    private long restoredBytes;
 
     /** One bit for each {@link ReplicaQueue} that it is in. */
     private int queues;
@@ -346,6 +348,9 @@ public final class Replica {
 
     public void countWritten(long bytes) {
         writtenBytes += bytes;
+        if (shape().fences().hide(shape().span(), Request.LATEST, Request.NO_JOB)) {
+            restoredBytes += bytes;
+        }
     }
 
     public ReplicaStatus status() {
@@ -363,6 +368,7 @@ public final class Replica {
                 lagging,
                 load.requests(),
                 writtenBytes,
+                restoredBytes,
                 load.keys());
     }
 
