@@ -43,6 +43,7 @@ public final class ColdStoreBenchmark {
     /** As a busy node's network loops take. */
     private static final long TURN_NANOS = 400_000;
 
+    private static final int ADDED_RUNS = 16;
     private static final int BATCH_ROWS = 1000;
     private static final long WRITE_GAP_NANOS = 80_000;
     private static final long SCATTER = 2_654_435_761L;
@@ -79,6 +80,7 @@ public final class ColdStoreBenchmark {
             case "load-scattered" -> measure(step, () -> write(keys, row -> row * SCATTER % keys));
             case "update" -> measure(step, () -> write(keys / 3, _ -> random.nextLong(keys)));
             case "update-1%" -> measure(step, () -> write(keys / 100, _ -> random.nextLong(keys)));
+            case "add-runs" -> measure(step, this::addRuns);
             case "collect" -> measure(step, this::collect);
             case "uniform" -> measureReads(step, own -> expect(true, key(own.nextLong(keys))));
             case "skewed" -> measureReads(step, own -> expect(true, key(skewed(own))));
@@ -94,6 +96,12 @@ public final class ColdStoreBenchmark {
     }
 
     private long write(long rows, LongUnaryOperator keyOfRow) {
+        writeAndFlush(rows, keyOfRow);
+        awaitIdle();
+        return rows;
+    }
+
+    private void writeAndFlush(long rows, LongUnaryOperator keyOfRow) {
         store.expectBackup();
         for (long row = 0; row < rows; ) {
             Store.Batch batch = store.batch();
@@ -105,7 +113,15 @@ public final class ColdStoreBenchmark {
             batch.commit();
         }
         store.flush();
-        awaitIdle();
+    }
+
+    /** Compactions get no room from here on, so that a store which is opened for reads alone finds them all. */
+    private long addRuns() {
+        store.setDiskSpace(0, false);
+        long rows = ADDED_RUNS * (keys / 1000);
+        for (int run = 0; run < ADDED_RUNS; run++) {
+            writeAndFlush(keys / 1000, _ -> random.nextLong(keys));
+        }
         return rows;
     }
 
