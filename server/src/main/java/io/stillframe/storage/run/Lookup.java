@@ -32,13 +32,14 @@ public final class Lookup {
     private final IntPredicate mayHaveKey;
     private final int[] filterBits;
     private final Cursor target;
+    private final Edges.Sought key;
     private final long hash;
 
     private int runNumber;
     private int sliceNumber = Run.NO_SLICE;
 
-    /** Null between slices. */
-    private @Nullable Slice slice;
+    /** Whether that slice may still have an answer. */
+    private boolean isInSlice;
 
     /** The target, or the slice's end if that comes first. */
     private Cursor position;
@@ -72,17 +73,16 @@ public final class Lookup {
         this.filterBits = filterBits;
         this.target = target;
         this.position = target;
+        this.key = Edges.Sought.of(target.key());
         this.hash = hash;
         this.runNumber = runs.size();
     }
 
     /** Goes on as far as it can without reading, and returns whether it has ended. */
     public boolean advance() {
-        while (found == null && missing == null && (slice != null || enterNextSlice())) {
-            missing = missingPartOf(Objects.requireNonNull(slice).segment());
-            if (missing == null) {
-                slice = null;
-            }
+        while (found == null && missing == null && (isInSlice || enterNextSlice())) {
+            missing = missingPart();
+            isInSlice = missing != null;
         }
         return missing == null;
     }
@@ -123,7 +123,7 @@ public final class Lookup {
 
     private boolean enterNextSlice() {
         if (sliceNumber != Run.NO_SLICE) {
-            sliceNumber = runs.get(runNumber).earlierSliceWith(target.key(), sliceNumber);
+            sliceNumber = runs.get(runNumber).earlierSliceWith(key, sliceNumber);
         }
         while (sliceNumber == Run.NO_SLICE) {
             if (runNumber == 0) {
@@ -131,22 +131,25 @@ public final class Lookup {
             }
             runNumber--;
             if (mayHaveKey.test(runNumber)) {
-                sliceNumber = runs.get(runNumber).lastSliceWith(target);
+                sliceNumber = runs.get(runNumber).lastSliceWith(target, key);
             }
         }
-        Run run = runs.get(runNumber);
-        slice = run.slice(sliceNumber);
-        position = run.limitToSlice(target, sliceNumber);
+        position = runs.get(runNumber).limitToSlice(target, key, sliceNumber);
         page = null;
         return true;
     }
 
-    /** Null if the segment has nothing to offer. */
-    private @Nullable Part missingPartOf(Segment segment) {
+    private Slice slice() {
+        return runs.get(runNumber).slice(sliceNumber);
+    }
+
+    /** Null if the slice has nothing to offer. Most have not, so nothing is touched that the filter does not need. */
+    private @Nullable Part missingPart() {
         IndexPage known = page;
         if (known == null) {
-            SegmentIndex root = segment.indexIfLoaded();
+            SegmentIndex root = runs.get(runNumber).rootIfLoaded(sliceNumber);
             if (root == null) {
+                Segment segment = slice().segment();
                 return new Root(segment, segment.summary().indexOffset(), segment.indexBytes());
             }
             int number = root.pageOf(position);
@@ -155,15 +158,17 @@ public final class Lookup {
             }
             known = root.cachedPage(number);
             if (known == null) {
-                return new Page(segment, root.pageStart(number), root.pageEnd(number) - root.pageStart(number), number);
+                int start = root.pageStart(number);
+                return new Page(slice().segment(), start, root.pageEnd(number) - start, number);
             }
         }
-        // Most runs lack the key, so the filter comes before all that would miss the processor's cache.
-        if (!known.mayHold(hash) || target.afterTimestamp() < segment.oldest()) {
+        if (!known.mayHold(hash) || target.afterTimestamp() < known.segment.oldest()) {
             return null;
         }
         int block = known.blockOf(position);
-        return block < 0 ? null : new Block(segment, known.fileOffset(block), known.storedBytes(block), known, block);
+        return block < 0
+                ? null
+                : new Block(known.segment, known.fileOffset(block), known.storedBytes(block), known, block);
     }
 
     private static boolean isLargeValue(Part part) {
@@ -189,7 +194,7 @@ public final class Lookup {
             case Page read -> page = read.segment().index().keepPage(read.number(), stored, filterBits[runNumber]);
             case Block block -> {
                 found = lastVersionIn(reader.rows(block.page(), block.number(), stored, 0));
-                slice = null;
+                isInSlice = false;
             }
         }
         missing = null;
@@ -202,7 +207,7 @@ public final class Lookup {
         for (int at = 0; at < block.size() && !Row.isAfter(rows, at, position); at += Row.bytes(rows, at)) {
             last = at;
         }
-        Interval used = Objects.requireNonNull(slice).interval();
+        Interval used = slice().interval();
         return last >= 0 && Row.hasKey(rows, last, target.key()) && Row.isAfter(rows, last, used.start())
                 ? Row.version(rows, last, target.key())
                 : null;

@@ -20,6 +20,9 @@ import io.stillframe.storage.row.Fields;
 final class RibbonFilter {
     static final int COLUMNS = 10;
 
+    /** A probe looks at this many before it decides anything, so that it waits for their memory only once. */
+    private static final int COLUMNS_AT_ONCE = 4;
+
     private static final int COLUMN_BYTES_OFFSET = 1;
     private static final int HEADER_BYTES = 3;
 
@@ -70,20 +73,31 @@ final class RibbonFilter {
         return at + HEADER_BYTES + columns * Fields.getChar(array, at + COLUMN_BYTES_OFFSET);
     }
 
+    /** The header of the filter that starts there. Kept beside the array, it spares each probe a miss of the cache. */
+    static int header(byte[] array, int at) {
+        return Fields.getChar(array, at + COLUMN_BYTES_OFFSET) << Byte.SIZE | array[at];
+    }
+
     static boolean mayHold(byte[] array, int at, long hash) {
-        int columnBytes = Fields.getChar(array, at + COLUMN_BYTES_OFFSET);
-        long mixed = mix(hash, array[at]);
+        return mayHold(array, at, header(array, at), hash);
+    }
+
+    static boolean mayHold(byte[] array, int at, int header, long hash) {
+        int columnBytes = header >>> Byte.SIZE;
+        long mixed = mix(hash, (byte) header);
         int start = startOf(mixed, (columnBytes - 1) * Byte.SIZE);
         long band = bandOf(mixed) << (start % Byte.SIZE);
         int fingerprint = fingerprintOf(mixed);
-        for (int column = at + HEADER_BYTES; column < array.length; column += columnBytes) {
+        int mismatches = 0;
+        int bit = 0;
+        for (int column = at + HEADER_BYTES; column < array.length; column += columnBytes, bit++) {
             int parity = Long.bitCount(Fields.getLong(array, column + start / Byte.SIZE) & band);
-            if (((parity ^ fingerprint) & 1) != 0) {
+            mismatches |= (parity ^ (fingerprint >>> bit)) & 1;
+            if (bit == COLUMNS_AT_ONCE - 1 && mismatches != 0) {
                 return false;
             }
-            fingerprint >>>= 1;
         }
-        return true;
+        return mismatches == 0;
     }
 
     /** Gaussian elimination, one equation at a time. Returns false if it contradicts the earlier ones. */

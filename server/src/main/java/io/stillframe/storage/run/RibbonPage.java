@@ -23,12 +23,14 @@ final class RibbonPage extends IndexPage {
 
     private final int offsetsAt;
     private final int filterAt;
+    private final int filterHeader;
     private final int salt;
 
     private RibbonPage(byte[] bytes, Segment segment, int salt) {
         super(bytes, segment);
         this.offsetsAt = Separators.end(bytes, 0);
         this.filterAt = filterAt(bytes);
+        this.filterHeader = RibbonFilter.header(bytes, filterAt);
         this.salt = salt;
     }
 
@@ -49,7 +51,7 @@ final class RibbonPage extends IndexPage {
 
     @Override
     boolean mayHold(long hash) {
-        return RibbonFilter.mayHold(bytes, filterAt, hash);
+        return RibbonFilter.mayHold(bytes, filterAt, filterHeader, hash);
     }
 
     @Override

@@ -27,8 +27,10 @@ public final class Run {
     /** In order, and not overlapping. */
     private final Slice[] slices;
 
-    /** Each slice's first key, and then its last. */
-    private final byte[][] edgeKeys;
+    private final Edges edges;
+
+    /** By slice, its segment's root once a lookup has been there. Races do no harm, since a root's fields are final. */
+    private final @Nullable SegmentIndex[] roots;
 
     private final long[] newestBySlice;
     private final long bytes;
@@ -55,18 +57,13 @@ public final class Run {
     }
 
     private Run(
-            long id,
-            Origin origin,
-            Arrived arrived,
-            Slice[] slices,
-            byte[][] edgeKeys,
-            long[] newestBySlice,
-            long bytes) {
+            long id, Origin origin, Arrived arrived, Slice[] slices, Edges edges, long[] newestBySlice, long bytes) {
         this.id = id;
         this.origin = origin;
         this.arrived = arrived;
         this.slices = slices;
-        this.edgeKeys = edgeKeys;
+        this.edges = edges;
+        this.roots = new SegmentIndex[slices.length];
         this.newestBySlice = newestBySlice;
         this.bytes = bytes;
         this.newest = Arrays.stream(newestBySlice).max().orElse(0);
@@ -77,7 +74,7 @@ public final class Run {
     }
 
     static Run empty(long id, Origin origin, Arrived arrived) {
-        return new Run(id, origin, arrived, new Slice[0], new byte[0][], new long[0], 0);
+        return new Run(id, origin, arrived, new Slice[0], Edges.NONE, new long[0], 0);
     }
 
     public static long bytesOf(List<Run> runs) {
@@ -124,24 +121,22 @@ public final class Run {
     }
 
     Run withOrigin(Origin newOrigin) {
-        return new Run(id, newOrigin, arrived, slices, edgeKeys, newestBySlice, bytes);
+        return new Run(id, newOrigin, arrived, slices, edges, newestBySlice, bytes);
     }
 
     /** This run, also holding rows that arrived then. */
     Run with(Arrived more) {
         Arrived all = arrived.and(more);
-        return all.equals(arrived) ? this : new Run(id, origin, all, slices, edgeKeys, newestBySlice, bytes);
+        return all.equals(arrived) ? this : new Run(id, origin, all, slices, edges, newestBySlice, bytes);
     }
 
     /** This run with other slices in the place of {@code count} of its own. */
     Run spliced(int first, int count, List<Slice> added) {
         int length = slices.length - count + added.size();
         Slice[] newSlices = Arrays.copyOf(slices, length);
-        byte[][] newEdgeKeys = Arrays.copyOf(edgeKeys, 2 * length);
         long[] newNewest = Arrays.copyOf(newestBySlice, length);
         int after = slices.length - first - count;
         System.arraycopy(slices, first + count, newSlices, length - after, after);
-        System.arraycopy(edgeKeys, 2 * (first + count), newEdgeKeys, 2 * (length - after), 2 * after);
         System.arraycopy(newestBySlice, first + count, newNewest, length - after, after);
         long newBytes = bytes
                 - Arrays.stream(slices, first, first + count)
@@ -150,12 +145,10 @@ public final class Run {
         for (int i = 0; i < added.size(); i++) {
             Slice slice = added.get(i);
             newSlices[first + i] = slice;
-            newEdgeKeys[2 * (first + i)] = slice.interval().start().key().bytes();
-            newEdgeKeys[2 * (first + i) + 1] = slice.interval().end().key().bytes();
             newNewest[first + i] = slice.segment().newest();
             newBytes += slice.bytes();
         }
-        return new Run(id, origin, arrived, newSlices, newEdgeKeys, newNewest, newBytes);
+        return new Run(id, origin, arrived, newSlices, edges.spliced(first, count, added), newNewest, newBytes);
     }
 
     /** Whether some slice reaches over the key. Reads nothing. */
@@ -172,30 +165,41 @@ public final class Run {
         return slices[index];
     }
 
+    /** The root of the slice's segment, if it has been read. */
+    @Nullable
+    SegmentIndex rootIfLoaded(int index) {
+        SegmentIndex root = roots[index];
+        if (root == null) {
+            root = slices[index].segment().indexIfLoaded();
+            roots[index] = root;
+        }
+        return root;
+    }
+
     /** The index of the last slice that may have a version of the key at or before the target. */
-    int lastSliceWith(Cursor target) {
-        return ifReaching(countStartingBefore(target) - 1, target.key());
+    int lastSliceWith(Cursor target, Edges.Sought key) {
+        return ifReaching(countStartingBefore(target, key) - 1, key);
     }
 
     /** A slice that starts among the key's versions leaves the earlier ones to the slice before it. */
-    int earlierSliceWith(Key key, int index) {
-        return Arrays.equals(edgeKeys[2 * index], key.bytes()) ? ifReaching(index - 1, key) : NO_SLICE;
+    int earlierSliceWith(Edges.Sought key, int index) {
+        return edges.compareFirst(index, key) == 0 ? ifReaching(index - 1, key) : NO_SLICE;
     }
 
     /** The target, or the end of a slice that has only earlier versions of its key. */
-    Cursor limitToSlice(Cursor target, int index) {
-        return Arrays.equals(edgeKeys[2 * index + 1], target.key().bytes())
+    Cursor limitToSlice(Cursor target, Edges.Sought key, int index) {
+        return edges.compareLast(index, key) == 0
                 ? slices[index].interval().upTo(target).end()
                 : target;
     }
 
-    private int ifReaching(int index, Key key) {
-        return index < 0 || endsBefore(index, key.bytes()) ? NO_SLICE : index;
+    private int ifReaching(int index, Edges.Sought key) {
+        return index < 0 || endsBefore(index, key) ? NO_SLICE : index;
     }
 
     /** A slice that was made from a span ends at a key, but before all of that key's versions. */
-    private boolean endsBefore(int index, byte[] key) {
-        int byKey = Arrays.compareUnsigned(edgeKeys[2 * index + 1], key);
+    private boolean endsBefore(int index, Edges.Sought key) {
+        int byKey = edges.compareLast(index, key);
         return byKey < 0 || (byKey == 0 && slices[index].interval().end().afterTimestamp() == 0);
     }
 
@@ -208,7 +212,8 @@ public final class Run {
     }
 
     public List<Slice> overlapping(Interval interval) {
-        int end = countStartingBefore(interval.end());
+        int end = countStartingBefore(
+                interval.end(), Edges.Sought.of(interval.end().key()));
         return slices().subList(Math.min(end, firstEndingAfter(interval.start())), end);
     }
 
@@ -219,12 +224,11 @@ public final class Run {
     }
 
     /** Written out, since every lookup does this in every run. */
-    private int countStartingBefore(Cursor position) {
-        byte[] key = position.key().bytes();
+    private int countStartingBefore(Cursor position, Edges.Sought key) {
         int count = 0;
         for (int limit = slices.length; count < limit; ) {
             int middle = (count + limit) >>> 1;
-            int byKey = Arrays.compareUnsigned(edgeKeys[2 * middle], key);
+            int byKey = edges.compareFirst(middle, key);
             if (byKey < 0
                     || (byKey == 0
                             && Interval.isBefore(slices[middle].interval().start(), position))) {
