@@ -247,10 +247,14 @@ public final class Archive implements AutoCloseable {
         return readable(contents().chain(asOf, clusterId));
     }
 
-    /** The incrementals that lead on from a time as far as they can; the first may start before it. Null if none does. */
+    /**
+     * The incrementals that lead on from a time as far as they can, of those that this key opens. The first may start
+     * before it. Null if none does.
+     */
     public @Nullable Chain following(String clusterId, long reached) {
-        Chain chain = new RestorableTimes(manifests.readNew()).following(clusterId, reached);
-        return chain == null ? null : readable(chain);
+        return new RestorableTimes(
+                        manifests.readNew().stream().filter(keys::opens).toList())
+                .following(clusterId, reached);
     }
 
     /** Like {@link #contents}, for a caller who asks every second: as in {@link #following}, only new manifests are read. */

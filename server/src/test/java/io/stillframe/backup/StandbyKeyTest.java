@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,6 +62,44 @@ class StandbyKeyTest extends ClusterFixture {
         assertThat(standby.status().warnings()).singleElement().asString().contains(keyId, next.toString(), "own");
         keyFile(place, "b");
         standby.until(job, shown -> !shown.needsKey());
+        promoteAndResume(false);
+        assertThat(standby.contents()).isEqualTo(cluster.acknowledged.contentsAt(Long.MAX_VALUE));
+    }
+
+    @Test
+    void withoutTheNewKeyItStillAppliesAllThatItsOwnOpens() throws IOException {
+        String old = keyFile("old", "a").toString();
+        follow(old, keyFile("own", "a").toString());
+        standby.call(new JobCalls.PauseJob(job.job()));
+        cluster.load(30, 10);
+        long written = cluster.await(cluster.client::now);
+        pass(10);
+        changeKey(old);
+        loseSourceAndItsKeyFiles();
+
+        standby.call(new JobCalls.ResumeJob(job.job()));
+
+        assertThat(standby.until(job, JobInfo::needsKey).asOf()).isGreaterThan(written);
+    }
+
+    @Test
+    void aDamagedPlainRoundDoesNotKeepItFromTheFirstEncryptedFull() throws IOException {
+        follow(null, null);
+        standby.call(new JobCalls.PauseJob(job.job()));
+        Set<String> applied = Set.copyOf(destination.files().keySet());
+        cluster.load(30, 10);
+        pass(10);
+        changeKey(null);
+        archive.list().stream()
+                .filter(backup -> backup.keyId() == null)
+                .forEach(plain -> destination
+                        .files()
+                        .keySet()
+                        .removeIf(name ->
+                                name.contains(plain.id()) && name.endsWith(".data") && !applied.contains(name)));
+
+        standby.call(new JobCalls.ResumeJob(job.job()));
+
         promoteAndResume(false);
         assertThat(standby.contents()).isEqualTo(cluster.acknowledged.contentsAt(Long.MAX_VALUE));
     }
