@@ -15,13 +15,21 @@ No run had an error or a wrong answer. TLS cost more in every round: from 9% to 
 
 ## Again, on cores of its own
 
-`bench/tls-cost` then ran three times on twelve cores that other benchmarks did not use, at a load average of about 40. The first run was on an earlier commit than the other two. The figures are in [the security guide](../docs/security.md#what-tls-costs). They agree with round 4 above for the Java client, whose peak was partly limited by the load generator's three cores.
+`bench/tls-cost` then ran three times on twelve cores that other benchmarks did not use, at a load average of about 40. The first run was on an earlier commit than the other two. These are their medians, for version 0.3.0 on three nodes of three cores with 78% reads. They agree with round 4 above for the Java client, whose peak was partly limited by the load generator's three cores.
+
+| | Without | With TLS | Change in each run |
+|---|--:|--:|---|
+| Peak operations/s, Java client | 1,025,000 | 915,000 | -13%, -6%, -13% |
+| Peak operations/s, Redis protocol | 590,000 | 494,000 | -6%, -16%, -36% |
+| Median get at 100,000 operations/s, ms | 0.22 | 0.25 | +0.03, +0.03, +0.07 |
+| Median put, ms | 1.38 | 1.51 | +0.08, +0.13, +0.33 |
+| Put p99, ms | 3.7 | 3.7 | 0.0, -0.2, +1.1 |
 
 The JDK's provider stays. A native one, such as Netty's BoringSSL, was not tried: it could win back at most that tenth to a sixth, for a native library on each platform.
 
 ## Version 0.2.0
 
-The medians of three runs on a shared machine, before [the current ones](../docs/security.md#what-tls-costs):
+The medians of three runs on a shared machine, before those above:
 
 | | Without | With TLS | Change in each run |
 |---|--:|--:|---|
