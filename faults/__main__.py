@@ -1,4 +1,4 @@
-"""python3 -m faults local|record|drill|check"""
+"""python3 -m faults local|serve|record|drill|check"""
 
 import argparse
 import contextlib
@@ -10,7 +10,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from faults import record
+from faults import record, timetable
 from faults.checker.findings import ALWAYS_TESTED, Promise
 from faults.checker.verdict import Verdict
 from faults.days import s3
@@ -20,6 +20,7 @@ from faults.local.destinations import Destinations
 from faults.recorder import recorder
 from faults.recorder.continuous import Continuous
 from faults.recorder.drills import DRILLS, Drills
+from harness.cluster import Node
 from harness.command_line import LAUNCHER, CommandLine
 
 
@@ -31,8 +32,24 @@ def run_check(options):
 
 def run_record(options):
     cli = CommandLine(options.stillframe, options.addr.split(","), options.certs)
-    recorder.Recorder(cli, options.backups, record.Writer(options.dir, "clients"), options).run()
+    events = record.Writer(options.dir, "clients")
+
+    def follow_timetable(_stop):
+        timetable.follow(cli, events, options)
+
+    recorder.Recorder(cli, options.backups, events, options).run(follow_timetable if options.faults_from else None)
     return True
+
+
+def run_serve(options):
+    cli = CommandLine(options.stillframe, options.addr.split(","), options.certs)
+    address = cli.addresses[options.number]
+    node_options = ["--advertise", address, "--join", options.addr, "--memory", options.memory,
+                    "--zone", timetable.zone_of(options.number, options),
+                    *(["--certs", options.certs] if options.certs else ["--insecure"])]
+    node = Node(options.stillframe, options.dir, options.listen or address, node_options, log=options.log)
+    timetable.serve(node, cli, options)
+    return False
 
 
 def run_drill(options):
@@ -110,18 +127,27 @@ def parse_options():
     local.add_argument("--faults", nargs="+", choices=nemesis.FAULTS + nemesis.ISOLATED_FAULTS + nemesis.CLOCK_FAULTS,
                        metavar="FAULT", help="only these of: %(choices)s")
 
+    serve = command("serve", run_serve, "run one node of a cluster on separate machines, and break it by a timetable")
+    serve.add_argument("dir", type=Path, help="the node's data directory")
+    serve.add_argument("--number", type=int, required=True, help="its place in --addr, from 0")
+    serve.add_argument("--listen", help="such as 0.0.0.0:7400; else its address in --addr")
+    serve.add_argument("--memory", default="32MiB", help="of the node")
+    serve.add_argument("--log", type=Path, help="the node's; else it is beside the directory")
     remote = command("record", run_record, "record a new, empty cluster while something else breaks it")
+    timetable.add_options(serve, required=True)
+    timetable.add_options(remote, required=False)
     drill = command("drill", run_drill, "add a drill to a record that is being made on this machine")
     check = command("check", run_check, "check a record")
     for using in (remote, drill, check):
         using.add_argument("dir", type=Path, help="the record's folder")
     drill.add_argument("kind", choices=[*DRILLS, "fill-logs"])
     drill.add_argument("--seconds", type=int, default=20, help="how long to fill logs")
-    for connecting in (remote, drill):
+    for connecting in (serve, remote, drill):
         connecting.add_argument("--addr", required=True, help="every node's HOST:PORT, with commas between")
-        connecting.add_argument("--backups", required=True, help="a shared directory or s3:// prefix, at first empty")
         connecting.add_argument("--certs", help="the cluster's certificates")
-    for running in (local, remote, drill):
+    for saving in (remote, drill):
+        saving.add_argument("--backups", required=True, help="a shared directory or s3:// prefix, at first empty")
+    for running in (local, serve, remote, drill):
         running.add_argument("--stillframe", default=LAUNCHER, help="the command to test")
     for recording in (local, remote):
         recorder.add_options(recording)

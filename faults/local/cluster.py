@@ -119,11 +119,15 @@ class Cluster:
         self.require_replicas(nodes)
 
     def require_replicas(self, nodes):
-        status = self.cli("status")
-        live = {item["id"]: item["addr"] for item in status["nodes"] if item["live"]}
-        if (sorted(live.values()) != sorted(node.address for node in nodes) or status["under_replicated_ranges"]
-                or status["unavailable_ranges"] or len(live.keys() & set(status["meta_voters"])) < self.replicas):
-            raise Failed(f"the cluster has not healed: {status}")
+        require_replicas(self.cli, [node.address for node in nodes], self.replicas)
+
+
+def require_replicas(cli, addresses, replicas):
+    status = cli("status")
+    live = {item["id"]: item["addr"] for item in status["nodes"] if item["live"]}
+    if (sorted(live.values()) != sorted(addresses) or status["under_replicated_ranges"]
+            or status["unavailable_ranges"] or len(live.keys() & set(status["meta_voters"])) < replicas):
+        raise Failed(f"the cluster has not healed: {status}")
 
 
 def free_ports(count):
