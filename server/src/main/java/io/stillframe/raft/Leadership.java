@@ -232,7 +232,7 @@ public final class Leadership {
     /** Sends what is due, and starts this node's own disk write, which so overlaps the followers'. */
     void flush() {
         for (Progress member : others) {
-            replicator.replicate(member);
+            replicator.replicate(member, isBehind(member) && majorityKeepsUp());
         }
         long index = log.lastIndex();
         if (index > syncRequestedIndex) {
@@ -242,6 +242,20 @@ public final class Leadership {
         if (handover != null) {
             advance(handover);
         }
+    }
+
+    private boolean isBehind(Progress member) {
+        return member.next <= raft.commit();
+    }
+
+    private boolean majorityKeepsUp() {
+        int voters = 1;
+        for (Progress member : others) {
+            if (raft.members().isVoter(member.node) && !isBehind(member) && replicator.isStreamingTo(member)) {
+                voters++;
+            }
+        }
+        return voters >= raft.members().majority();
     }
 
     private void advance(Handover attempt) {

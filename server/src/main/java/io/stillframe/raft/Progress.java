@@ -33,6 +33,9 @@ final class Progress {
     /** When the member last answered, was last probed, or was first left owing an answer. */
     long waitingSinceNanos;
 
+    /** What was paid for its next run of old entries, while that is being read. */
+    long prepaidBytes;
+
     private long windowEndIndex;
     private long windowBytes;
 

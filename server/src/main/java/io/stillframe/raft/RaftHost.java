@@ -31,6 +31,12 @@ public interface RaftHost extends Tuning {
     /** Whether the link to this node has room for more entries. */
     boolean hasRoomFor(int node);
 
+    /** Whether it is time for more old entries to a member that the group can do without. It is asked again each tick. */
+    boolean mayCatchUp(int node);
+
+    /** Counts the payloads of such entries. A negative number gives back what was paid in advance. */
+    void chargeCatchUp(long bytes);
+
     void send(int to, RaftMessage message);
 
     /** Sends the message once all changes to the log so far are on disk. */

@@ -17,6 +17,8 @@ final class Replicator {
     /** A member has at most twice this many unacknowledged bytes. */
     private static final Knob WINDOW_BYTES = Knob.limit("window of appends", 2 << 20);
 
+    private static final int ENTRY_BYTES_GUESS = 256;
+
     private final Raft raft;
     private final RaftLog log;
     private final RaftHost host;
@@ -62,20 +64,40 @@ final class Replicator {
         }
     }
 
-    void replicate(Progress member) {
+    /** A member is paced if it lacks committed entries, and a majority keeps up without it. */
+    void replicate(Progress member, boolean paced) {
         if (member.mode != Mode.COPYING && member.next <= log.baseIndex() && isAlive(member)) {
             startCopy(member);
         }
-        while (mayStream(member)) {
+        while (mayStream(member) && (!paced || takeTurn(member))) {
             List<Entry> entries = log.entries(member.next, log.lastIndex(), (int) host.valueOf(APPEND_BYTES_MAX), wake);
             if (entries.isEmpty()) {
                 break;
             }
             send(member, entries);
+            settleTurn(member, entries);
         }
         boolean urgentCommit = member.sentCommit < raft.urgentIndex() && hasNewsOfCommit(member);
         if (member.probeDue || urgentCommit) {
             send(member, List.of());
+        }
+    }
+
+    /** A turn is paid for before its entries are read, or every range would start to read at once. */
+    private boolean takeTurn(Progress member) {
+        if (member.prepaidBytes == 0 && host.mayCatchUp(member.node)) {
+            long missing = log.lastIndex() - member.next + 1;
+            member.prepaidBytes = Math.min(missing * ENTRY_BYTES_GUESS, host.valueOf(APPEND_BYTES_MAX));
+            host.chargeCatchUp(member.prepaidBytes);
+        }
+        return member.prepaidBytes > 0;
+    }
+
+    private void settleTurn(Progress member, List<Entry> sent) {
+        if (member.prepaidBytes > 0) {
+            host.chargeCatchUp(
+                    sent.stream().mapToLong(entry -> entry.payload().length).sum() - member.prepaidBytes);
+            member.prepaidBytes = 0;
         }
     }
 

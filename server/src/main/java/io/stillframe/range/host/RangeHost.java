@@ -30,6 +30,7 @@ import io.stillframe.range.olddisk.Vouching;
 import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.peer.PeerCodec;
 import io.stillframe.range.peer.PeerFrame;
+import io.stillframe.range.replica.CatchUpPace;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaScheduler;
@@ -101,6 +102,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
         scheduler.onEachRound(parts.applier::dispatch);
         parts.lifecycle.recover(recovered);
         timers.add(node.loop().repeat(Liveness.TICK, this::tick));
+        timers.add(node.loop().repeat(CatchUpPace.PERIOD, parts.catchUp::endPeriod));
         timers.add(node.loop().repeat(ApplyMeter.WINDOW, parts.applyMeter::endWindow));
         timers.add(node.loop().repeat(Flusher.TICK, parts.flusher::tick));
         timers.add(node.loop().repeat(Parcels.TICK, parts.parcels::tick));
@@ -259,8 +261,9 @@ public final class RangeHost implements Ranges, AutoCloseable {
         parts.copySender.pace.setMost(bytesPerSecond);
     }
 
-    /** Until this is called, copies have no limit. Any thread may call it. */
+    /** Until this is called, copies and catching up have no limit. Any thread may call it. */
     public void governCopies(Governor governor) {
+        parts.catchUp.follow(governor.newFlow(Urgency.COPY));
         parts.copySender.pace.follow(governor.newFlow(Urgency.COPY));
         parts.copyReceiver.pace.follow(governor.newFlow(Urgency.COPY));
     }

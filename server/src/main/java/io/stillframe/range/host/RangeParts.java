@@ -26,6 +26,7 @@ import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.peer.Outbox;
 import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.range.peer.TimeExchange;
+import io.stillframe.range.replica.CatchUpPace;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Messenger;
 import io.stillframe.range.replica.NodeHealth;
@@ -70,6 +71,7 @@ final class RangeParts implements Replica.Events {
     final LogRoom room;
     final Flusher flusher;
     final Parcels parcels;
+    final CatchUpPace catchUp = new CatchUpPace();
     final ApplyMeter applyMeter;
     final Applier applier;
     final Lifecycle lifecycle;
@@ -107,8 +109,8 @@ final class RangeParts implements Replica.Events {
         Liveness liveness = new Liveness(environment, diskCheck, outbox, clock, timeExchange, health);
         Vouching vouching = new Vouching(self, wal, loop, diskCheck, liveness, node.listener()::onVouchedFor);
         Messenger messenger = new Messenger(node, outbox, scheduler, vouching, this::receiveFromSelf);
-        services =
-                new ReplicaServices(node, wal, scheduler, messenger, liveness, vouching, health, clock, knownTimelines);
+        services = new ReplicaServices(
+                node, wal, scheduler, messenger, catchUp, liveness, vouching, health, clock, knownTimelines);
 
         background = environment.newBackgroundWorkers("copy", COPY_THREADS);
         damage = new DamageWatch(environment);

@@ -223,6 +223,7 @@ public final class Replica {
     public void propose(byte[] command, Consumer<Response> reply) {
         Entry entry = requireNonNull(proposer()).propose(Entry.Kind.DATA, command);
         proposals.add(entry.index(), reply);
+        services.catchUp().onProposed(command.length);
     }
 
     /** Follows the write that was proposed last. */

@@ -81,6 +81,16 @@ record ReplicaHost(ReplicaServices services, Replica.Events events, Replica repl
     }
 
     @Override
+    public boolean mayCatchUp(int member) {
+        return services.catchUp().allows(member);
+    }
+
+    @Override
+    public void chargeCatchUp(long bytes) {
+        services.catchUp().charge(bytes);
+    }
+
+    @Override
     public void send(int to, RaftMessage message) {
         if (!replica.isGone()) {
             services.messenger().send(to, new PeerMessage.ForRaft(replica.id, message));

@@ -12,6 +12,7 @@ public record ReplicaServices(
         Wal wal,
         ReplicaScheduler scheduler,
         Messenger messenger,
+        CatchUpPace catchUp,
         Liveness liveness,
         Vouching vouching,
         NodeHealth health,

@@ -127,6 +127,14 @@ final class Member implements RaftHost {
     }
 
     @Override
+    public boolean mayCatchUp(int node) {
+        return simulator.chance(0.5);
+    }
+
+    @Override
+    public void chargeCatchUp(long bytes) {}
+
+    @Override
     public void send(int to, RaftMessage message) {
         simulator.log(() -> self() + " -> " + to + " " + message);
         safety.onSend(message);
