@@ -20,7 +20,9 @@ class CatchUpTest {
         cluster.put("k", "v");
         Loop loop = cluster.node(1).process.newLoop("governor");
         Governor governor = new Governor(loop);
-        loop.repeat(Duration.ofMillis(5), () -> governor.recordWrite(Duration.ofMillis(50).toNanos()));
+        loop.repeat(
+                Duration.ofMillis(5),
+                () -> governor.recordWrite(Duration.ofMillis(50).toNanos()));
         cluster.node(1).ranges.governCopies(governor);
         cluster.cutOff(3);
         cluster.run(2000);

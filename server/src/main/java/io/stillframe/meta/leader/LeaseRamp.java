@@ -26,8 +26,8 @@ final class LeaseRamp {
     /** This leaves half of the promised 50 ms to spare, however quick the other nodes are. */
     private static final long PROMPT_MICROS = Duration.ofMillis(25).toNanos() / 1_000;
 
-    private record Step(int held, int leasesMax) {
-        static final Step NONE = new Step(0, 0);
+    private record Step(int held, boolean prompt, int leasesMax) {
+        static final Step NONE = new Step(0, true, 0);
     }
 
     private Map<Integer, Step> steps = Map.of();
@@ -40,8 +40,11 @@ final class LeaseRamp {
         delaysByNode.forEach((node, delays) -> {
             boolean prompt = delays.followingP99Micros() <= followingMax && delays.leadingP99Micros() <= leadingMax;
             int held = leasesOf.applyAsInt(node);
-            int proven = Math.min(held, steps.getOrDefault(node, Step.NONE).held());
-            next.put(node, new Step(held, prompt ? Math.max(held, proven + 1 + proven / 2) : held));
+            Step last = steps.getOrDefault(node, Step.NONE);
+            int proven = Math.min(held, last.held());
+            // One period could be luck, or a bad moment of the other nodes.
+            int leasesMax = prompt && last.prompt() ? Math.max(held, proven + 1 + proven / 2) : held;
+            next.put(node, new Step(held, prompt, leasesMax));
         });
         steps = next;
     }

@@ -50,7 +50,6 @@ public final class CatchUpPace {
         return flow.delay().isZero();
     }
 
-
     void charge(long bytes) {
         flow.charge(bytes);
     }
