@@ -35,3 +35,19 @@ lines exist to prevent. Pages from the directory can be 10 s old, and need the m
 line sends each surviving member one call with the keys of all its blocked searches, and hears the leaders' terms. A search
 whose term has risen gets a turn at once. The test is back at 299 ranges and 3 s, and allows 600 questions in 7 s. Nodes of
 0.3.0 do not know the call, and their ranges are found by turns as before.
+
+**Which constants earn their place.** We hoped to replace the lines with one window and one retry budget, and took each of
+the eleven out in turn. One client wrote 1,000 times a second to 900 ranges of the model cluster, in simulated time, and a
+third of the ranges lost their leader. Each cell is the longest write in ms, and then the probes.
+
+| Without | Elected after 1 s | Over 1 to 2 s | After 8 s | Only slow | Outcome |
+|---|---|---|---|---|---|
+| Nothing | 1,113; 1,059 | 1,983; 1,797 | 8,213; 1,347 | 2,677; 311 | |
+| A fixed limit on saved turns | The same | The same | The same | The same | Removed: the line's length limits them |
+| 16 turns at each review | 1,101; 1,056 | 1,951; 1,703 | 8,213; 1,297 | The same | Removed: the survey asks for all |
+| A pause of their own for checks | The same | 1,948; 1,632 | The same | 2,702; 162 | Kept: with the outage's pause, a silent leader's failover broke `ClientRetryTest`'s limit |
+| The slower pace of an outage | The same | The same | 8,095; 1,633 | The same | Kept: a fifth fewer probes, for 0.1 s |
+| The gap between a search's turns | 1,102; 1,273 | 2,005; 1,847 | 8,213; 1,362 | The same | Kept: a sixth fewer probes |
+| The wait for an answer | The same | The same | 8,212; 1,340 | The same | Kept, unproved: real followers hold a probe during an election, and the model's do not |
+
+So nine are left. The sharing of turns between lines shows only when many nodes are lost, and was not taken out.

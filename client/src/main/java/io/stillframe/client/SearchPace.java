@@ -11,11 +11,11 @@ import java.util.SequencedSet;
 /**
  * Keeps a client's leader searches from swamping the cluster. A dead or slow node starts one for each of its ranges, in
  * every client at once. Those ranges get new leaders together or not at all, so their searches stand in one line and
- * take turns. Time gives a line a few turns a second however long it is, and only progress earns it more.
+ * take turns. Time gives a line a few turns a second however long it is, and only progress earns it more. See
+ * journal/leader-searches.md.
  */
 final class SearchPace {
     private static final int TURNS_PER_PROGRESS = 3;
-    private static final int SAVED_TURNS_MAX = 256;
     private static final long PAUSE_MILLIS_MAX = 50;
 
     /** For a search that only checks on a leader that is late. */
@@ -35,9 +35,6 @@ final class SearchPace {
     private static final long ANSWER_WAIT_NANOS = Duration.ofMillis(500).toNanos();
 
     private static final long REVIEW_NANOS = Duration.ofSeconds(1).toNanos();
-
-    /** The other searches that block operations are left to a {@link LeaderSurvey}. */
-    private static final int TURNS_PER_REVIEW = 16;
 
     private final Loop loop;
     private final Nodes nodes;
@@ -76,7 +73,7 @@ final class SearchPace {
 
         /** A search has let its operations go on, so the others probably can too. */
         void onProgress() {
-            turns = Math.min(turns + TURNS_PER_PROGRESS, SAVED_TURNS_MAX);
+            turns = Math.min(turns, searches.size()) + TURNS_PER_PROGRESS;
             ticks = 0;
             spendTurnsSoon();
         }
@@ -115,18 +112,12 @@ final class SearchPace {
             }
         }
 
-        /** Drops the searches that are over, and lets some that block operations ask. */
+        /** Drops the searches that are over, and asks about all that block operations at once. */
         private void review() {
             reviewedNanos = loop.nanoTime();
-            int left = TURNS_PER_REVIEW;
             LeaderSurvey survey = new LeaderSurvey();
             for (LeaderSearch search : List.copyOf(searches)) {
-                if (search.endIfNeedless() || !search.isBlocking()) {
-                    continue;
-                }
-                if (left-- > 0) {
-                    giveTurn(search);
-                } else {
+                if (!search.endIfNeedless() && search.isBlocking()) {
                     survey.add(search);
                 }
             }

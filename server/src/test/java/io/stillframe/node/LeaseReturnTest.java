@@ -32,6 +32,7 @@ class LeaseReturnTest {
         returning.kill();
         cluster.runFor(Duration.ofSeconds(5));
         returning.start();
+        cluster.awaitServing();
     }
 
     @Test
