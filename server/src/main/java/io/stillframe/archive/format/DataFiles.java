@@ -2,6 +2,7 @@ package io.stillframe.archive.format;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.protocol.Span;
@@ -92,12 +93,21 @@ public final class DataFiles {
 
     private VersionSource open(Section section, Span span, int readAheadBytes, int wholeBytesMax) {
         boolean whole = section.offset() >= 0 && section.storedBytes() > 0 && section.storedBytes() <= wholeBytesMax;
-        FileBytes file = whole
-                ? stored(section).holding(section.offset(), (int) section.storedBytes() + section.bytesBeyond())
-                : stored(section);
-        SectionIndex index = whole ? SectionIndex.read(file, section, key) : index(section);
+        FileBytes file = stored(section);
+        if (!whole) {
+            return reader(section, file, index(section), span, readAheadBytes);
+        }
+        byte[] held = file.read(section.offset(), (int) section.storedBytes() + section.bytesBeyond());
+        if (held == null) {
+            throw ArchiveException.missing(section.file());
+        }
+        SectionIndex index = SectionIndex.read(FileBytes.of(held, section.offset()), section, key);
+        return reader(section, file, index, span, 0).having(held, section.offset());
+    }
+
+    private SectionReader reader(Section section, FileBytes file, SectionIndex index, Span span, int readAheadBytes) {
         BlockCodec codec = new BlockCodec(section.file(), key, index.footer().salt());
-        return new SectionReader(file, section.file(), codec, index, span, whole ? 0 : readAheadBytes);
+        return new SectionReader(file, section.file(), codec, index, span, readAheadBytes);
     }
 
     private FileBytes stored(Section section) {

@@ -12,9 +12,11 @@ public interface FileBytes {
     /** Reads a stretch of the file now, and answers reads that start within it from memory. */
     default FileBytes holding(long start, int bytes) {
         byte[] held = read(start, bytes);
-        if (held == null) {
-            return (_, _) -> null;
-        }
+        return held == null ? (_, _) -> null : of(held, start);
+    }
+
+    /** A stretch of a file that is in memory. */
+    static FileBytes of(byte[] held, long start) {
         return (offset, length) -> Arrays.copyOfRange(held, (int) Math.min(offset - start, held.length), (int)
                 Math.min(offset - start + length, held.length));
     }

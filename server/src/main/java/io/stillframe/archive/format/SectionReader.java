@@ -44,6 +44,13 @@ final class SectionReader implements VersionSource {
         blocks = index.blocksOf(span);
     }
 
+    /** Gives it the whole section, which starts at this offset, so that it need fetch nothing. */
+    SectionReader having(byte[] section, long offset) {
+        fetched = section;
+        fetchedOffset = offset;
+        return this;
+    }
+
     @Override
     public @Nullable VersionView peek() {
         if (!peeked) {
