@@ -120,7 +120,9 @@ class LatentDamageTest {
         emptied.kill();
         emptied.disk = TestNode.emptyDisk();
         emptied.start();
-        cluster.runFor(Duration.ofSeconds(5));
+        cluster.eventually(
+                "a learner", () -> !cluster.ranges().getFirst().learners().isEmpty());
+        cluster.runFor(Duration.ofSeconds(1));
 
         assertThat(cluster.ranges().getFirst().learners())
                 .as("being copied as the stores close")
