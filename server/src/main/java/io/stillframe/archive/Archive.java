@@ -26,6 +26,7 @@ import io.stillframe.archive.format.PieceLists;
 import io.stillframe.archive.format.RangeStarts;
 import io.stillframe.archive.format.RecordedFingerprints;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.Section;
 import io.stillframe.archive.format.SectionsAhead;
 import io.stillframe.archive.format.VersionSource;
@@ -289,7 +290,8 @@ public final class Archive implements AutoCloseable {
      */
     public VersionSource changes(Chain incrementals, long after, Span span) {
         List<Span> restored = incrementals.backups().stream()
-                .flatMap(backup -> manifests.spansBeingRestored(backup, after).stream())
+                .flatMap(backup -> manifests.restoresAt(backup, after).stream())
+.map(RunningRestore::span)
                 .toList();
         return new LiveKeys(
                 files.through((section, stored) -> sharedReads.open(incrementals, section, stored)),
@@ -323,8 +325,7 @@ public final class Archive implements AutoCloseable {
 
     /** The span's live keys at the chain's time, in order. To resume, start the span just after the last key. */
     public VersionSource liveKeys(Chain chain, Span span) {
-        List<Span> gaps = manifests.spansBeingRestored(chain.backups().getLast(), chain.asOf());
-        return new LiveKeys(files, chain, span, gaps);
+        return new LiveKeys(files, chain, span, manifests.restoresAt(chain.backups().getLast(), chain.asOf()));
     }
 
     public Fingerprint fingerprint(Chain chain, Span span, Executor executor) {

@@ -5,6 +5,7 @@ import io.stillframe.archive.format.BackupReader;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.VersionSource;
 import io.stillframe.mvcc.VersionView;
 import io.stillframe.protocol.Span;
@@ -25,32 +26,34 @@ final class LiveKeys implements VersionSource {
 
     private record Head(VersionView key, VersionSource backup) {}
 
+    /** Keys that are all read as of one time. */
+    private record Part(Span span, long asOf) {}
+
     private final PriorityQueue<Head> heads =
             new PriorityQueue<>((a, b) -> a.key().compareKey(b.key()));
     private final DataFiles files;
     private final Chain chain;
-    private final Iterator<Span> spans;
+    private final Iterator<Part> parts;
     private final Predicate<VersionView> wanted;
-    private final long asOf;
     private final VersionView newest = new VersionView();
+    private long asOf;
     private boolean peeked;
     private @Nullable RuntimeException failure;
 
     /** The reader of the backup that has one version of each key, if the chain starts with such a one. */
     private @Nullable VersionSource full;
 
-    /** The gaps are left out. They are in order, and do not overlap. */
-    LiveKeys(DataFiles files, Chain chain, Span span, List<Span> gaps) {
-        this(files, chain, span, gaps, VersionView::isLive);
+    /** The restores that run at the chain's time count for nothing. They are in key order, and do not overlap. */
+    LiveKeys(DataFiles files, Chain chain, Span span, List<RunningRestore> restores) {
+ this(files, chain, span, restores, VersionView::isLive);
     }
 
     /** The same merge, for a caller that says which newest versions it wants. Deletes need a chain of incrementals. */
-    LiveKeys(DataFiles files, Chain chain, Span span, List<Span> gaps, Predicate<VersionView> wanted) {
+    LiveKeys(DataFiles files, Chain chain, Span span, List<RunningRestore> restores, Predicate<VersionView> wanted) {
         this.wanted = wanted;
         this.files = files;
         this.chain = chain;
-        this.spans = around(span, gaps).iterator();
-        asOf = chain.asOf();
+        this.parts = partsOf(span, chain.asOf(), restores).iterator();
     }
 
     @Override
@@ -103,25 +106,31 @@ final class LiveKeys implements VersionSource {
         }
     }
 
-    private static List<Span> around(Span span, List<Span> gaps) {
-        List<Span> parts = new ArrayList<>();
+    private static List<Part> partsOf(Span span, long asOf, List<RunningRestore> restores) {
+        List<Part> parts = new ArrayList<>();
         Span rest = span;
-        for (Span gap : gaps.stream().filter(span::overlaps).toList()) {
-            if (rest.start().isBefore(gap.start())) {
-                parts.add(rest.withEnd(gap.start()));
+        for (RunningRestore restore : restores.stream().filter(each -> span.overlaps(each.span())).toList()) {
+            Span restored = restore.span();
+            if (rest.start().isBefore(restored.start())) {
+                parts.add(new Part(rest.withEnd(restored.start()), asOf));
             }
-            if (!gap.endsBefore(rest)) {
+            if (restore.replaces()) {
+                parts.add(new Part(rest.intersect(restored), restore.window().first() - 1));
+            }
+            if (!restored.endsBefore(rest)) {
                 return parts;
             }
-            rest = rest.withStart(gap.end());
+            rest = rest.withStart(restored.end());
         }
-        parts.add(rest);
+        parts.add(new Part(rest, asOf));
         return parts;
     }
 
     private boolean hasKeysLeft() {
-        while (heads.isEmpty() && spans.hasNext()) {
-            open(spans.next());
+        while (heads.isEmpty() && parts.hasNext()) {
+ Part part = parts.next();
+ asOf = part.asOf();
+ open(part.span());
         }
         return !heads.isEmpty();
     }

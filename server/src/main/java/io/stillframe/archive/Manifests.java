@@ -16,7 +16,7 @@ import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Parallel;
 import io.stillframe.archive.format.RoundId;
-import io.stillframe.protocol.Span;
+import io.stillframe.archive.format.RunningRestore;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -168,11 +168,11 @@ final class Manifests {
         return destination.putIfAbsent(Layout.manifestOf(id), content, Layout.folderOf(id)) ? manifest : get(id);
     }
 
-    /** The keys that the cluster was in the middle of restoring at a time that the backup covers. */
-    List<Span> spansBeingRestored(Manifest backup, long timestamp) {
+    /** The restores that the cluster was in the middle of at a time that the backup covers, in key order. */
+    List<RunningRestore> restoresAt(Manifest backup, long timestamp) {
         return backup.restoresAt(timestamp)
-                .map(restore -> restore.span(backup.id(), keys.keyOf(backup)))
-                .sorted(Comparator.comparing(Span::start))
+                .map(restore -> restore.open(backup.id(), keys.keyOf(backup)))
+                .sorted(Comparator.comparing(RunningRestore::prefix))
                 .toList();
     }
 
@@ -197,8 +197,9 @@ final class Manifests {
             if (!(restore instanceof ObjectNode fields)) {
                 throw new DamagedRecord(name, "its JSON is malformed");
             }
-            // The first format has none.
+            // Earlier releases wrote one or neither.
             fields.putIfAbsent("prefix", fields.nullNode());
+ fields.putIfAbsent("replaced", fields.nullNode());
         }
         ((ObjectNode) tree).putIfAbsent("configuration", NullNode.getInstance());
         return CheckedJson.bind(name, tree, Manifest.class);

@@ -204,7 +204,7 @@ final class RestorableTimes {
         List<Window> windows = covered(ofCluster);
         for (Manifest backup : ofCluster) {
             for (RestoreNote restore : backup.restoresRunning()) {
-                if (restore.prefix() == null) {
+                if (restore.leavesNoState()) {
                     windows = windows.stream()
                             .flatMap(window -> window.without(restore.first(), restore.last()))
                             .toList();

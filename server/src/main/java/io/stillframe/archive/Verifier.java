@@ -9,6 +9,7 @@ import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.PieceIndex;
 import io.stillframe.archive.format.Positions;
 import io.stillframe.archive.format.RoundReplaced;
+import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.Section;
 import io.stillframe.archive.format.Tiling;
 import io.stillframe.archive.format.VersionSource;
@@ -199,8 +200,7 @@ final class Verifier {
     private void checkSection(Manifest backup, Piece piece, Section section, Consumer<Version> onVersion) {
         VersionSource source = files.of(backup).read(section, Span.ALL, DataFiles.READ_AHEAD_BYTES_MAX);
         Key previous = piece.start().afterTimestamp() > 0 ? piece.start().key() : Key.EMPTY;
-        List<Span> withBase =
-                backup.startsChain() ? List.of(Span.ALL) : manifests.spansBeingRestored(backup, backup.from());
+        List<RunningRestore> atStart = manifests.restoresAt(backup, backup.firstRestorable());
         long count = 0;
         long logicalBytes = 0;
         while (source.hasNext()) {
@@ -210,7 +210,7 @@ final class Verifier {
                     || version.key().length() > Limits.KEY_BYTES_MAX) {
                 throw ArchiveException.damaged(section.file(), "key '" + version.key() + "' is outside its bounds");
             }
-            if (!belongsIn(backup, withBase, version, !version.key().equals(previous))) {
+            if (!belongsIn(backup, atStart, version, !version.key().equals(previous))) {
                 throw ArchiveException.damaged(
                         section.file(),
                         "key '" + version.key() + "' at " + version.timestamp() + " does not belong in this backup");
@@ -225,16 +225,18 @@ final class Verifier {
         }
     }
 
-    private static boolean belongsIn(Manifest backup, List<Span> withBase, Version version, boolean firstOfKey) {
+    private static boolean belongsIn(Manifest backup, List<RunningRestore> atStart, Version version, boolean firstOfKey) {
         if (version.timestamp() <= 0 || version.timestamp() > backup.asOf()) {
             return false;
         }
-        boolean isChange = version.timestamp() > backup.firstRestorable();
-        return isChange || (firstOfKey && version.isLive() && isIn(withBase, version.key()));
-    }
-
-    private static boolean isIn(List<Span> spans, Key key) {
-        return spans.stream().anyMatch(span -> span.contains(key));
+        if (version.timestamp() > backup.firstRestorable()) {
+            return true;
+        }
+        boolean isBase = firstOfKey && version.isLive();
+        return (isBase && backup.startsChain())
+                || atStart.stream()
+                        .filter(restore -> restore.span().contains(version.key()))
+                        .anyMatch(restore -> restore.replaces() ? version.timestamp() >= restore.window().first() : isBase);
     }
 
     private void count(Checked checked, Prover prover) {

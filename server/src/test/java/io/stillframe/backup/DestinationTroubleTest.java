@@ -31,6 +31,18 @@ class DestinationTroubleTest extends ClusterFixture {
     }
 
     @Test
+    void aBackupByHandWaitsOutAnOutageAtItsStartIfTheCollectionHasWorkedBefore() {
+        cluster.completed(cluster.startFull());
+        beginOutage();
+
+        JobInfo job = cluster.startIncremental();
+        pass(300);
+        endOutage();
+
+        assertExact(cluster.completed(job));
+    }
+
+    @Test
     void anOutageAsAJobStartsDelaysIt() {
         beginOutage();
         JobInfo job = cluster.startFull();

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.Pace;
+import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
@@ -19,6 +21,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplaceTest extends ClusterFixture {
     private static final int KEYS = 300;
@@ -89,22 +93,80 @@ class ReplaceTest extends ClusterFixture {
         assertThat(cluster.contents()).isEqualTo(beforeReplace);
     }
 
-    @Test
-    void backupsHoldTheTenantFromBeforeOrAfterAndNeverInBetween() {
-        long before = cluster.await(cluster.client::now);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backupsGoOnAndHoldTheTenantFromBeforeOrAfterAndNeverInBetween(boolean withFull) {
         JobInfo job = startSlowly();
-        long midway = cluster.await(cluster.client::now);
-        JobInfo incremental = cluster.untilWaitingFor(cluster.startIncremental(), "the end of job " + job.job());
+        cluster.call(new JobCalls.PauseJob(job.job()));
+        cluster.write(List.of(key(1)), -1);
+        cluster.completed(cluster.startIncremental());
+        JobInfo during = cluster.completed(withFull ? cluster.startFull() : cluster.startIncremental());
+        cluster.write(List.of(key(2)), -1);
+        long later = cluster.await(cluster.client::now);
+        cluster.call(new JobCalls.ResumeJob(job.job()));
         cluster.hurry(job);
-        cluster.completed(incremental);
+        JobInfo after = cluster.completed(cluster.startIncremental());
 
-        TestCluster earlier = anotherCluster("b", 1);
-        assertThatThrownBy(() -> earlier.startRestore(midway, "")).hasMessageContaining("part of a restore");
-        earlier.completed(earlier.startRestore(before, ""));
-        assertThat(earlier.contents()).isEqualTo(beforeReplace);
-        TestCluster later = anotherCluster("c", 1);
-        later.completed(later.startRestore(NEWEST, ""));
-        assertThat(later.contents()).isEqualTo(rolledBack());
+        assertThat(restored("b", during.asOf())).isEqualTo(cluster.acknowledged.contentsAt(during.asOf()));
+        assertThat(restored("c", later)).isEqualTo(cluster.acknowledged.contentsAt(later));
+        assertThat(restored("d", after.asOf())).isEqualTo(rolledBack());
+        assertThat(archive.contents().restorable()).hasSize(withFull ? 2 : 1);
+        assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
+    }
+
+    @Test
+    void aScheduleKeepsTheHistoryThatItsNextIncrementalReachesBackFor() {
+        cluster.set("history.retention", "2s");
+        cluster.call(new ScheduleCalls.CreateSchedule(1, TestCluster.URI, null, "0 0 29 2 *", "0 * * * * *", 0));
+        JobInfo job = startSlowly();
+        cluster.call(new JobCalls.PauseJob(job.job()));
+        pass(130);
+        cluster.call(new JobCalls.ResumeJob(job.job()));
+        cluster.hurry(job);
+        pass(70);
+
+        assertThat(cluster.status().warnings()).isEmpty();
+        assertThat(restored("b", NEWEST)).isEqualTo(rolledBack());
+    }
+
+    @Test
+    void aFullWithHistoryStartsAfterAReplacementWhoseStartHasBeenCollected() {
+        cluster.set("history.retention", "20s");
+        JobInfo job = startSlowly();
+        cluster.call(new JobCalls.PauseJob(job.job()));
+        pass(60);
+        cluster.call(new JobCalls.ResumeJob(job.job()));
+        cluster.hurry(job);
+        pass(5);
+
+        JobInfo backup = cluster.completed(
+                cluster.call(new JobCalls.CreateBackup(cluster.newRequestId(), TestCluster.URI, null, false, NEWEST, true)));
+
+        assertThat(restored("b", backup.from())).isEqualTo(rolledBack());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStandbyKeepsUpThroughItAndNeverOpensWithHalfOfIt(boolean promotedDuring) {
+        cluster.call(new ScheduleCalls.CreateSchedule(
+                1, TestCluster.URI, null, "0 0 29 2 *", "0 * * * * *", 0, false, true, Pace.USUAL, false));
+        TestCluster standby = anotherCluster("b", 1);
+        JobInfo following = standby.startStandby();
+        JobInfo job = startSlowly();
+        cluster.call(new JobCalls.PauseJob(job.job()));
+        cluster.write(List.of(key(1)), -1);
+        pass(100);
+        assertThat(standby.show(following).lagSeconds()).isLessThan(10);
+        if (!promotedDuring) {
+            cluster.call(new JobCalls.ResumeJob(job.job()));
+            cluster.hurry(job);
+            pass(10);
+        }
+
+        standby.completed(standby.call(new JobCalls.PromoteJob(following.job(), false)));
+
+        assertThat(standby.contents())
+                .isEqualTo(promotedDuring ? cluster.acknowledged.contentsAt(Long.MAX_VALUE) : rolledBack());
     }
 
     @Test
@@ -113,6 +175,12 @@ class ReplaceTest extends ClusterFixture {
         assertThatThrownBy(() -> cluster.startReplace(full.asOf(), TENANT + "z"))
                 .hasMessageContaining("no key starts with");
         assertThat(cluster.contents()).isEqualTo(beforeReplace);
+    }
+
+    private List<Version> restored(String name, long asOf) {
+        TestCluster target = anotherCluster(name, 1);
+        target.completed(target.startRestore(asOf, ""));
+        return target.contents();
     }
 
     private JobInfo startSlowly() {

@@ -42,7 +42,7 @@ public record Manifest(
 
     /** The restore that leaves no state at all at this time, if there was one. */
     public Optional<RestoreNote> restoreOfAllKeysAt(long timestamp) {
-        return restoresAt(timestamp).filter(restore -> restore.prefix() == null).findFirst();
+        return restoresAt(timestamp).filter(RestoreNote::leavesNoState).findFirst();
     }
 
     /** Whether it leaves out the keys of a restore that had not ended by its time. */

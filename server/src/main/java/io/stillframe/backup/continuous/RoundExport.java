@@ -146,8 +146,8 @@ final class RoundExport {
     }
 
     /** After a restore, its keys are read whole, however early they were loaded. */
-    private static List<Span> toRead(Span portion, Selection selection, List<Span> changed) {
-        return selection.withBase()
+    private List<Span> toRead(Span portion, Selection selection, List<Span> changed) {
+        return selection.withBase() || selection.from() < id.from()
                 ? List.of(portion)
                 : changed.stream()
                         .filter(portion::overlaps)

@@ -60,7 +60,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         times.requireNoRestoreAhead(job.order());
         run.waitFor("the destination");
         SplittableRandom random = new SplittableRandom(term.random().nextLong());
-        long oldest = term.leader().gcThreshold();
+        long oldest = times.firstUsable(term.leader().gcThreshold());
         return term.archives()
                 .call(location, archive -> markAndFindStart(archive, job, oldest, random))
                 .thenCompose(start -> DestinationCheck.askAll(term.cluster(), term.leader(), location, job.name())
@@ -99,7 +99,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
 
     private Plan plan(Job job, long start, long now) {
         long asOf = times.choose(job.order(), now);
-        long oldest = term.leader().gcThreshold();
+        long oldest = times.firstUsable(term.leader().gcThreshold());
         if (job.kind() == JobKind.FULL) {
             long retainedStart = oldest <= start && start < asOf ? start : 0;
             return Plan.toExport(job.order().withHistory() ? Math.min(oldest, asOf) : retainedStart, asOf);

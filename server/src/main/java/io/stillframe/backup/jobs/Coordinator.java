@@ -4,6 +4,7 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.meta.Changes;
 import io.stillframe.protocol.ErrorCode;
@@ -31,7 +32,7 @@ public final class Coordinator {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
 
-    /** An operator is there to correct a mistyped endpoint, but a short outage should not need them. */
+    /** A collection that is new to the cluster and out of reach for this long is most likely mistyped. */
     private static final Duration OPERATOR_PATIENCE = Duration.ofSeconds(30);
 
     private static final Duration WARN_AFTER = Duration.ofMinutes(1);
@@ -57,8 +58,8 @@ public final class Coordinator {
     private Coordinator(Term term, SavedSchedules schedules) {
         this.term = term;
         this.store = new JobStore(term);
-        this.protections = new Protections(term);
         this.times = new ReadTimes(store);
+ this.protections = new Protections(term, times);
         this.provenance = new Provenance(term, store);
         this.summariser = new Summariser(term, store);
         this.inheritance = new Inheritance(term, schedules);
@@ -256,7 +257,15 @@ public final class Coordinator {
                 && job.order().schedule() == Order.BY_OPERATOR
                 && failure instanceof ArchiveException refusal
                 && (!refusal.isRetryable()
-                        || (job.kind().isBackup() && run.outage().hasLasted(OPERATOR_PATIENCE)));
+                        || (job.kind().isBackup() && run.outage().hasLasted(OPERATOR_PATIENCE) && !hasWorked(job.order().collection())));
+    }
+
+    /** Whether some job on record has got into the collection, so that its name is no mistake. */
+    private boolean hasWorked(Location collection) {
+        return store.all().stream()
+                .filter(job -> job.plan().asOf() > 0)
+                .map(job -> job.order().location())
+                .anyMatch(location -> location != null && location.isSameCollection(collection));
     }
 
     private void watch(Job job) {

@@ -3,6 +3,7 @@ package io.stillframe.backup.jobs;
 import io.stillframe.archive.format.Window;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.RestoreMode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,11 @@ public record Job(
         }
         long first = Math.max(plan.fencedAfter(), plan.emptyAt()) + 1;
         return new Window(first, plan.visibleAt() == 0 ? Long.MAX_VALUE : plan.visibleAt() - 1);
+    }
+
+    /** Whether it replaces keys while backups go on, which read those keys as they were before it. */
+    boolean replacesBesideBackups() {
+        return order.mode() == RestoreMode.REPLACE && !plan.holdsUpBackups();
     }
 
     Job in(Phase next) {

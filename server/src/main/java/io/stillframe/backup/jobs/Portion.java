@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Some keys, and which of their versions a job reads: none, if the selection is null. A restore's rows count only once
  * it has ended. So a job whose time falls inside it stops short of them, and the incremental that starts there takes
- * them in, however early they were loaded.
+ * them in, however early they were loaded. A replacement also deletes, so that incremental takes all of its versions.
  */
 public record Portion(Span span, @Nullable Selection selection) {
 
@@ -36,14 +36,19 @@ public record Portion(Span span, @Nullable Selection selection) {
     }
 
     private static @Nullable Selection selectionAt(Key key, Selection wanted, List<RunningRestore> restores) {
+        long from = wanted.from();
         long to = wanted.to();
         boolean withBase = wanted.withBase();
-        for (RunningRestore restore : restores) {
-            if (restore.span().contains(key) && restore.window().contains(wanted.to())) {
-                to = restore.window().first() - 1;
+        for (RunningRestore restore : restores.stream().filter(each -> each.span().contains(key)).toList()) {
+            long before = restore.window().first() - 1;
+            if (restore.window().contains(wanted.to())) {
+                to = before;
             }
-            withBase |= restore.span().contains(key) && restore.window().contains(wanted.from());
+            if (restore.window().contains(wanted.from())) {
+                from = restore.replaces() ? before : from;
+                withBase |= !restore.replaces();
+            }
         }
-        return to < wanted.from() ? null : new Selection(wanted.from(), to, withBase);
+        return to < from || (to == from && !withBase) ? null : new Selection(from, to, withBase);
     }
 }

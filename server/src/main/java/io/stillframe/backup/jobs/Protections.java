@@ -23,8 +23,10 @@ public final class Protections {
     private static final Duration TIME_TO_FIND_START = Duration.ofMinutes(1);
 
     private final Term term;
+    private final ReadTimes times;
 
-    public Protections(Term term) {
+    public Protections(Term term, ReadTimes times) {
+ this.times = times;
         this.term = term;
     }
 
@@ -64,17 +66,17 @@ public final class Protections {
             case PREPARING ->
                 needsHistory
                         ? OptionalLong.of(term.leader().gcThreshold())
-                        : order.asOf() == JobCalls.NEWEST ? OptionalLong.empty() : OptionalLong.of(order.asOf());
+                        : order.asOf() == JobCalls.NEWEST ? OptionalLong.empty() : OptionalLong.of(times.historyFor(order.asOf()));
             case WORKING ->
-                OptionalLong.of(needsHistory ? job.plan().from() : job.plan().asOf());
-            default -> OptionalLong.of(job.plan().asOf());
+                OptionalLong.of(times.historyFor(needsHistory ? job.plan().from() : job.plan().asOf()));
+ default -> OptionalLong.of(times.historyFor(job.plan().asOf()));
         };
     }
 
-    /** Whether the restore may yet have to put back values that it has overwritten. */
+    /** Whether the restore may yet have to put back values that it has overwritten, or a backup to read them. */
     private static boolean mayGoBack(Job restore) {
         return restore.order().mode() == RestoreMode.REPLACE
-                ? restore.phase() == Phase.WORKING || restore.phase() == Phase.ERASING
+                ? restore.plan().baseline() != null && !restore.hasEnded()
                 : restore.phase() == Phase.FOLLOWING && restore.plan().standby().round() != null;
     }
 

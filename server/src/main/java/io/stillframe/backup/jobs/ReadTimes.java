@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which timestamps a job can read at, and which versions it must read there in view of the restores. */
@@ -89,10 +90,24 @@ public final class ReadTimes {
                 Key prefix = job.plan().holdsUpBackups()
                         ? Key.EMPTY
                         : job.order().span().start();
-                restores.add(new RunningRestore(new Window(window.first(), Math.min(window.last(), to)), prefix));
+                restores.add(new RunningRestore(new Window(window.first(), Math.min(window.last(), to)), prefix, job.replacesBesideBackups()));
             }
         }
         return restores;
+    }
+
+    /** The oldest history that a backup needs in order to start or end at the time. */
+    public long historyFor(long timestamp) {
+        return replacementsAt(timestamp).mapToLong(window -> window.first() - 1).reduce(timestamp, Math::min);
+    }
+
+    /** The first time at which a backup can start or end, if the history before this one is gone. */
+    long firstUsable(long oldestRetained) {
+        long time = oldestRetained;
+        while (historyFor(time) < oldestRetained) {
+            time = replacementsAt(time).mapToLong(Window::last).min().orElseThrow() + 1;
+        }
+        return time;
     }
 
     /** The highest timestamp that a job reads at, or has read at. A restore may neither begin nor end below it. */
@@ -101,6 +116,13 @@ public final class ReadTimes {
                 .filter(job -> job.kind() != JobKind.RESTORE)
                 .mapToLong(job -> job.plan().asOf())
                 .reduce(store.roundTime(), Math::max);
+    }
+
+    private Stream<Window> replacementsAt(long timestamp) {
+        return store.all().stream()
+                .filter(Job::replacesBesideBackups)
+                .map(Job::restoreWindow)
+                .filter(window -> window != null && window.contains(timestamp));
     }
 
     private @Nullable Job restoreInTheWayAt(long asOf) {

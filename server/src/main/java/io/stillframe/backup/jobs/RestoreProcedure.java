@@ -9,6 +9,7 @@ import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Work;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.NodeStatus;
+import io.stillframe.meta.Release;
 import io.stillframe.meta.Setting;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.runtime.Futures;
@@ -110,10 +111,11 @@ final class RestoreProcedure implements Procedure {
 
     /**
      * A backup beside a restore leaves the span out. For all keys it would hold none, and yet be the newest, which a
-     * restore picks by default. For keys that are being replaced it would be wrong.
+     * restore picks by default. Keys that are being replaced are saved as they were, which a coordinator before
+ * version 0.5.0 would not make up for.
      */
-    private static boolean allowsBackups(Order order) {
-        return !order.restoresAllKeys() && order.mode() != RestoreMode.REPLACE;
+    private boolean allowsBackups(Order order) {
+ return !order.restoresAllKeys() && (order.mode() != RestoreMode.REPLACE || term.cluster().release() >= Release.V0_5);
     }
 
     private CompletableFuture<Job> splitAndFence(Job job, PhaseRun run, RestoreFences fences) {

@@ -103,10 +103,10 @@ final class ScheduleStore implements SavedSchedules {
     }
 
     /** Holds the history that the schedule's next incremental needs, for as long as any job may. */
-    void protect(Schedule schedule, Changes changes) {
+    void protect(Schedule schedule, long from, Changes changes) {
         long expiresAt = term.time()
                 + term.leader().settings().get(Setting.HISTORY_MAX_HOLD).toNanos();
-        changes.protect(new Protection(owner(schedule.id()), schedule.heldFrom(), expiresAt));
+        changes.protect(new Protection(owner(schedule.id()), from, expiresAt));
     }
 
     /** Lets go of the schedule's history, so that it starts again with a full backup. */

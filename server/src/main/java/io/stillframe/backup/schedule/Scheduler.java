@@ -37,7 +37,7 @@ public final class Scheduler {
         this.term = term;
         this.leader = term.leader();
         this.coordinator = coordinator;
-        this.protections = new Protections(term);
+        this.protections = new Protections(term, coordinator.times());
         this.store = store;
         this.continuous = new ContinuousSchedules(term, coordinator, store);
         this.pruning = new Pruning(term, coordinator, store);
@@ -104,10 +104,14 @@ public final class Scheduler {
     private Changes holdOnlyForRounds(Schedule schedule, Changes changes) {
         Schedule moved = schedule.withSuccess(schedule.lastSuccess(), continuous.neededFrom(schedule));
         // A hold that has outlasted history.max-hold is gone, and its history with it.
-        if (moved.heldFrom() >= leader.gcThreshold()) {
-            store.protect(moved, changes);
+        if (historyFor(moved) >= leader.gcThreshold()) {
+ store.protect(moved, historyFor(moved), changes);
         }
         return store.put(moved, changes);
+    }
+
+    private long historyFor(Schedule schedule) {
+        return coordinator.times().historyFor(schedule.heldFrom());
     }
 
     private void startIfDue(Schedule schedule, JobKind kind) {
@@ -184,14 +188,14 @@ public final class Scheduler {
     private void onSuccess(Schedule schedule, Job job, Changes changes) {
         long asOf = job.plan().asOf();
         boolean leavesGap =
-                job.kind() == JobKind.FULL && schedule.chained() && schedule.heldFrom() >= leader.gcThreshold();
+                job.kind() == JobKind.FULL && schedule.chained() && historyFor(schedule) >= leader.gcThreshold();
         Schedule next = schedule.withMissed(job.kind(), null)
                 .withSuccess(
                         Math.max(schedule.lastSuccess(), asOf),
                         leavesGap ? schedule.heldFrom() : Math.max(schedule.coveredTo(), asOf));
         store.put(schedule.chained() ? next : next.withMissed(JobKind.INCREMENTAL, null), changes);
         if (schedule.incremental() != null && !leavesGap) {
-            store.protect(next, changes);
+            store.protect(next, historyFor(next), changes);
         }
         if (schedule.continuous() && !schedule.chained() && schedule.lastSuccess() > 0) {
             continuous.noteGap(schedule.id());

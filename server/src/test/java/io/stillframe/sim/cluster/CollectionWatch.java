@@ -13,7 +13,6 @@ import io.stillframe.archive.format.Identities;
 import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.RoundId;
-import io.stillframe.archive.format.Window;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
@@ -31,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class CollectionWatch {
     /** The footer's flag, counted from the end of a file. */
     private static final int ENCRYPTED_FLAG_FROM_END = 6;
+
+    /** A job that began after {@code before} and had ended by {@code after}. */
+    record Replacement(long before, long after) {}
 
     private record Restored(String id, long moment, List<Version> state) {}
 
@@ -73,16 +75,36 @@ final class CollectionWatch {
         return new Archive(files, keyId == null ? null : KeyFiles.withId(keyId));
     }
 
-    /** Each window is that of one replacement's versions. No moment that was restored may hold only some of them. */
-    void judge(List<Window> replacements) {
+    void judge(List<Replacement> replacements) {
         for (Restored chain : restored) {
             String what = "The chain through " + chain.id();
-            world.ledger().requireExactly(what, chain.state(), Span.ALL, Selection.stateAt(chain.moment()));
-            assertThat(replacements)
-                    .as("the replacements beside %s at %d", what, chain.moment())
-                    .noneMatch(window -> window.first() <= chain.moment() && chain.moment() < window.last());
+            for (Span span : Keyspace.CLIENT_SPANS) {
+                world.ledger().requireExactly(what, within(span, chain.state()), span, Selection.stateAt(chain.moment()));
+            }
+            assertThat(within(Keyspace.RESTORED, chain.state()))
+                    .as("%s at %d, in the keys that are replaced", what, chain.moment())
+                    .isIn(allowedAt(chain.moment(), replacements));
         }
         assertThat(withPresentKey().verify(null, Runnable::run).problems()).isEmpty();
+    }
+
+    /** The keys are as before a replacement until its last write, and as after it once it has ended. */
+    private List<List<Version>> allowedAt(long moment, List<Replacement> replacements) {
+        for (Replacement job : replacements) {
+            if (job.before() < moment && moment < job.after()) {
+                boolean writesLater = !world.ledger().select(Keyspace.RESTORED, Selection.changes(moment, job.after())).isEmpty();
+                return writesLater ? List.of(replacedKeysAt(job.before())) : List.of(replacedKeysAt(job.before()), replacedKeysAt(moment));
+            }
+        }
+        return List.of(replacedKeysAt(moment));
+    }
+
+    private List<Version> replacedKeysAt(long moment) {
+        return world.ledger().select(Keyspace.RESTORED, Selection.stateAt(moment));
+    }
+
+    private static List<Version> within(Span span, List<Version> versions) {
+        return versions.stream().filter(version -> span.contains(version.key())).toList();
     }
 
     private void look() {

@@ -3,11 +3,9 @@ package io.stillframe.sim.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Period;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.Manifest;
-import io.stillframe.archive.format.Window;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -16,17 +14,14 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.DiskUse;
-import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.StillframeException;
-import io.stillframe.protocol.Version;
 import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,10 +43,7 @@ public final class ContinuousScenario {
     private final Terminal terminal;
     private final CollectionWatch watch;
     private final boolean deletes;
-    /** The timestamps of each replacement's versions, and times on either side of its job. */
-    private final List<Window> replaced = new ArrayList<>();
-
-    private final List<Window> replacing = new ArrayList<>();
+    private final List<CollectionWatch.Replacement> replacements = new ArrayList<>();
     private int key;
     private boolean mayHaveGaps;
     private boolean deletionIsDue;
@@ -105,8 +97,10 @@ public final class ContinuousScenario {
         simulator.await("a round", Terminal.PATIENCE, () -> watch.newestRound() > end);
         replicas.awaitAgreement();
         world.history().check(Keyspace.CLIENT_SPANS);
-        watch.judge(replaced);
-        requireNoGaps();
+        watch.judge(replacements);
+        if (!mayHaveGaps) {
+            assertThat(watch.withPresentKey().contents().restorable()).as("the periods that can be restored").hasSize(1);
+        }
     }
 
     private void doSomething(Jobs jobs, long earlier) {
@@ -166,14 +160,7 @@ public final class ContinuousScenario {
             }
             simulator.count("replacements: " + jobs.finish(job).state());
         }
-        replacing.add(new Window(before, now()));
-        LongSummaryStatistics written =
-                world.ledger().select(Keyspace.RESTORED, Selection.changes(before, Long.MAX_VALUE)).stream()
-                        .mapToLong(Version::timestamp)
-                        .summaryStatistics();
-        if (written.getCount() > 0) {
-            replaced.add(new Window(written.getMin(), written.getMax()));
-        }
+        replacements.add(new CollectionWatch.Replacement(before, now()));
     }
 
     /** An outage may refuse it after it has had its effect, so it is repeated until it is answered. */
@@ -236,17 +223,6 @@ public final class ContinuousScenario {
         } catch (ArchiveException refusal) {
             boolean completing = String.valueOf(refusal.getMessage()).contains("is being completed");
             simulator.count("deletions: refused" + (completing ? " for a backup that is being completed" : ""));
-        }
-    }
-
-    private void requireNoGaps() {
-        List<Period> periods = watch.withPresentKey().contents().restorable();
-        for (int i = 1; i < periods.size() && !mayHaveGaps; i++) {
-            long first = periods.get(i - 1).to() + 1;
-            long last = periods.get(i).from() - 1;
-            assertThat(replacing)
-                    .as("the replacements, which alone may explain the gap from %d to %d", first, last)
-                    .anyMatch(window -> window.contains(first) && window.contains(last));
         }
     }
 
