@@ -54,3 +54,14 @@ chain ran past it. So pruning and folding announce theirs too. `DeletionRaceTest
 A task there is atomic, so no seed could split a publisher's check from its write. The `continuous` scenario deletes from
 inside the destination's calls, and looks at the collection at each change of a manifest. A look once a second would miss
 the fault, since an incremental fills the gap within milliseconds.
+
+| Planted bug | Seeds of the first 100 that fail, at f49bfae |
+|---|--:|
+| 2cf9020 reverted, so that a round may end inside a replacement that has just finished | 12 |
+| `full-disk-stops-rounds` | 9 |
+| `plain-after-encryption` | 3 |
+| `delete-ignores-a-publisher` | 1 |
+
+The first left `bench/bugs` when [rounds began to run beside replacements](standby.md). With nothing planted, 3 of 460
+seeds failed. Two were the check's mistake: it took a full that was ahead of the newest round for a gap. One was real:
+encryption that began just after a full left a gap, since the first encrypted full reached back only to an incremental.

@@ -72,9 +72,19 @@ each lane would not help, because a load carries all its rows through the log of
 The same merge of two sorted streams does four jobs: a backup against the live keys (`--replace`, and a standby's gap),
 the cluster's own past against them (undoing either), and nothing against them (erasing).
 
-Backups wait for a replacement. Beside an ordinary restore a backup leaves the span out, which is right only because it
-was empty. Doing better needs manifests to say "as of an earlier time" for a span, and the next incremental to reach back
-for the deletes. That is a new format, and was left. Until then the recovery point of all keys grows while one runs.
+In 0.4.0 backups waited for a replacement, so the recovery point of all keys grew while one ran. Beside an ordinary restore
+a backup leaves the span out, which is right only because it was empty.
+
+| Option | Why not, or why |
+|---|---|
+| Export the half-replaced keys like any others, and have readers hide them | Exports would read behind a fence, and a standby would have to go back for rounds that it had passed |
+| Stop short at the replacement's start, and refuse moments inside it | A complete backup that ends inside could not be restored once the next one spans it |
+| **Stop short, have the next incremental reach back, and have readers take those keys as of the start** | Chosen. Every moment can be restored, and a standby needs no change |
+
+I expected a new format number. A field of its own for the prefix does instead: earlier readers see a restore of all
+keys, refuse those moments and get every other right. An earlier coordinator would lose the deletes, so this waits until
+all nodes are upgraded. The hard part was history: a backup that starts or ends inside needs the replacement's start,
+which is older than its own, and so does the schedule's hold.
 
 ## A change of key
 

@@ -139,12 +139,9 @@ public final class Archive implements AutoCloseable {
         return parents().beforeFirstGap(clusterId, oldestRetained);
     }
 
-    /** Where the cluster's run of plain incrementals ends, if this key is about to start encrypting it. Otherwise 0. */
-    public long endOfPlainIncrementals(String clusterId) {
-        List<Manifest> own = keys.given() == null ? List.of() : new RestorableTimes(list()).backupsOf(clusterId);
-        return own.isEmpty() || own.getLast().keyId() != null || own.getLast().startsChain()
-                ? 0
-                : own.getLast().asOf();
+    /** Where the cluster's plain cover ends within the retained history, if this key is about to start encrypting. Otherwise 0. */
+    public long endOfPlainCover(String clusterId, long oldestRetained) {
+        return parents().endOfPlainCover(clusterId, oldestRetained);
     }
 
     public DataFileWriter newFile(String backupId, RandomGenerator random) {

@@ -42,6 +42,18 @@ record Parents(RestorableTimes timeline, Keyring keys) {
                 .orElseGet(() -> newest(clusterId));
     }
 
+    long endOfPlainCover(String clusterId, long oldestRetained) {
+        List<Manifest> own = timeline.backupsOf(clusterId);
+        if (keys.given() == null || own.isEmpty() || own.getLast().keyId() != null) {
+            return 0;
+        }
+        return timeline.endsOfCover(clusterId).stream()
+                .mapToLong(Manifest::asOf)
+                .filter(asOf -> asOf >= oldestRetained)
+                .min()
+                .orElse(0);
+    }
+
     /** The backups that only rounds lead on from. The way to them may have rounds that were never folded. */
     private Stream<Manifest> endsWithoutRounds(String clusterId) {
         List<Manifest> lasting = timeline.backupsOf(clusterId).stream()

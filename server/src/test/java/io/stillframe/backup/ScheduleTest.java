@@ -15,11 +15,17 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
 import io.stillframe.meta.Admin;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Here a day lasts a minute and an hour five seconds, which is longer than the retention. */
 class ScheduleTest extends ClusterFixture {
@@ -31,6 +37,24 @@ class ScheduleTest extends ClusterFixture {
         cluster.set("history.retention", "2s");
         cluster.load(400, 400);
         cluster.splitEvery(400, 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void startingToEncryptLeavesNoGapAfterAFullOrBeyondTheRetention(boolean afterFull, @TempDir Path folder) throws IOException {
+        cluster.set("history.retention", "2s");
+        cluster.call(new ScheduleCalls.CreateSchedule(1, TestCluster.URI, null, "0 0 29 2 *", "0 * * * * *", 0));
+        pass(140);
+        if (afterFull) {
+            cluster.completed(cluster.startFull());
+        }
+        Path key = Files.writeString(folder.resolve("key"), "a".repeat(64));
+
+        cluster.call(new ScheduleCalls.ChangeKey(TestCluster.URI, null, key.toString()));
+        pass(110);
+
+        assertThat(archive.list().getLast().keyId()).isNotNull();
+        assertThat(archive.contents().restorable()).hasSize(1);
     }
 
     @Test

@@ -31,7 +31,7 @@ import java.util.random.RandomGenerator;
  * A backup: check the destination and fix the timestamps; export; then publish the manifest. The files are fixed by
  * the commit that ends the export, so every coordinator that comes to publish, even a deposed one, names the same.
  */
-record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance inheritance) implements Procedure {
+record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance inheritance, SavedSchedules schedules) implements Procedure {
     /** How far a stamp, and so a backup of the newest state, can be ahead of cluster time. */
     private static final long STAMP_LEAD_NANOS_MAX = 2 * ClusterClock.WIDTH_MAX.toNanos();
 
@@ -61,8 +61,8 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         run.waitFor("the destination");
         SplittableRandom random = new SplittableRandom(term.random().nextLong());
         long oldest = times.firstUsable(term.leader().gcThreshold());
-        return term.archives()
-                .call(location, archive -> markAndFindStart(archive, job, oldest, random))
+        boolean leavesNoGap = schedules.takesIncrementals(job.order().schedule());
+ return term.archives().call(location, archive -> markAndFindStart(archive, job, oldest, leavesNoGap, random))
                 .thenCompose(start -> DestinationCheck.askAll(term.cluster(), term.leader(), location, job.name())
                         .thenCompose(_ -> {
                             run.waitFor("every range's leader to tell the time");
@@ -72,11 +72,11 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     }
 
     /** Runs on a worker, and gives the timestamp that the backup's history should start after, or 0. */
-    private long markAndFindStart(Archive archive, Job job, long oldestRetained, RandomGenerator random) {
+    private long markAndFindStart(Archive archive, Job job, long oldestRetained, boolean leavesNoGap, RandomGenerator random) {
         DestinationCheck.requireCollection(archive, job.order().collection());
         long start = job.kind() == JobKind.INCREMENTAL
                 ? parent(archive, job, oldestRetained).asOf()
-                : startOfFull(archive, job);
+                : startOfFull(archive, oldestRetained, leavesNoGap);
         archive.ownership()
                 .claim(term.cluster().clusterId(), job.order().collection().takeOver(), random);
         archive.mark(job.name());
@@ -84,10 +84,8 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     }
 
     /** No encrypted incremental can follow a plain one, so a schedule's first encrypted full holds the time between. */
-    private long startOfFull(Archive archive, Job job) {
-        return job.order().schedule() == Order.BY_OPERATOR
-                ? 0
-                : archive.endOfPlainIncrementals(term.cluster().clusterId());
+    private long startOfFull(Archive archive, long oldestRetained, boolean leavesNoGap) {
+        return leavesNoGap ? archive.endOfPlainCover(term.cluster().clusterId(), oldestRetained) : 0;
     }
 
     private Manifest parent(Archive archive, Job job, long oldestRetained) {

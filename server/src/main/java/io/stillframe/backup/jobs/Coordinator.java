@@ -63,7 +63,7 @@ public final class Coordinator {
         this.provenance = new Provenance(term, store);
         this.summariser = new Summariser(term, store);
         this.inheritance = new Inheritance(term, schedules);
-        this.backups = new BackupProcedure(term, store, times, inheritance);
+        this.backups = new BackupProcedure(term, store, times, inheritance, schedules);
         this.restores = new RestoreProcedure(term, store, times, provenance, inheritance);
         this.fingerprints = new FingerprintProcedure(term, store, times);
     }

@@ -201,7 +201,7 @@ final class ScheduleDesk {
     private void useKey(Schedule schedule, String keyFile) {
         Schedule changed = schedule.withLocation(schedule.location().withKeyFile(keyFile));
         if (schedule.location().keyFile() == null) {
-            store.unchain(changed, term.leader().changes()).commit();
+            store.unchainKeepingHistory(changed, term.leader().changes()).commit();
         } else {
             store.save(changed);
         }

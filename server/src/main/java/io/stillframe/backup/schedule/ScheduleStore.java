@@ -56,6 +56,12 @@ final class ScheduleStore implements SavedSchedules {
     }
 
     @Override
+    public boolean takesIncrementals(long id) {
+        Schedule schedule = find(id);
+        return schedule != null && schedule.incremental() != null;
+    }
+
+    @Override
     public void adopt(JsonNode saved, Location restored) {
         Schedule schedule = Json.MAPPER.convertValue(saved, Schedule.class);
         if (restored.keyFile() != null && restored.isSameCollection(schedule.location())) {
@@ -112,6 +118,20 @@ final class ScheduleStore implements SavedSchedules {
     /** Lets go of the schedule's history, so that it starts again with a full backup. */
     Changes unchain(Schedule schedule, Changes changes) {
         return put(schedule.unchained(), changes).release(owner(schedule.id()));
+    }
+
+    /** Its next run is a full that also saves the time since its last, so that history stays unless the disks need it gone. */
+    Changes unchainKeepingHistory(Schedule schedule, Changes changes) {
+        Schedule.Series incremental = schedule.incremental();
+        if (incremental == null || !schedule.chained()) {
+            return put(schedule.unchained(), changes);
+        }
+        return put(schedule.unchained(), changes)
+                .protect(Protection.forOneRetention(
+                        owner(schedule.id()),
+                        term.leader().gcThreshold(),
+                        Math.max(term.time(), incremental.next()),
+                        term.leader().settings().get(Setting.HISTORY_RETENTION)));
     }
 
     private static String owner(long id) {

@@ -99,7 +99,10 @@ public final class ContinuousScenario {
         world.history().check(Keyspace.CLIENT_SPANS);
         watch.judge(replacements);
         if (!mayHaveGaps) {
-            assertThat(watch.withPresentKey().contents().restorable()).as("the periods that can be restored").hasSize(1);
+            // A full that is ahead of the rounds is a period of its own until they pass it.
+            assertThat(watch.withPresentKey().contents().restorable())
+                    .filteredOn(period -> period.from() <= watch.newestRound())
+                    .as("the periods that can be restored").hasSize(1);
         }
     }
 
