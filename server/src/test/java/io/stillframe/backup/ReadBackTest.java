@@ -69,19 +69,27 @@ class ReadBackTest extends ClusterFixture {
         TestNode coordinator = cluster.coordinator();
         coordinator.cutPower();
         coordinator.start();
-        pass(90);
+ // The other nodes end their turns first.
+ pass(15);
+ awaitReading();
+ pass(60);
 
         assertThat(isListed(older)).isFalse();
     }
 
     /** Returns once the first file of the base is being read. The schedule's own full stays too young to matter. */
     private void startReading(String rate) {
-        AtomicBoolean reading = new AtomicBoolean();
-        destination.beforeEachCall((_, name) -> reading.compareAndSet(false, isDataOfBase(name)));
+        
         cluster.set("export.rate", rate);
         long keepNanos = Duration.ofMinutes(15).toNanos();
         cluster.call(
                 new ScheduleCalls.CreateSchedule(1, TestCluster.URI, null, "0 0 29 2 *", "0 * * * * *", keepNanos));
+        awaitReading();
+    }
+
+    private void awaitReading() {
+        AtomicBoolean reading = new AtomicBoolean();
+        destination.beforeEachCall((_, name) -> reading.compareAndSet(false, isDataOfBase(name)));
         simulator.await("the reading", Duration.ofMinutes(5), reading::get);
     }
 

@@ -1,5 +1,7 @@
 package io.stillframe.backup.readback;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.stillframe.archive.Evidence;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.work.Location;
@@ -59,6 +61,11 @@ public final class ReadBacks implements AutoCloseable {
     /** Reads what a deletion has asked for, and says whether there is more evidence now. It never fails. */
     public CompletableFuture<Boolean> supply(Location location, Evidence asked) {
         List<String> wanted = asked.wanted();
+        if (wanted.isEmpty()) {
+            // A running job or a reader's hold may only have put the deletion off, so progress stays.
+            trouble = null;
+            return completedFuture(false);
+        }
         keepProgressOf(wanted);
         CompletableFuture<?> done = CompletableFuture.allOf();
         List<String> troubles = new ArrayList<>();
