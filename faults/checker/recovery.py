@@ -23,9 +23,7 @@ def check(events: Events, ledger: Ledger, findings: Findings) -> None:
                         lambda: f"{tried}")
     for listing in events["restorable"]:
         gaps = [(earlier[1], later[0]) for earlier, later in itertools.pairwise(listing["periods"])]
-        wrong = [gap for gap in gaps if not _is_replacing(events, *gap)]
-        findings.expect(Promise.CONTINUOUS, not wrong, lambda: f"at {listing['end']:.1f} it lacks {wrong}")
-        # A round that ends inside a replacement is cut short, and the deletes that it leaves out are in no other.
+        findings.expect(Promise.CONTINUOUS, not gaps, lambda: f"at {listing['end']:.1f} it lacks {gaps}")
         stranded = [as_of for as_of in listing.get("backups", [])
                     if not any(first <= as_of <= last for first, last in listing["periods"])]
         findings.expect(Promise.CONTINUOUS, not stranded, lambda: f"backups end at {stranded}, in no period")
@@ -35,12 +33,10 @@ def check(events: Events, ledger: Ledger, findings: Findings) -> None:
 
 
 def check_lag(events: Events, findings: Findings) -> None:
-    """Rounds rightly wait for an outage, a replacement and `export.rate`, so the times after those do not count."""
+    """Rounds rightly wait for an outage and `export.rate`, so the times after those do not count."""
     hindrances = [fault for fault in events["fault"] if not fault["tolerated"]] + events["export_queue"]
     for listing in events["restorable"]:
-        since = listing["now"] - LAG_SECONDS_MAX * NANOSECONDS
-        if not (overlaps(listing["start"] - LAG_SECONDS_MAX, listing["end"], hindrances)
-                or any(item["before"] <= listing["now"] and since <= item["after"] for item in events["replacing"])):
+        if not overlaps(listing["start"] - LAG_SECONDS_MAX, listing["end"], hindrances):
             findings.expect_at_most(Promise.LAG, (listing["now"] - listing["periods"][-1][1]) / NANOSECONDS,
                                     LAG_SECONDS_MAX, lambda: f"{listing}")
 
@@ -49,14 +45,9 @@ def _check_recovered(recovered: dict, events: Events, ledger: Ledger, findings: 
     as_of = recovered["as_of"]
     promise = Promise.CONTINUOUS if recovered["how"] == "moment" else Promise.PROMOTED
     if "error" in recovered:
-        findings.expect(promise, _is_replacing(events, as_of, as_of), lambda: f"{recovered}")
+        findings.expect(promise, False, lambda: f"{recovered}")
         return
     wrong = differences(rows_at(ledger, tuple(recovered["prefixes"]), as_of), recovered["rows"])
     if as_of < recovered["at_least"]:
         wrong += f" falls short of {recovered['at_least']}"
     findings.expect(promise, not wrong, lambda: f"{recovered['how']} as of {as_of} {wrong}")
-
-
-def _is_replacing(events: Events, first: int, last: int) -> bool:
-    """A gap is given by the moments on either side, so it may reach one nanosecond further."""
-    return any(item["before"] - 1 <= first and last <= item["after"] + 1 for item in events["replacing"])

@@ -159,7 +159,7 @@ class Recoveries:
 
     @contextlib.contextmanager
     def _noting_refusal(self, as_of: int) -> Iterator[None]:
-        """The checker judges whether the source was replacing keys at that moment."""
+        """The checker reports it among the other broken promises."""
         try:
             yield
         except (Failed, _Refused) as refusal:

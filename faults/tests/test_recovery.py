@@ -64,15 +64,13 @@ class RecoveryTest(HistoryTest):
         self.add("recovered", how="moment", as_of=15, error="part of a restore")
         self.assert_breaks(Promise.CONTINUOUS)
 
-    def test_only_a_replacement_excuses_them(self):
+    def test_a_replacement_excuses_no_gap(self):
         self.restorable((1, 10), (20, 30))
-        self.add("recovered", how="moment", as_of=15, error="part of a restore")
         self.add("replacing", before=9, after=21)
-        self.assert_holds(Promise.CONTINUOUS)
+        self.assert_breaks(Promise.CONTINUOUS)
 
-    def test_a_round_that_ends_inside_a_replacement(self):
-        self.restorable((1, 10), (20, 30), backups=[1, 19, 30])
-        self.add("replacing", before=9, after=21)
+    def test_a_listed_backup_that_is_in_no_period(self):
+        self.restorable((1, 30), backups=[1, 30, 35])
         self.assert_breaks(Promise.CONTINUOUS)
 
     def test_a_collection_that_loses_its_newest_moments(self):

@@ -129,6 +129,11 @@ class CollectionCommandsTest {
         assertThat(cli.run("backup", "verify", "proved").output()).contains("1 against the cluster's fingerprint");
     }
 
+    @Test
+    void aPlaceWithoutACollectionIsNotListedAsEmpty() {
+        assertRefused(cli.run("backup", "list", "mistyped"), "no collection of backups");
+    }
+
     private static String backUp(String collection, String... options) {
         Object[] command = Stream.concat(Stream.of("backup", "create", collection), Stream.of(options))
                 .toArray();

@@ -288,7 +288,7 @@ public final class Archive implements AutoCloseable {
     public VersionSource changes(Chain incrementals, long after, Span span) {
         List<Span> restored = incrementals.backups().stream()
                 .flatMap(backup -> manifests.restoresAt(backup, after).stream())
-.map(RunningRestore::span)
+                .map(RunningRestore::span)
                 .toList();
         return new LiveKeys(
                 files.through((section, stored) -> sharedReads.open(incrementals, section, stored)),
@@ -322,7 +322,8 @@ public final class Archive implements AutoCloseable {
 
     /** The span's live keys at the chain's time, in order. To resume, start the span just after the last key. */
     public VersionSource liveKeys(Chain chain, Span span) {
-        return new LiveKeys(files, chain, span, manifests.restoresAt(chain.backups().getLast(), chain.asOf()));
+        return new LiveKeys(
+                files, chain, span, manifests.restoresAt(chain.backups().getLast(), chain.asOf()));
     }
 
     public Fingerprint fingerprint(Chain chain, Span span, Executor executor) {

@@ -45,7 +45,7 @@ final class LiveKeys implements VersionSource {
 
     /** The restores that run at the chain's time count for nothing. They are in key order, and do not overlap. */
     LiveKeys(DataFiles files, Chain chain, Span span, List<RunningRestore> restores) {
- this(files, chain, span, restores, VersionView::isLive);
+        this(files, chain, span, restores, VersionView::isLive);
     }
 
     /** The same merge, for a caller that says which newest versions it wants. Deletes need a chain of incrementals. */
@@ -109,7 +109,8 @@ final class LiveKeys implements VersionSource {
     private static List<Part> partsOf(Span span, long asOf, List<RunningRestore> restores) {
         List<Part> parts = new ArrayList<>();
         Span rest = span;
-        for (RunningRestore restore : restores.stream().filter(each -> span.overlaps(each.span())).toList()) {
+        for (RunningRestore restore :
+                restores.stream().filter(each -> span.overlaps(each.span())).toList()) {
             Span restored = restore.span();
             if (rest.start().isBefore(restored.start())) {
                 parts.add(new Part(rest.withEnd(restored.start()), asOf));
@@ -128,9 +129,9 @@ final class LiveKeys implements VersionSource {
 
     private boolean hasKeysLeft() {
         while (heads.isEmpty() && parts.hasNext()) {
- Part part = parts.next();
- asOf = part.asOf();
- open(part.span());
+            Part part = parts.next();
+            asOf = part.asOf();
+            open(part.span());
         }
         return !heads.isEmpty();
     }

@@ -199,7 +199,7 @@ final class Manifests {
             }
             // Earlier releases wrote one or neither.
             fields.putIfAbsent("prefix", fields.nullNode());
- fields.putIfAbsent("replaced", fields.nullNode());
+            fields.putIfAbsent("replaced", fields.nullNode());
         }
         ((ObjectNode) tree).putIfAbsent("configuration", NullNode.getInstance());
         return CheckedJson.bind(name, tree, Manifest.class);

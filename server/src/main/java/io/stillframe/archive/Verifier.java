@@ -225,7 +225,8 @@ final class Verifier {
         }
     }
 
-    private static boolean belongsIn(Manifest backup, List<RunningRestore> atStart, Version version, boolean firstOfKey) {
+    private static boolean belongsIn(
+            Manifest backup, List<RunningRestore> atStart, Version version, boolean firstOfKey) {
         if (version.timestamp() <= 0 || version.timestamp() > backup.asOf()) {
             return false;
         }
@@ -236,7 +237,9 @@ final class Verifier {
         return (isBase && backup.startsChain())
                 || atStart.stream()
                         .filter(restore -> restore.span().contains(version.key()))
-                        .anyMatch(restore -> restore.replaces() ? version.timestamp() >= restore.window().first() : isBase);
+                        .anyMatch(restore -> restore.replaces()
+                                ? version.timestamp() >= restore.window().first()
+                                : isBase);
     }
 
     private void count(Checked checked, Prover prover) {

@@ -69,17 +69,17 @@ class ReadBackTest extends ClusterFixture {
         TestNode coordinator = cluster.coordinator();
         coordinator.cutPower();
         coordinator.start();
- // The other nodes end their turns first.
- pass(15);
- awaitReading();
- pass(60);
+        // The other nodes end their turns first.
+        pass(15);
+        awaitReading();
+        pass(60);
 
         assertThat(isListed(older)).isFalse();
     }
 
     /** Returns once the first file of the base is being read. The schedule's own full stays too young to matter. */
     private void startReading(String rate) {
-        
+
         cluster.set("export.rate", rate);
         long keepNanos = Duration.ofMinutes(15).toNanos();
         cluster.call(

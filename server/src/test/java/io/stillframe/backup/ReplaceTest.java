@@ -139,8 +139,8 @@ class ReplaceTest extends ClusterFixture {
         cluster.hurry(job);
         pass(5);
 
-        JobInfo backup = cluster.completed(
-                cluster.call(new JobCalls.CreateBackup(cluster.newRequestId(), TestCluster.URI, null, false, NEWEST, true)));
+        JobInfo backup = cluster.completed(cluster.call(
+                new JobCalls.CreateBackup(cluster.newRequestId(), TestCluster.URI, null, false, NEWEST, true)));
 
         assertThat(restored("b", backup.from())).isEqualTo(rolledBack());
     }

@@ -41,7 +41,8 @@ class ScheduleTest extends ClusterFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void startingToEncryptLeavesNoGapAfterAFullOrBeyondTheRetention(boolean afterFull, @TempDir Path folder) throws IOException {
+    void startingToEncryptLeavesNoGapAfterAFullOrBeyondTheRetention(boolean afterFull, @TempDir Path folder)
+            throws IOException {
         cluster.set("history.retention", "2s");
         cluster.call(new ScheduleCalls.CreateSchedule(1, TestCluster.URI, null, "0 0 29 2 *", "0 * * * * *", 0));
         pass(140);

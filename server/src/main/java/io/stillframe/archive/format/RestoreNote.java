@@ -24,7 +24,8 @@ public record RestoreNote(
         }
         Key stored = key == null
                 ? restore.prefix()
-                : SectionCipher.seal(key, Layout.manifestOf(backupId), restore.prefix().bytes());
+                : SectionCipher.seal(
+                        key, Layout.manifestOf(backupId), restore.prefix().bytes());
         return restore.replaces()
                 ? new RestoreNote(window.first(), window.last(), null, stored)
                 : new RestoreNote(window.first(), window.last(), stored, null);

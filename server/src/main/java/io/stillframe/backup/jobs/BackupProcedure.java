@@ -31,7 +31,8 @@ import java.util.random.RandomGenerator;
  * A backup: check the destination and fix the timestamps; export; then publish the manifest. The files are fixed by
  * the commit that ends the export, so every coordinator that comes to publish, even a deposed one, names the same.
  */
-record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance inheritance, SavedSchedules schedules) implements Procedure {
+record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance inheritance, SavedSchedules schedules)
+        implements Procedure {
     /** How far a stamp, and so a backup of the newest state, can be ahead of cluster time. */
     private static final long STAMP_LEAD_NANOS_MAX = 2 * ClusterClock.WIDTH_MAX.toNanos();
 
@@ -62,7 +63,8 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         SplittableRandom random = new SplittableRandom(term.random().nextLong());
         long oldest = times.firstUsable(term.leader().gcThreshold());
         boolean leavesNoGap = schedules.takesIncrementals(job.order().schedule());
- return term.archives().call(location, archive -> markAndFindStart(archive, job, oldest, leavesNoGap, random))
+        return term.archives()
+                .call(location, archive -> markAndFindStart(archive, job, oldest, leavesNoGap, random))
                 .thenCompose(start -> DestinationCheck.askAll(term.cluster(), term.leader(), location, job.name())
                         .thenCompose(_ -> {
                             run.waitFor("every range's leader to tell the time");
@@ -72,7 +74,8 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     }
 
     /** Runs on a worker, and gives the timestamp that the backup's history should start after, or 0. */
-    private long markAndFindStart(Archive archive, Job job, long oldestRetained, boolean leavesNoGap, RandomGenerator random) {
+    private long markAndFindStart(
+            Archive archive, Job job, long oldestRetained, boolean leavesNoGap, RandomGenerator random) {
         DestinationCheck.requireCollection(archive, job.order().collection());
         long start = job.kind() == JobKind.INCREMENTAL
                 ? parent(archive, job, oldestRetained).asOf()

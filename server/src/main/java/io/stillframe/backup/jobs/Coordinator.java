@@ -59,7 +59,7 @@ public final class Coordinator {
         this.term = term;
         this.store = new JobStore(term);
         this.times = new ReadTimes(store);
- this.protections = new Protections(term, times);
+        this.protections = new Protections(term, times);
         this.provenance = new Provenance(term, store);
         this.summariser = new Summariser(term, store);
         this.inheritance = new Inheritance(term, schedules);
@@ -257,7 +257,9 @@ public final class Coordinator {
                 && job.order().schedule() == Order.BY_OPERATOR
                 && failure instanceof ArchiveException refusal
                 && (!refusal.isRetryable()
-                        || (job.kind().isBackup() && run.outage().hasLasted(OPERATOR_PATIENCE) && !hasWorked(job.order().collection())));
+                        || (job.kind().isBackup()
+                                && run.outage().hasLasted(OPERATOR_PATIENCE)
+                                && !hasWorked(job.order().collection())));
     }
 
     /** Whether some job on record has got into the collection, so that its name is no mistake. */

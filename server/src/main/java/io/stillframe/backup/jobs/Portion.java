@@ -39,7 +39,8 @@ public record Portion(Span span, @Nullable Selection selection) {
         long from = wanted.from();
         long to = wanted.to();
         boolean withBase = wanted.withBase();
-        for (RunningRestore restore : restores.stream().filter(each -> each.span().contains(key)).toList()) {
+        for (RunningRestore restore :
+                restores.stream().filter(each -> each.span().contains(key)).toList()) {
             long before = restore.window().first() - 1;
             if (restore.window().contains(wanted.to())) {
                 to = before;

@@ -26,7 +26,7 @@ public final class Protections {
     private final ReadTimes times;
 
     public Protections(Term term, ReadTimes times) {
- this.times = times;
+        this.times = times;
         this.term = term;
     }
 
@@ -66,10 +66,13 @@ public final class Protections {
             case PREPARING ->
                 needsHistory
                         ? OptionalLong.of(term.leader().gcThreshold())
-                        : order.asOf() == JobCalls.NEWEST ? OptionalLong.empty() : OptionalLong.of(times.historyFor(order.asOf()));
+                        : order.asOf() == JobCalls.NEWEST
+                                ? OptionalLong.empty()
+                                : OptionalLong.of(times.historyFor(order.asOf()));
             case WORKING ->
-                OptionalLong.of(times.historyFor(needsHistory ? job.plan().from() : job.plan().asOf()));
- default -> OptionalLong.of(times.historyFor(job.plan().asOf()));
+                OptionalLong.of(times.historyFor(
+                        needsHistory ? job.plan().from() : job.plan().asOf()));
+            default -> OptionalLong.of(times.historyFor(job.plan().asOf()));
         };
     }
 

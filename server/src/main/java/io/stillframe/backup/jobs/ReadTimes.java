@@ -90,7 +90,8 @@ public final class ReadTimes {
                 Key prefix = job.plan().holdsUpBackups()
                         ? Key.EMPTY
                         : job.order().span().start();
-                restores.add(new RunningRestore(new Window(window.first(), Math.min(window.last(), to)), prefix, job.replacesBesideBackups()));
+                restores.add(new RunningRestore(
+                        new Window(window.first(), Math.min(window.last(), to)), prefix, job.replacesBesideBackups()));
             }
         }
         return restores;

@@ -112,10 +112,11 @@ final class RestoreProcedure implements Procedure {
     /**
      * A backup beside a restore leaves the span out. For all keys it would hold none, and yet be the newest, which a
      * restore picks by default. Keys that are being replaced are saved as they were, which a coordinator before
- * version 0.5.0 would not make up for.
+     * version 0.5.0 would not make up for.
      */
     private boolean allowsBackups(Order order) {
- return !order.restoresAllKeys() && (order.mode() != RestoreMode.REPLACE || term.cluster().release() >= Release.V0_5);
+        return !order.restoresAllKeys()
+                && (order.mode() != RestoreMode.REPLACE || term.cluster().release() >= Release.V0_5);
     }
 
     private CompletableFuture<Job> splitAndFence(Job job, PhaseRun run, RestoreFences fences) {

@@ -105,7 +105,7 @@ public final class Scheduler {
         Schedule moved = schedule.withSuccess(schedule.lastSuccess(), continuous.neededFrom(schedule));
         // A hold that has outlasted history.max-hold is gone, and its history with it.
         if (historyFor(moved) >= leader.gcThreshold()) {
- store.protect(moved, historyFor(moved), changes);
+            store.protect(moved, historyFor(moved), changes);
         }
         return store.put(moved, changes);
     }

@@ -79,7 +79,8 @@ final class CollectionWatch {
         for (Restored chain : restored) {
             String what = "The chain through " + chain.id();
             for (Span span : Keyspace.CLIENT_SPANS) {
-                world.ledger().requireExactly(what, within(span, chain.state()), span, Selection.stateAt(chain.moment()));
+                world.ledger()
+                        .requireExactly(what, within(span, chain.state()), span, Selection.stateAt(chain.moment()));
             }
             assertThat(within(Keyspace.RESTORED, chain.state()))
                     .as("%s at %d, in the keys that are replaced", what, chain.moment())
@@ -92,8 +93,12 @@ final class CollectionWatch {
     private List<List<Version>> allowedAt(long moment, List<Replacement> replacements) {
         for (Replacement job : replacements) {
             if (job.before() < moment && moment < job.after()) {
-                boolean writesLater = !world.ledger().select(Keyspace.RESTORED, Selection.changes(moment, job.after())).isEmpty();
-                return writesLater ? List.of(replacedKeysAt(job.before())) : List.of(replacedKeysAt(job.before()), replacedKeysAt(moment));
+                boolean writesLater = !world.ledger()
+                        .select(Keyspace.RESTORED, Selection.changes(moment, job.after()))
+                        .isEmpty();
+                return writesLater
+                        ? List.of(replacedKeysAt(job.before()))
+                        : List.of(replacedKeysAt(job.before()), replacedKeysAt(moment));
             }
         }
         return List.of(replacedKeysAt(moment));

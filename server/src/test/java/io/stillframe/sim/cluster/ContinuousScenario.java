@@ -102,7 +102,8 @@ public final class ContinuousScenario {
             // A full that is ahead of the rounds is a period of its own until they pass it.
             assertThat(watch.withPresentKey().contents().restorable())
                     .filteredOn(period -> period.from() <= watch.newestRound())
-                    .as("the periods that can be restored").hasSize(1);
+                    .as("the periods that can be restored")
+                    .hasSize(1);
         }
     }
 
