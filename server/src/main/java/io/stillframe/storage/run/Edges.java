@@ -45,6 +45,11 @@ final class Edges {
         return compare(2 * slice, sought);
     }
 
+    /** See {@link RunSieve}. */
+    int touch() {
+        return heads.length == 0 ? 0 : (int) heads[heads.length / 2];
+    }
+
     int compareLast(int slice, Sought sought) {
         return compare(2 * slice + 1, sought);
     }

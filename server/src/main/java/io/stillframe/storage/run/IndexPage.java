@@ -21,6 +21,12 @@ abstract sealed class IndexPage permits RibbonPage, OldIndexPage {
         this.segment = segment;
     }
 
+    final void markUsed() {
+        if (!used) {
+            used = true;
+        }
+    }
+
     abstract boolean mayHold(long hash);
 
     abstract int blocks();

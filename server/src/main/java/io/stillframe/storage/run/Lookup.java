@@ -8,7 +8,6 @@ import io.stillframe.storage.row.Interval;
 import io.stillframe.storage.row.Row;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +28,14 @@ public final class Lookup {
     private static final ThreadLocal<BlockReader> READER = ThreadLocal.withInitial(BlockReader::new);
 
     private final List<Run> runs;
-    private final IntPredicate mayHaveKey;
+    private final boolean[] mayHaveKey;
     private final int[] filterBits;
     private final Cursor target;
     private final Edges.Sought key;
     private final long hash;
+
+    @SuppressWarnings("unused") // Only so that the sieve's loads are made.
+    private final int touched;
 
     private int runNumber;
     private int sliceNumber = Run.NO_SLICE;
@@ -67,7 +69,7 @@ public final class Lookup {
      * @param mayHaveKey by run, whether it is worth asking
      * @param filterBits by run, how many bits of its filter a page that has to be read keeps for each key
      */
-    Lookup(List<Run> runs, IntPredicate mayHaveKey, int[] filterBits, Cursor target, long hash) {
+    Lookup(List<Run> runs, boolean[] mayHaveKey, int[] filterBits, Cursor target, long hash) {
         this.runs = runs;
         this.mayHaveKey = mayHaveKey;
         this.filterBits = filterBits;
@@ -76,6 +78,9 @@ public final class Lookup {
         this.key = Edges.Sought.of(target.key());
         this.hash = hash;
         this.runNumber = runs.size();
+        RunSieve sieve = new RunSieve(runs, mayHaveKey);
+        sieve.sift(target, key, hash);
+        this.touched = sieve.touched();
     }
 
     /** Goes on as far as it can without reading, and returns whether it has ended. */
@@ -130,7 +135,7 @@ public final class Lookup {
                 return false;
             }
             runNumber--;
-            if (mayHaveKey.test(runNumber)) {
+            if (mayHaveKey[runNumber]) {
                 sliceNumber = runs.get(runNumber).lastSliceWith(target, key);
             }
         }

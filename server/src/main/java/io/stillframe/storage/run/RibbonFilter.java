@@ -100,6 +100,17 @@ final class RibbonFilter {
         return mismatches == 0;
     }
 
+    /** Loads what a probe looks at first. The filter has that many columns. */
+    static int touch(byte[] array, int at, int header, long hash) {
+        int columnBytes = header >>> Byte.SIZE;
+        int start = startOf(mix(hash, (byte) header), (columnBytes - 1) * Byte.SIZE);
+        int sum = 0;
+        for (int column = 0; column < COLUMNS_AT_ONCE; column++) {
+            sum += array[at + HEADER_BYTES + column * columnBytes + start / Byte.SIZE];
+        }
+        return sum;
+    }
+
     /** Gaussian elimination, one equation at a time. Returns false if it contradicts the earlier ones. */
     private boolean add(long mixed) {
         int slot = startOf(mixed, bands.length);

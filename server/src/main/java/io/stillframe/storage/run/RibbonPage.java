@@ -54,6 +54,11 @@ final class RibbonPage extends IndexPage {
         return RibbonFilter.mayHold(bytes, filterAt, filterHeader, hash);
     }
 
+    /** See {@link RunSieve}. */
+    int touchFilter(long hash) {
+        return RibbonFilter.touch(bytes, filterAt, filterHeader, hash);
+    }
+
     @Override
     int blocks() {
         return Separators.count(bytes, 0);

@@ -158,7 +158,17 @@ public final class Run {
 
     /** The key's newest version at or before the target, if this run has one. Reads only if it {@link #covers} it. */
     public @Nullable Version find(Cursor target, long hash) {
-        return new Lookup(List.of(this), _ -> true, new int[] {RibbonFilter.COLUMNS}, target, hash).finish();
+        return new Lookup(List.of(this), new boolean[] {true}, new int[] {RibbonFilter.COLUMNS}, target, hash).finish();
+    }
+
+    /** See {@link RunSieve}. */
+    int touchEdges() {
+        return edges.touch() + roots.length;
+    }
+
+    /** Whether no other slice can have a version of the key. */
+    boolean liesWithin(Edges.Sought key, int index) {
+        return edges.compareFirst(index, key) < 0 && edges.compareLast(index, key) > 0;
     }
 
     Slice slice(int index) {

@@ -38,6 +38,9 @@ final class SegmentIndex {
     private static final int NEWEST = 24;
     private static final int ENTRY_BYTES = 32;
 
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int TOUCHED_BYTES_MAX = 8 * CACHE_LINE_BYTES;
+
     private final byte[] bytes;
     private final Segment segment;
     private final int entriesAt;
@@ -113,6 +116,15 @@ final class SegmentIndex {
         return Fields.getInt(bytes, GARBAGE_OFFSET) != 0;
     }
 
+    /** See {@link RunSieve}. */
+    int touchSeparators() {
+        int sum = cached.length;
+        for (int at = 0; at < Math.min(entriesAt, TOUCHED_BYTES_MAX); at += CACHE_LINE_BYTES) {
+            sum += bytes[at];
+        }
+        return sum;
+    }
+
     int pages() {
         return cached.length;
     }
@@ -126,8 +138,8 @@ final class SegmentIndex {
     @Nullable
     IndexPage cachedPage(int number) {
         IndexPage page = cached[number];
-        if (page != null && !page.used) {
-            page.used = true;
+        if (page != null) {
+            page.markUsed();
         }
         return page;
     }

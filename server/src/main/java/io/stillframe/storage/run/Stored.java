@@ -97,7 +97,11 @@ public final class Stored {
     /** Begins a search of the runs. Reads nothing. */
     public Lookup lookUp(Key key, long hash, long asOf) {
         int holding = recentKeys.holding(hash);
-        return new Lookup(runs, run -> (generations[run] & holding) != 0, filterBits, new Cursor(key, asOf), hash);
+        boolean[] mayHaveKey = new boolean[generations.length];
+        for (int run = 0; run < generations.length; run++) {
+            mayHaveKey[run] = (generations[run] & holding) != 0;
+        }
+        return new Lookup(runs, mayHaveKey, filterBits, new Cursor(key, asOf), hash);
     }
 
     /** Takes a search to its end, and on into any old base. */
