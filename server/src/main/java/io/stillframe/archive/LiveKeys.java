@@ -65,7 +65,8 @@ final class LiveKeys implements VersionSource {
         try {
             while (!peeked && hasKeysLeft()) {
                 mergeNextKey();
-                peeked = wanted.test(newest);
+                // A key whose versions all come later has none to give, not even a delete.
+                peeked = newest.timestamp() > 0 && wanted.test(newest);
             }
         } catch (ArchiveException e) {
             failure = e;

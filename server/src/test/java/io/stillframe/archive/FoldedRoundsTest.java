@@ -11,6 +11,8 @@ import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.Positions;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.archive.format.RunningRestore;
+import io.stillframe.archive.format.Window;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
@@ -125,6 +127,21 @@ class FoldedRoundsTest {
 
         assertThat(History.drain(archive.changes(archive.incrementals(ids), 150, Span.ALL)))
                 .isEqualTo(changes);
+    }
+
+    @Test
+    void aFollowerThatLeavesAReplacementKeepsAKeyThatOnlyChangesAfterItsRound() {
+        List<RunningRestore> replacement = List.of(new RunningRestore(new Window(260, 280), Key.of("t"), true));
+        Version replaced = new Version(Key.of("t/replaced"), 265, new byte[1]);
+        Version later = new Version(Key.of("t/untouched"), 350, new byte[1]);
+        String lost = round(0, 270, 300).id();
+        History.backUpExactly(
+                archive,
+                new BackupSpec("wider", History.CLUSTER, Kind.INCREMENTAL, 250, 400, replacement),
+                List.of(replaced, later));
+
+        assertThat(History.drain(archive.changes(archive.incrementals(List.of(lost)), 270, Span.ALL)))
+                .containsExactly(replaced);
     }
 
     @Test
