@@ -70,8 +70,8 @@ public interface MetaLeader {
      */
     CompletableFuture<Void> splitAndScatter(List<Key> keys);
 
-    /** Makes each key, of which the list is in order, start a range that no automatic merge joins to the one before. */
-    CompletableFuture<Void> pin(List<Key> keys);
+    /** Makes each key, of which the list is in order, start a range. No automatic merge undoes a pinned split. */
+    CompletableFuture<Void> split(List<Key> keys, boolean pinned);
 
     /** Adds a source of warnings to {@code status}, such as missed backups. */
     void addWarnings(Supplier<List<String>> source);

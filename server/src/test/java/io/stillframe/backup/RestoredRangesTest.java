@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import java.util.List;
@@ -40,6 +42,24 @@ class RestoredRangesTest extends ClusterFixture {
         assertThat(startsOf(target)).hasSize(60).isEqualTo(startsOf(cluster));
         assertThat(Acknowledged.withoutTimestamps(target.contents()))
                 .isEqualTo(cluster.acknowledged.contentsAt(Long.MAX_VALUE));
+    }
+
+    @Test
+    void aStandbyFollowsInFewRangesAndGetsTheRestWhenPromotedWithoutItsCollection() {
+        JobInfo standby = target.startStandby();
+        pass(10);
+        assertThat(startsOf(target)).hasSizeLessThan(40);
+        TestNode coordinator = target.coordinator();
+        coordinator.cutPower();
+        pass(10);
+        coordinator.start();
+        pass(10);
+        beginOutage();
+
+        target.call(new JobCalls.PromoteJob(standby.job(), true));
+        target.completed(standby);
+
+        assertThat(startsOf(target)).isEqualTo(startsOf(cluster));
     }
 
     @Test

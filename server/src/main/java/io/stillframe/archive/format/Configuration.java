@@ -48,7 +48,7 @@ public record Configuration(
     public static RangeStarts rangesIn(Manifest backup, @Nullable EncryptionKey key) {
         Configuration saved = in(backup, key);
         Key packed = saved == null ? null : saved.ranges;
-        return packed == null ? RangeStarts.NONE : RangeStarts.unpack(Layout.manifestOf(backup.id()), packed);
+        return packed == null ? RangeStarts.NONE : RangeStarts.unpack(packed);
     }
 
     /** Null for a backup that has none, such as one of version 0.3.0. */

@@ -56,12 +56,12 @@ public record RangeStarts(List<Start> starts) {
         return atMost(starts.size() / 2).pack();
     }
 
-    static RangeStarts unpack(String manifest, Key packed) {
+    public static RangeStarts unpack(Key packed) {
         try {
             ByteReader unpacked = new ByteReader(Zstd.decompress(packed.bytes(), UNPACKED_BYTES_MAX));
             return new RangeStarts(unpacked.readList(in -> new Start(in.readKey(), in.readBoolean())));
         } catch (ZstdException | StillframeException e) {
-            throw ArchiveException.damaged(manifest, "its list of ranges is malformed");
+            throw ArchiveException.damaged("a backup's list of ranges", "it is malformed");
         }
     }
 }

@@ -30,6 +30,7 @@ final class RestoreProcedure implements Procedure {
     private final Provenance provenance;
     private final Inheritance inheritance;
     private final Standby standby;
+    private final RestoreRanges ranges;
 
     RestoreProcedure(Term term, JobStore store, ReadTimes times, Provenance provenance, Inheritance inheritance) {
         this.term = term;
@@ -37,6 +38,7 @@ final class RestoreProcedure implements Procedure {
         this.provenance = provenance;
         this.inheritance = inheritance;
         this.standby = new Standby(term, times, inheritance);
+        this.ranges = new RestoreRanges(term.leader());
         new RestoreHolds(term, store).start();
         term.leader()
                 .addWarnings(() -> store.unfinished().stream()
@@ -62,7 +64,9 @@ final class RestoreProcedure implements Procedure {
                         ? afterLastWrite(job, Phase.UNFENCING)
                         : fences.lift(fences.current()).thenApply(_ -> job.in(Phase.ENDED));
             case FINISHING ->
-                (job.succeeds() ? open(job, fences) : fences.lift(fences.undoing()))
+                (job.succeeds()
+                                ? open(job, fences).thenCompose(_ -> ranges.finish(job, run))
+                                : fences.lift(fences.undoing()))
                         .thenApply(_ -> job.in(Phase.ENDED));
             case ENDED -> throw Invariants.broken("an ended job takes no steps");
         };
@@ -81,6 +85,7 @@ final class RestoreProcedure implements Procedure {
     public void onEnd(Job job, Changes changes) {
         standby.close(job);
         inheritance.forget(job, changes);
+        ranges.forget(job, changes);
         if (job.succeeds() && job.order().restoresAllKeys()) {
             provenance.record(job, changes);
         }
@@ -131,11 +136,13 @@ final class RestoreProcedure implements Procedure {
         long bytesMax = term.leader().settings().get(Setting.RANGE_MAX_SIZE) / 2;
         return term.archives()
                 .call(job.order().collection(), archive -> RestoreSource.divide(archive, job, nodes, bytesMax))
-                .thenCompose(ranges -> (replaces ? CompletableFuture.allOf() : ranges.createIn(term.leader()))
+                .thenCompose(division -> (replaces
+                                ? CompletableFuture.allOf()
+                                : ranges.begin(job, run, division, nodes))
                         .thenCompose(_ -> fences.raise(fences.current()))
                         .thenCompose(_ -> fences.baseline())
                         .thenApply(baseline -> job.with(
-                                        job.plan().fenced(baseline, RestoreSlice.bytesOf(ranges.slices())))
+                                        job.plan().fenced(baseline, RestoreSlice.bytesOf(division.slices())))
                                 .in(Phase.WORKING)));
     }
 

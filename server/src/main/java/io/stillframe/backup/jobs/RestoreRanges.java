@@ -2,44 +2,102 @@ package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.RestoreSlice;
 import io.stillframe.archive.format.RangeStarts;
+import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaLeader;
+import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
+import io.stillframe.runtime.Futures;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The ranges that a restore loads into: its source's, and more where those would be too large or too few to keep every
- * node busy.
+ * Divides a restore's keys into ranges, in the end as its source had them.
  *
- * @param slices of about equal size, and at most half of what a range may hold
+ * <p>It takes two steps. Loading pays for each range, with requests to every backup of the chain and a small file on each
+ * replica, and a standby pays again in every round. So the rows go into a few ranges for each node, which are cut to
+ * spread both the bytes and the source's ranges. The rest split off once the keys are open, which moves no data. Until
+ * then they wait in a row, since a standby is promoted without its collection. See {@code journal/restore-speed.md}.
  */
-record RestoreRanges(List<RestoreSlice> slices, RangeStarts ofSource) {
+final class RestoreRanges {
+    private static final Logger LOG = LoggerFactory.getLogger(RestoreRanges.class);
+
+    /** Enough to keep each node's lanes busy, and to even out the end. */
+    static final int LOADED_PER_NODE = 12;
+
     /** A small cluster that restores a large one's backup does not want all of its ranges. */
-    static final int PER_NODE_MAX = 500;
+    private static final int PER_NODE_MAX = 500;
+
+    /**
+     * What the backups say of the job's span.
+     *
+     * @param slices of about equal size, and at most half of what a range may hold
+     */
+    record Division(List<RestoreSlice> slices, RangeStarts ofSource) {}
+
+    record Pending(Key packedStarts) {}
+
+    private final MetaLeader leader;
+    private final MetaTable<Pending> pending;
+
+    RestoreRanges(MetaLeader leader) {
+        this.leader = leader;
+        this.pending = leader.table("restore-ranges.1", Pending.class);
+    }
 
     /** What a full backup saves. */
     static RangeStarts startsIn(MetaLeader leader) {
-        return new RangeStarts(leader.routes(Span.ALL).stream()
-                        .map(route -> new RangeStarts.Start(
-                                route.range().span().start(), route.range().pinned()))
-                        .toList())
-                .within(Span.ALL);
+        List<RangeStarts.Start> starts = leader.routes(Span.ALL).stream()
+                .map(route -> new RangeStarts.Start(
+                        route.range().span().start(), route.range().pinned()))
+                .toList();
+        return new RangeStarts(starts).within(Span.ALL);
     }
 
-    /** Safe to repeat. */
-    CompletableFuture<Void> createIn(MetaLeader leader) {
-        List<Key> pinned = ofSource.starts().stream()
-                .filter(RangeStarts.Start::pinned)
+    /** Makes the ranges to load into. Safe to repeat. */
+    CompletableFuture<Void> begin(Job restore, PhaseRun run, Division division, int nodes) {
+        RangeStarts all = division.ofSource().atMost(PER_NODE_MAX * nodes);
+        RangeStarts first = all.atMost(LOADED_PER_NODE * nodes);
+        if (!run.isStopped() && !first.equals(all)) {
+            leader.changes()
+                    .put(pending, Term.rowKey(restore.id()), new Pending(all.pack()))
+                    .commit();
+        }
+        return leader.splitAndScatter(startsFor(division.slices(), first)).thenCompose(_ -> split(first, true));
+    }
+
+    /** Makes the others. It never fails, since the restore is complete without them. */
+    CompletableFuture<Void> finish(Job restore, PhaseRun run) {
+        Pending row = pending.get(Term.rowKey(restore.id()));
+        if (row == null) {
+            return CompletableFuture.allOf();
+        }
+        run.waitFor("the keys, which are open, to be split into their source's ranges");
+        RangeStarts all = RangeStarts.unpack(row.packedStarts());
+        return split(all, true).thenCompose(_ -> split(all, false)).exceptionally(failure -> {
+            LOG.warn("Job {} leaves fewer ranges than its source had: {}", restore.id(), Futures.messageOf(failure));
+            return null;
+        });
+    }
+
+    void forget(Job restore, Changes changes) {
+        changes.delete(pending, Term.rowKey(restore.id()));
+    }
+
+    private CompletableFuture<Void> split(RangeStarts ranges, boolean pinned) {
+        List<Key> keys = ranges.starts().stream()
+                .filter(start -> start.pinned() == pinned)
                 .map(RangeStarts.Start::key)
                 .toList();
-        return leader.splitAndScatter(starts()).thenCompose(_ -> leader.pin(pinned));
+        return leader.split(keys, pinned);
     }
 
     /** A slice's end starts a range unless one of the source's starts in that slice. So no range exceeds two slices. */
-    List<Key> starts() {
+    private static List<Key> startsFor(List<RestoreSlice> slices, RangeStarts ofSource) {
         NavigableSet<Key> saved = new TreeSet<>();
         ofSource.starts().forEach(start -> saved.add(start.key()));
         NavigableSet<Key> starts = new TreeSet<>(saved);

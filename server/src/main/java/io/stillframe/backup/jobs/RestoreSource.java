@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 record RestoreSource(Chain chain, @Nullable Configuration configuration) {
     private static final long SLICE_BYTES_MIN = 4 << 20;
 
-    /** Enough to keep each node's lanes busy, and to even out the end. */
-    private static final int SLICES_PER_NODE = 12;
-
     /** Refuses a restore that would bring back nothing under its prefix, or that cannot fit. */
     static RestoreSource choose(Archive archive, Order order, RestoreSpace space) {
         Chain chain = archive.chain(
@@ -35,16 +32,16 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration) {
     }
 
     /** Cuts the job's span into a few slices for each node, unless they would be too large or small. */
-    static RestoreRanges divide(Archive archive, Job job, int nodes, long bytesMax) {
+    static RestoreRanges.Division divide(Archive archive, Job job, int nodes, long bytesMax) {
         Chain chain = archive.chain(job.plan().chain(), job.plan().asOf());
         Span span = job.order().span();
         long spanBytes = span.equals(Span.ALL)
                 ? chain.logicalBytes()
                 : RestoreSlice.bytesOf(archive.slices(chain, span, bytesMax));
-        long sliceBytes = Math.min(Math.max(spanBytes / SLICES_PER_NODE / nodes, SLICE_BYTES_MIN), bytesMax);
-        return new RestoreRanges(
-                archive.slices(chain, span, sliceBytes),
-                archive.rangesOf(chain).within(span).atMost(RestoreRanges.PER_NODE_MAX * nodes));
+        long sliceBytes =
+                Math.min(Math.max(spanBytes / RestoreRanges.LOADED_PER_NODE / nodes, SLICE_BYTES_MIN), bytesMax);
+        return new RestoreRanges.Division(
+                archive.slices(chain, span, sliceBytes), archive.rangesOf(chain).within(span));
     }
 
     private static void requireSomeKey(Archive archive, Chain chain, Span span) {

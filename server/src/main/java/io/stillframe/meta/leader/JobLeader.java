@@ -173,8 +173,8 @@ final class JobLeader implements MetaLeader {
     }
 
     @Override
-    public CompletableFuture<Void> pin(List<Key> keys) {
-        return cluster.ask(() -> control.rangeCommands.pin(keys));
+    public CompletableFuture<Void> split(List<Key> keys, boolean pinned) {
+        return cluster.ask(() -> control.rangeCommands.splitInPlace(keys, pinned));
     }
 
     @Override

@@ -72,8 +72,10 @@ final class RangeCommands {
         return operations.splitAll(sorted, true).thenApply(_ -> rangesOf(sorted));
     }
 
-    CompletableFuture<Void> pin(List<Key> sortedKeys) {
-        return operations.splitAll(sortedKeys, true);
+    CompletableFuture<Void> splitInPlace(List<Key> sortedKeys, boolean pinned) {
+        return sortedKeys.isEmpty()
+                ? CompletableFuture.allOf()
+                : placer.holdBalanceDuring(operations.splitAll(sortedKeys, pinned));
     }
 
     /** Spreads a few empty ranges first, since the many that split off them then need not move at all. */
@@ -88,7 +90,7 @@ final class RangeCommands {
         CompletableFuture<Void> scattered = !pinned && isOnEveryNode(sorted)
                 ? CompletableFuture.allOf()
                 : scatter(sorted, SCATTERED_PER_NODE * members.all().size());
-        return scattered.thenCompose(_ -> placer.holdBalanceDuring(operations.splitAll(sorted, pinned)));
+        return scattered.thenCompose(_ -> splitInPlace(sorted, pinned));
     }
 
     private boolean isOnEveryNode(List<Key> keys) {
