@@ -27,6 +27,7 @@ final class Crowd {
 
     private final LongAdder frames = new LongAdder();
     private final LongAdder connections = new LongAdder();
+    private volatile Runnable afterReview = () -> {};
     private volatile int period;
     private volatile boolean present;
 
@@ -53,6 +54,11 @@ final class Crowd {
         long sent = frames.sumThenReset();
         present = many && sent >= FRAMES_MIN && sent <= FRAMES_MAX;
         period++;
+        afterReview.run();
+    }
+
+    void afterEachReview(Runnable task) {
+        afterReview = task;
     }
 
     boolean isPresent() {

@@ -33,6 +33,7 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     private final NettyNetwork network;
     private final LoopProbe probe = new LoopProbe(this::onAnyNetworkLoop);
     private final Crowd crowd = new Crowd();
+    private final SpareCores spareCores = new SpareCores(new LinuxScheduler(), crowd::isPresent);
     private final SteadyClock steadyClock = SteadyClock.ofThisMachine();
 
     /**
@@ -53,6 +54,8 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
         EventLoopGroup group = threads.newLoops("network", networkThreads, crowd::pollGapNanos);
         networkLoops = new ServerLoops(group, onFailure).all();
         network = new NettyNetwork(group, threads, tls, memory, crowd, onFailure);
+        Executor reviewer = threads.newWorkers("spare-cores", 1);
+        crowd.afterEachReview(() -> spareCores.reviewOn(reviewer));
     }
 
     /** For a process that is no node, in which an uncaught exception is only logged. */
@@ -77,6 +80,7 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
 
     @Override
     public Executor newBackgroundWorkers(String name, int count) {
+        spareCores.addBackgroundThreads(name + "-");
         AtomicInteger started = new AtomicInteger();
         return threads.newWorkers(
                 count, work -> new BackgroundThread(name + "-" + started.incrementAndGet(), work, probe));

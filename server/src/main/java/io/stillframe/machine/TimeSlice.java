@@ -67,7 +67,7 @@ public final class TimeSlice {
         }
     }
 
-    private static MethodHandle function(String name, FunctionDescriptor signature, Linker.Option... options) {
+    static MethodHandle function(String name, FunctionDescriptor signature, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
     }
