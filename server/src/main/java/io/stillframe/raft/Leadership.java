@@ -29,6 +29,9 @@ public final class Leadership {
     /** It goes sooner if their nodes do not answer heartbeats either, which have by then been missed for a second. */
     private static final Knob NO_PROMISES = Knob.time("leading without promises", Duration.ofMillis(400));
 
+    /** A member can be alive and yet take no entries, as when its disk is full. Only the lack of commits shows that. */
+    private static final long STALL_NANOS = Duration.ofMillis(500).toNanos();
+
     private final Raft raft;
     private final RaftLog log;
     private final RaftHost host;
@@ -41,6 +44,9 @@ public final class Leadership {
     private Lease lease;
     private long leaselessSinceNanos;
     private boolean leaseless;
+    private long awaitedIndex;
+    private long awaitedSinceNanos;
+    private boolean stalled;
     private long durableIndex;
     private long syncRequestedIndex;
     private long membershipIndex;
@@ -255,7 +261,15 @@ public final class Leadership {
                 voters++;
             }
         }
-        return voters >= raft.members().majority();
+        return !stalled && voters >= raft.members().majority();
+    }
+
+    private void watchCommits(long nowNanos) {
+        if (raft.commit() >= awaitedIndex) {
+            awaitedIndex = Math.min(raft.commit() + 1, log.lastIndex());
+            awaitedSinceNanos = nowNanos;
+        }
+        stalled = nowNanos - awaitedSinceNanos > STALL_NANOS;
     }
 
     private void advance(Handover attempt) {
@@ -318,6 +332,7 @@ public final class Leadership {
         if (handover != null && handover.awaitsNews(raft.commit())) {
             handover.heir.probeDue = true;
         }
+        watchCommits(now);
         boolean busy = leaseless || isHandingOver() || raft.commit() < log.lastIndex();
         for (Progress member : others) {
             busy |= replicator.tick(member, now);

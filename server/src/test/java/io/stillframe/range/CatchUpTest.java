@@ -53,6 +53,17 @@ class CatchUpTest {
     }
 
     @Test
+    void aMemberIsNeededIfTheOtherIsAliveButTakesNothing() {
+        cluster.run(1000);
+        cluster.node(2).ranges.setDiskSpace(0, true);
+        long before = cluster.node(1).ranges.now();
+
+        cluster.put("k", "new");
+
+        assertThat(Duration.ofNanos(cluster.node(1).ranges.now() - before)).isLessThan(Duration.ofSeconds(2));
+    }
+
+    @Test
     void aMemberGainsOnWritesThatAreFasterThanTheLeastRate() {
         for (int i = 0; i < 400; i++) {
             cluster.put("k" + i, VALUE);
