@@ -1,5 +1,7 @@
 package io.stillframe.machine;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import java.lang.foreign.Arena;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
@@ -52,20 +54,23 @@ final class SteadyClock {
                 .downcallHandle(
                         Linker.nativeLinker().defaultLookup().findOrThrow("clock_gettime"),
                         FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS),
-                        Linker.Option.critical(true));
+                        Linker.Option.critical(false));
+
+        private static final ThreadLocal<MemorySegment> TIMESPEC =
+                ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, 2));
 
         static long read(int clock) {
-            long[] timespec = new long[2];
+            MemorySegment timespec = TIMESPEC.get();
             int status;
             try {
-                status = (int) CLOCK_GETTIME.invokeExact(clock, MemorySegment.ofArray(timespec));
+                status = (int) CLOCK_GETTIME.invokeExact(clock, timespec);
             } catch (Throwable failure) {
                 throw new IllegalStateException("could not call clock_gettime", failure);
             }
             if (status != 0) {
                 throw new IllegalStateException("this kernel has no clock number " + clock);
             }
-            return TimeUnit.SECONDS.toNanos(timespec[0]) + timespec[1];
+            return TimeUnit.SECONDS.toNanos(timespec.getAtIndex(JAVA_LONG, 0)) + timespec.getAtIndex(JAVA_LONG, 1);
         }
     }
 }

@@ -14,6 +14,11 @@ public interface Promises {
     /** The epoch of another node's promise to this one, or {@link #NO_EPOCH} if it may have lapsed. Any thread. */
     long heldFrom(int node);
 
+    /** Whether it is worth sending to the node. This may be a tick out of date, so no lease may rest on it. */
+    default boolean seemsAlive(int node) {
+        return heldFrom(node) != NO_EPOCH;
+    }
+
     /** False for a while after a restart, since promises made before it are forgotten. */
     boolean mayVote();
 }

@@ -145,6 +145,6 @@ final class Replicator {
     }
 
     private boolean isAlive(Progress member) {
-        return promises.heldFrom(member.node) != Promises.NO_EPOCH;
+        return promises.seemsAlive(member.node);
     }
 }

@@ -104,6 +104,13 @@ public final class Liveness implements Promises, Heartbeats {
         return environment.steadyNanos() - held.untilNanos() < 0 ? held.epoch() : NO_EPOCH;
     }
 
+    /** It is asked several times for each entry, so it reads no clock. */
+    @Override
+    public boolean seemsAlive(int node) {
+        Peer peer = peers.find(node);
+        return peer != null && peer.announcedEpoch != NO_EPOCH;
+    }
+
     @Override
     public boolean mayVote() {
         return !diskCheck.isStale()
