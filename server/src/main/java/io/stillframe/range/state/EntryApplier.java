@@ -40,6 +40,9 @@ final class EntryApplier {
     private @Nullable RangeState born;
     private long timestamp;
 
+    /** What was last found for the entry in hand. Each look at the cache is a copy, and most writes read one key. */
+    private @Nullable Version lastFound;
+
     EntryApplier(ApplyTask task, Store.Batch batch, Journal journal, ReplyRoom replies) {
         this.task = task;
         this.state = task.state();
@@ -88,19 +91,28 @@ final class EntryApplier {
     }
 
     private boolean areAtHand(List<Key> keys) {
-        return keys.isEmpty() || keys.stream().distinct().allMatch(key -> atHand(key) != null);
+        lastFound = null;
+        for (Key key : keys.size() > 1 ? new LinkedHashSet<>(keys) : keys) {
+            lastFound = atHand(key);
+            if (lastFound == null) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** The first entry's keys all count, so that it is sure to be applied next time, whatever the cache drops. */
     private List<Key> coldKeysOf(List<Entry> waiting) {
-        Set<Key> cold = new LinkedHashSet<>(keysRead(commandIn(waiting.getFirst())));
-        waiting.stream()
-                .skip(1)
-                .flatMap(entry -> keysRead(commandIn(entry)).stream())
-                .distinct()
-                .filter(key -> atHand(key) == null)
-                .forEach(cold::add);
-        return List.copyOf(cold);
+        Set<Key> seen = new LinkedHashSet<>(keysRead(commandIn(waiting.getFirst())));
+        List<Key> cold = new ArrayList<>(seen);
+        for (Entry entry : waiting.subList(1, waiting.size())) {
+            for (Key key : keysRead(commandIn(entry))) {
+                if (seen.add(key) && atHand(key) == null) {
+                    cold.add(key);
+                }
+            }
+        }
+        return cold;
     }
 
     /** The batch comes first, since it holds what this task has changed. */
@@ -111,7 +123,7 @@ final class EntryApplier {
 
     /** It waits for the disk only if the cache has dropped the key in the instant since it was found there. */
     private Version latest(Key key) {
-        Version version = atHand(key);
+        Version version = lastFound != null && lastFound.key().equals(key) ? lastFound : atHand(key);
         return version != null ? version : batch.latest(key);
     }
 
@@ -181,6 +193,9 @@ final class EntryApplier {
 
     private boolean isFenced(Write write) {
         Fences fences = state.shape.fences();
+        if (fences.isEmpty()) {
+            return false;
+        }
         for (Step step : write.steps()) {
             if (fences.hide(step.key(), Request.LATEST)) {
                 return true;

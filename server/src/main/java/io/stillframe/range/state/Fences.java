@@ -159,4 +159,8 @@ public final class Fences {
             out.writeLong(fence.since()).writeLong(fence.until());
         });
     }
+
+    boolean isEmpty() {
+        return fences.isEmpty();
+    }
 }

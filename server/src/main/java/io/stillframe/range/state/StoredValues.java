@@ -19,7 +19,7 @@ final class StoredValues {
     record Outline(long timestamp, int length) {}
 
     private final Function<Key, Version> latest;
-    private final Map<Key, Outline> large = new HashMap<>();
+    private @Nullable Map<Key, Outline> large;
     private @Nullable Version lastRead;
 
     StoredValues(Function<Key, Version> latest) {
@@ -27,7 +27,7 @@ final class StoredValues {
     }
 
     Outline outline(Key key) {
-        Outline known = large.isEmpty() ? null : large.get(key);
+        Outline known = large == null ? null : large.get(key);
         if (known != null) {
             return known;
         }
@@ -35,6 +35,7 @@ final class StoredValues {
         byte[] value = version.value();
         Outline outline = value == null ? new Outline(0, ABSENT) : new Outline(version.timestamp(), value.length);
         if (outline.length() > LARGE_BYTES) {
+            large = large == null ? new HashMap<>() : large;
             large.put(key, outline);
         }
         return outline;

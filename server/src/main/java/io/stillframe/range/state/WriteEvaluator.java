@@ -30,10 +30,14 @@ public final class WriteEvaluator {
     private final Consumer<Version> put;
     private final StoredValues stored;
     private final long timestamp;
-    private final Map<Key, Version> changed = new LinkedHashMap<>();
+
+    /** Null if there is only one step, whose change nothing can read or undo. */
+    private final @Nullable Map<Key, Version> changed;
+
     private long returnedBytes;
 
-    private WriteEvaluator(Function<Key, Version> latest, Consumer<Version> put, long timestamp) {
+    private WriteEvaluator(Function<Key, Version> latest, Consumer<Version> put, long timestamp, int steps) {
+this.changed = steps > 1 ? new LinkedHashMap<>() : null;
         this.put = put;
         this.stored = new StoredValues(latest);
         this.timestamp = timestamp;
@@ -45,7 +49,7 @@ public final class WriteEvaluator {
             put.accept(new Version(set.key(), timestamp, set.value()));
             return new Response.Written(timestamp, true, ONE_STEP_DONE);
         }
-        WriteEvaluator evaluator = new WriteEvaluator(latest, put, timestamp);
+        WriteEvaluator evaluator = new WriteEvaluator(latest, put, timestamp, write.steps().size());
         for (Condition condition : write.conditions()) {
             if (!evaluator.holds(condition)) {
                 return new Response.Written(timestamp, false, List.of());
@@ -56,10 +60,16 @@ public final class WriteEvaluator {
 
     /** The keys whose stored versions the write may look at. */
     public static List<Key> keysRead(Write write) {
-        List<Key> keys = new ArrayList<>(0);
-        write.conditions().forEach(condition -> keys.add(condition.key()));
+        if (write.conditions().isEmpty() && write.steps().size() == 1) {
+            Step only = write.steps().getFirst();
+            return readsItsKey(only) ? List.of(only.key()) : List.of();
+        }
+        List<Key> keys = new ArrayList<>(write.conditions().size());
+        for (Condition condition : write.conditions()) {
+            keys.add(condition.key());
+        }
         for (Step step : write.steps()) {
-            if (!(step instanceof Step.Set set && isBlind(set))) {
+            if (readsItsKey(step)) {
                 keys.add(step.key());
             }
         }
@@ -72,6 +82,10 @@ public final class WriteEvaluator {
                 wanted.timestamp() == stored.outline(wanted.key()).timestamp();
             case Condition.UnchangedSince _ -> throw new IllegalStateException("the leader resolves this condition");
         };
+    }
+
+    private static boolean readsItsKey(Step step) {
+        return !(step instanceof Step.Set set && isBlind(set));
     }
 
     private static boolean isBlind(Step.Set set) {
@@ -96,8 +110,11 @@ public final class WriteEvaluator {
             }
             results.add(result);
         }
-        changed.values().forEach(put);
-        return new Response.Written(timestamp, true, StepResult.compact(results));
+        if (changed != null) {
+            changed.values().forEach(put);
+        }
+        // A receipt keeps the results for a while.
+        return new Response.Written(timestamp, true, results.equals(ONE_STEP_DONE) ? ONE_STEP_DONE : StepResult.compact(results));
     }
 
     private StepResult applyStep(Step step) {
@@ -158,12 +175,12 @@ public final class WriteEvaluator {
     }
 
     private byte @Nullable [] valueOf(Key key) {
-        Version version = changed.get(key);
+        Version version = changedVersion(key);
         return version == null ? stored.value(key) : version.value();
     }
 
     private int lengthOf(Key key) {
-        Version version = changed.get(key);
+        Version version = changedVersion(key);
         if (version == null) {
             return stored.outline(key).length();
         }
@@ -172,6 +189,15 @@ public final class WriteEvaluator {
     }
 
     private void change(Key key, byte @Nullable [] value) {
-        changed.put(key, new Version(key, timestamp, value));
+        Version version = new Version(key, timestamp, value);
+        if (changed == null) {
+            put.accept(version);
+        } else {
+            changed.put(key, version);
+        }
+    }
+
+    private @Nullable Version changedVersion(Key key) {
+        return changed == null ? null : changed.get(key);
     }
 }
