@@ -20,6 +20,11 @@ public final class Frames {
     private static final int HEADER_BYTES = 96;
     private static final int VERSION_HEADER_BYTES = 16;
 
+    private static final int SCRATCH_BYTES = 4 << 10;
+
+    /** A small response is built here, so that only the finished frame is allocated. */
+    private static final ThreadLocal<ByteWriter> SCRATCH = ThreadLocal.withInitial(() -> new ByteWriter(SCRATCH_BYTES));
+
     private Frames() {}
 
     public static byte[] refusal(String reason) {
@@ -36,7 +41,12 @@ public final class Frames {
     }
 
     public static byte[] response(long id, long clock, Response response) {
-        ByteWriter out = FrameKind.RESPONSE.start(expectedBytes(response));
+        int bytes = expectedBytes(response);
+        // A write's results are not counted, and could leave the thread with a buffer of megabytes.
+        boolean small = bytes <= SCRATCH_BYTES && !(response instanceof Response.Written);
+        ByteWriter out = small ? SCRATCH.get() : new ByteWriter(bytes);
+        out.clear();
+        out.writeByte(FrameKind.RESPONSE.ordinal());
         return Codec.writeResponse(out.writeVarint(id).writeLong(clock), response)
                 .toBytes();
     }
