@@ -1,10 +1,10 @@
 package io.stillframe.machine;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import java.lang.foreign.Arena;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;

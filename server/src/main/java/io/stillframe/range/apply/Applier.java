@@ -188,7 +188,7 @@ public final class Applier {
         while (!goesAlone(first) && count < entries.size() && !goesAlone(entries.get(count))) {
             count++;
         }
-        return new ApplyTask(replica.state(), entries.subList(0, count), null);
+        return new ApplyTask(replica.state(), firstOf(entries, count), null);
     }
 
     /** Only its own range waits while the write is worked out. */
@@ -271,7 +271,7 @@ public final class Applier {
     private void report(Replica replica, ApplyTask task, Applied result) {
         if (!result.outcomes().isEmpty()) {
             replica.countWritten(
-                    bytesOf(task.entries().subList(0, result.outcomes().size())));
+                    bytesOf(firstOf(task.entries(), result.outcomes().size())));
             meter.onApplied(task.entries().getFirst().timestamp(), replica.raft.leadership() != null);
             listener.onApplied(replica, task, result);
         }
@@ -280,6 +280,10 @@ public final class Applier {
     /** A change to the range does, so that the loop hears of each one. */
     private static boolean goesAlone(Entry entry) {
         return entry.kind().changesGroup() || LargeWrite.isIn(entry) || LogCommand.Ingest.isIn(entry);
+    }
+
+    private static List<Entry> firstOf(List<Entry> entries, int count) {
+        return count == entries.size() ? entries : entries.subList(0, count);
     }
 
     static long bytesOf(List<Entry> entries) {

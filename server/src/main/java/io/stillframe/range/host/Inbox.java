@@ -80,8 +80,7 @@ final class Inbox {
             return;
         }
         liveness.onFrame(frame);
-        boolean dealsWithSender = frame.messages().stream().anyMatch(Inbox::seeksDealings)
-                && vouching.dealsWith(frame.from(), frame.incarnation());
+        boolean dealsWithSender = seeksDealings(frame) && vouching.dealsWith(frame.from(), frame.incarnation());
         for (PeerMessage message : frame.messages()) {
             switch (message) {
                 case PeerMessage.Heartbeat heartbeat -> liveness.onHeartbeat(frame, heartbeat);
@@ -100,8 +99,13 @@ final class Inbox {
         }
     }
 
-    private static boolean seeksDealings(PeerMessage message) {
-        return message instanceof ForRange || message instanceof PeerMessage.Heartbeat;
+    private static boolean seeksDealings(PeerFrame frame) {
+        for (PeerMessage message : frame.messages()) {
+            if (message instanceof ForRange || message instanceof PeerMessage.Heartbeat) {
+                return true;
+            }
+        }
+        return false;
     }
 
     void onRangeMessage(int from, ForRange message) {

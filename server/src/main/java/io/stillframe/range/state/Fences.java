@@ -55,8 +55,10 @@ public final class Fences {
     }
 
     public boolean hide(Span span, long asOf, long reader) {
-        return fences.stream()
-                .anyMatch(fence -> fence.hides(asOf, reader) && fence.span().overlaps(span));
+        return !isEmpty()
+                && fences.stream()
+                        .anyMatch(fence ->
+                                fence.hides(asOf, reader) && fence.span().overlaps(span));
     }
 
     /** Whether the job's fence at this key was lifted or taken over, so that it can never load there again. */

@@ -37,7 +37,7 @@ public final class WriteEvaluator {
     private long returnedBytes;
 
     private WriteEvaluator(Function<Key, Version> latest, Consumer<Version> put, long timestamp, int steps) {
-this.changed = steps > 1 ? new LinkedHashMap<>() : null;
+        this.changed = steps > 1 ? new LinkedHashMap<>() : null;
         this.put = put;
         this.stored = new StoredValues(latest);
         this.timestamp = timestamp;
@@ -49,7 +49,8 @@ this.changed = steps > 1 ? new LinkedHashMap<>() : null;
             put.accept(new Version(set.key(), timestamp, set.value()));
             return new Response.Written(timestamp, true, ONE_STEP_DONE);
         }
-        WriteEvaluator evaluator = new WriteEvaluator(latest, put, timestamp, write.steps().size());
+        WriteEvaluator evaluator =
+                new WriteEvaluator(latest, put, timestamp, write.steps().size());
         for (Condition condition : write.conditions()) {
             if (!evaluator.holds(condition)) {
                 return new Response.Written(timestamp, false, List.of());
@@ -114,7 +115,8 @@ this.changed = steps > 1 ? new LinkedHashMap<>() : null;
             changed.values().forEach(put);
         }
         // A receipt keeps the results for a while.
-        return new Response.Written(timestamp, true, results.equals(ONE_STEP_DONE) ? ONE_STEP_DONE : StepResult.compact(results));
+        return new Response.Written(
+                timestamp, true, results.equals(ONE_STEP_DONE) ? ONE_STEP_DONE : StepResult.compact(results));
     }
 
     private StepResult applyStep(Step step) {
