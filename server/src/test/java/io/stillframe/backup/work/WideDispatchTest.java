@@ -1,5 +1,6 @@
 package io.stillframe.backup.work;
 
+import io.stillframe.environment.Tuning;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -103,6 +104,7 @@ class WideDispatchTest implements ExtentDispatcher.Listener {
         }
         Cluster cluster = fake(Cluster.class, (_, method, arguments) -> switch (method.getName()) {
             case "loop" -> loop;
+            case "tuning" -> Tuning.USUAL;
             case "call" -> answer(queues.computeIfAbsent((int) arguments[0], _ -> new ArrayList<>()), arguments[1]);
             default -> throw new AssertionError(method);
         });
