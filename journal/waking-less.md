@@ -96,6 +96,34 @@ compiler works as long as before, and the start and the backups took as long. We
 JDK and set of jars, and three pairs show no gain. They could have missed a small one. It is worth another try once the JDK
 caches compiled code.
 
+## Garbage on the write path
+
+On small machines the range loop and the store's writer allocated 6 KB for each applied write, which drives the collector when the heap is
+1 GiB. The goal was to halve that, and their CPU. **Both are missed.**
+
+Two clusters ran at the same time, so that they shared the noise of a machine with a load of 45 to 110. Each had three nodes, 600,000 keys
+in 400 ranges, and 20,000 payments operations a second on 24 clients. Figures are for one node over 20 s, from the JVM's counters for each thread,
+and each pair ran once. The changes were measured together, but each is mostly on threads of its own.
+
+| Change | Thread | MB/s before, after | Cores before, after |
+|---|---|---|---|
+| A leader sends by the last tick's promises and reads no clock; the clock has a buffer for each thread; fewer views and streams | Range loop | 16.5, 12.5 | 0.236, 0.231 |
+| A write's value is copied from the cache once, and a write of one step needs no maps | Store writer | 15.0, 11.5 | 0.084, 0.077 |
+| A small answer to a read is built in a scratch buffer; the same clock | Network loops | 13.8, 9.9 | 0.370, 0.378 |
+
+So a quarter of the garbage went, and the CPU did not change by more than such a pair can show. What is left is flat: the largest items
+are the copies of a payload into a frame, out of it, and into a step, at about a tenth of a thread's each. Avoiding those needs values that are
+slices of shared buffers, all the way from the socket to the memtable.
+
+Two throwaway patches lost, each beside the code above:
+
+| Tried | Range loop, cores | Writer, cores | Median put, ms | Why, by guess |
+|---|---|---|---|---|
+| News of a commit waits up to 100 ms for the next entry, instead of one tick | 0.415 against 0.388 | 0.123 against 0.095 | 1.76 against 1.75 | Replicas stay awake and are ticked, and followers lose the batch that a tick gave them |
+| The log starts its next batch before it runs the last one's callbacks | 0.323 against 0.324 | The same | 3.30 against 3.23 | The callbacks are short here. It may differ where the range loop is short of CPU |
+
+Flattening the sessions' receipts was not tried. It would save cache misses, which this machine is too noisy to count.
+
 ## Wrong guesses
 
 - We expected the network loops' rest to matter most, since they are woken most. It saved only 6 µs at 0.3 ms.

@@ -1,9 +1,9 @@
 package io.stillframe.backup.work;
 
-import io.stillframe.environment.Tuning;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.environment.Tuning;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.Settings;
