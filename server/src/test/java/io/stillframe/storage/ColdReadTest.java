@@ -34,6 +34,7 @@ class ColdReadTest {
     private final ManualRuntime runtime = new ManualRuntime();
     private final MemoryFolder folder = new MemoryFolder();
     private final SplittableRandom random = new SplittableRandom(1);
+    private MemoryEngine engine = new MemoryEngine(MemoryEngine.State.EMPTY);
     private MvccStore store;
     private long now;
 
@@ -109,6 +110,45 @@ class ColdReadTest {
     }
 
     @Test
+    void norDoTheyAfterARestartOnceThereHaveBeenSome() {
+        load(25, 16 * MIB);
+        store.close();
+        open(16 * MIB);
+        store.setDiskSpace(0, false);
+        IntStream.range(0, 1000).forEach(number -> store.latest(key(number)));
+        runtime.runFor(Duration.ofSeconds(4));
+
+        assertThat(store.runs()).hasSize(25);
+        assertThat(readsOf(() -> IntStream.range(0, 1000)
+                        .forEach(number -> store.latest(key(number * 97).next()))))
+                .isLessThan(25);
+        assertThat(IntStream.range(0, KEYS))
+                .allMatch(number -> store.latest(key(number)).isLive());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30_000, 100_000})
+    void noKeyIsMissedWhenTheFilterCannotHoldAllRunsAndNewKeysPushOlderOnesOut(int newKeys) {
+        load(25, MIB / 2);
+        store.close();
+        open(MIB / 2);
+        store.setDiskSpace(0, false);
+
+        for (int round = 0; round < 10; round++) {
+            IntStream.range(0, 1000).forEach(number -> store.latest(key(number)));
+            runtime.runTasks(20);
+            Store.Batch batch = store.batch();
+            random.ints(newKeys / 10, 0, KEYS)
+                    .forEach(number -> batch.put(new Version(key(number).next(), ++now, new byte[1])));
+            batch.commit();
+            store.flush();
+
+            assertThat(random.ints(READS, 0, KEYS))
+                    .allMatch(number -> store.latest(key(number)).isLive());
+        }
+    }
+
+    @Test
     void aFlushAndAClearGoAheadWhileACompactionWaitsForTheDisk() throws Exception {
         load(40, MIB);
         CountDownLatch reading = new CountDownLatch(1);
@@ -176,9 +216,7 @@ class ColdReadTest {
 
     /** Every run has keys from all over. */
     private void load(int runs, long indexBytes) {
-        StoreSizes sizes = new StoreSizes(1024, indexBytes, 64 * MIB, 16 * MIB, 8192, 16);
-        store = new MvccStore(
-                new MemoryEngine(MemoryEngine.State.EMPTY), folder, sizes, new StoreThreads(runtime, runtime));
+        open(indexBytes);
         for (int run = 0; run < runs; run++) {
             Store.Batch batch = store.batch();
             for (int number = run; number < KEYS; number += runs) {
@@ -187,6 +225,12 @@ class ColdReadTest {
             batch.commit();
             store.flush();
         }
+    }
+
+    private void open(long indexBytes) {
+        StoreSizes sizes = new StoreSizes(1024, indexBytes, 64 * MIB, 16 * MIB, 8192, 16);
+        engine = new MemoryEngine(engine.survivableStates().getLast());
+        store = new MvccStore(engine, folder, sizes, new StoreThreads(runtime, runtime));
     }
 
     private void getPresentKeys() {

@@ -33,6 +33,7 @@ final class Compactor {
     private final StoreSizes sizes;
     private final FreezePolicy policy;
     private final GcPolicy gcPolicy;
+    private final FilterRebuild filterRebuild;
     private final DiskRoom room;
     private final Demand demand;
     private final GcThreshold threshold;
@@ -64,6 +65,7 @@ final class Compactor {
         this.sizes = sizes;
         this.policy = policy;
         this.gcPolicy = new GcPolicy(sizes);
+        this.filterRebuild = new FilterRebuild(catalog.recentKeys(), sizes, demand, giveWay);
         this.room = new DiskRoom(sizes);
         this.demand = demand;
         this.threshold = threshold;
@@ -85,8 +87,8 @@ final class Compactor {
     boolean step() {
         atWork = withState(stored -> {
             boolean worked = ++turns % 2 == 0
-                    ? compact(stored) || migrate(stored) || collect(stored)
-                    : collect(stored) || migrate(stored) || compact(stored);
+                    ? rebuildFilter(stored) || compact(stored) || migrate(stored) || collect(stored)
+                    : collect(stored) || migrate(stored) || compact(stored) || rebuildFilter(stored);
             // Compactions leave segments sparse on their way, so repacking waits until they are done.
             return worked
                     || (room.hasRoomForStep()
@@ -195,6 +197,18 @@ final class Compactor {
         return new GcPass(compaction, whole ? now : 0);
     }
 
+    private boolean rebuildFilter(Stored stored) {
+        FilterRebuild.Step step = filterRebuild.step(stored, this::isFree);
+        if (step == null) {
+            return false;
+        }
+        bytesRead += step.bytesRead();
+        if (step.change() != null) {
+            catalog.change(step.change(), publish);
+        }
+        return true;
+    }
+
     private boolean migrate(Stored stored) {
         if (!stored.hasOldBase() || !room.hasRoomForStep()) {
             return false;
@@ -244,7 +258,8 @@ final class Compactor {
     }
 
     private boolean isFree(Run run) {
-        return (collection == null || !collection.compaction().uses(run))
+        return !filterRebuild.uses(run)
+                && (collection == null || !collection.compaction().uses(run))
                 && compactions.stream().noneMatch(compaction -> compaction.uses(run));
     }
 }

@@ -24,6 +24,7 @@ public final class Demand {
     private final LongAdder lookups = new LongAdder();
     private final LongAdder writtenBytes = new LongAdder();
     private volatile long scansPerSecond;
+    private volatile long lookupsPerSecond;
     private volatile long writtenBytesPerSecond;
     private volatile boolean favoursLookups;
 
@@ -42,10 +43,14 @@ public final class Demand {
 
     public void endPeriod(long seconds) {
         scansPerSecond = scans.sumThenReset() / seconds;
-        long lookupsPerSecond = lookups.sumThenReset() / seconds;
+        lookupsPerSecond = lookups.sumThenReset() / seconds;
         writtenBytesPerSecond = writtenBytes.sumThenReset() / seconds;
         favoursLookups =
                 lookupsPerSecond + ASSUMED_LOOKUPS_PER_SECOND >= writtenBytesPerSecond / WRITTEN_BYTES_PER_LOOKUP;
+    }
+
+    public long lookupsPerSecond() {
+        return lookupsPerSecond;
     }
 
     public long writtenBytesPerSecond() {

@@ -105,6 +105,13 @@ public final class Edit {
         hasOldBase = !end.isEmpty();
     }
 
+    /** Notes that {@link RecentKeys} has all the keys of a run, as it was at some time, unless that has changed. */
+    public void noteKeysSeen(Run earlier, long arrivedBefore) {
+        if (isUnchanged(earlier, Interval.ALL)) {
+            runs.set(indexOf(earlier), runs.get(indexOf(earlier)).seenAfter(arrivedBefore));
+        }
+    }
+
     /** Notes that the oldest run has no garbage below the threshold. */
     public void noteCollected(long threshold) {
         if (!runs.isEmpty() && runs.getFirst().origin().openedAt() < threshold) {

@@ -8,8 +8,12 @@ import java.util.Arrays;
  * <p>Most of a store's runs are small and new, and most lookups are for none of their keys. A run's own filter lies behind
  * two searches by key, a dozen misses of the processor's cache. These are found by the hash alone, so a few words spare a
  * lookup all the newer runs. Each <i>generation</i> takes the keys of consecutive memtables until it is full, and then
- * the oldest is dropped. Compactions do not touch them. They are not stored, and a run that they do not cover is simply
- * asked. See journal/cold-reads.md.
+ * the oldest is dropped. Compactions do not touch them. A run that they do not cover is simply asked. See
+ * journal/cold-reads.md.
+ *
+ * <p>They are not stored. Until all generations are in use, the keys of runs that came through no memtable since the store
+ * opened can be added as <i>older</i> ones, at the arrivals -1, -2 and so on. Those generations are dropped first, just as
+ * if the store had never closed. See journal/asynchronous-reads.md.
  */
 public final class RecentKeys {
     private static final int GENERATIONS_MAX = 4;
@@ -24,6 +28,12 @@ public final class RecentKeys {
     private final int words;
     private volatile View view = new View(new long[0], new long[0][]);
     private long keysInNewest;
+
+    /** The generation that takes older keys, and the arrival before it. */
+    private long[] older = new long[0];
+
+    private long olderArrivedBefore;
+    private long keysInOlder;
 
     /**
      * The generations at one time, oldest first. A set of them is a bit for each.
@@ -64,7 +74,7 @@ public final class RecentKeys {
     }
 
     /** Starts on a memtable's keys. One thread at a time adds, and does so before it publishes their run. */
-    public void begin(long arrivedBefore) {
+    public synchronized void begin(long arrivedBefore) {
         View old = view;
         int count = old.filters().length;
         if (count > 0 && keysInNewest < (long) KEYS_PER_WORD * words) {
@@ -83,6 +93,52 @@ public final class RecentKeys {
         long[][] filters = view.filters();
         filters[filters.length - 1][wordOf(hash, words)] |= bitsOf(hash);
         keysInNewest++;
+    }
+
+    /** About how many more older keys fit. One thread at a time deals with those. */
+    public long roomForOlder() {
+        View present = view;
+        int unusedGenerations = GENERATIONS_MAX - Math.max(1, present.filters().length);
+        boolean olderIsKept = older.length > 0 && present.filters()[0] == older;
+        return (long) unusedGenerations * KEYS_PER_WORD * words
+                + (olderIsKept ? KEYS_PER_WORD * (long) words - keysInOlder : 0);
+    }
+
+    /** Returns false if there is no room. */
+    public boolean addOlder(long hash) {
+        if (keysInOlder == (long) KEYS_PER_WORD * older.length && !beginOlder()) {
+            return false;
+        }
+        older[wordOf(hash, words)] |= bitsOf(hash);
+        keysInOlder++;
+        return true;
+    }
+
+    /** All the older keys so far count as having arrived after this. */
+    public long olderArrivedBefore() {
+        return olderArrivedBefore;
+    }
+
+    /** No generation has been dropped while there is room for another, so this leaves no gap. */
+    private synchronized boolean beginOlder() {
+        if (view.filters().length == 0) {
+            begin(0);
+        }
+        View old = view;
+        int count = old.filters().length;
+        if (count == GENERATIONS_MAX) {
+            return false;
+        }
+        long[] starts = new long[count + 1];
+        long[][] filters = new long[count + 1][];
+        System.arraycopy(old.arrivedBefore(), 0, starts, 1, count);
+        System.arraycopy(old.filters(), 0, filters, 1, count);
+        older = new long[words];
+        keysInOlder = 0;
+        starts[0] = --olderArrivedBefore;
+        filters[0] = older;
+        view = new View(starts, filters);
+        return true;
     }
 
     View view() {

@@ -45,11 +45,12 @@ public final class Run {
     /**
      * When its rows arrived, counted as memtables count.
      *
-     * @param before they all came after this. It is -1 if some did not come through a memtable since the store opened
+     * @param before they all came after this. It is negative if some did not come through a memtable since the store
+     *     opened, and the least of all numbers unless {@link RecentKeys} has been told of those
      * @param last none came later. It is 0 for what was stored when the store opened
      */
     record Arrived(long before, long last) {
-        static final Arrived UNSEEN = new Arrived(-1, 0);
+        static final Arrived UNSEEN = new Arrived(Long.MIN_VALUE, 0);
 
         Arrived and(Arrived other) {
             return new Arrived(Math.min(before, other.before), Math.max(last, other.last));
@@ -94,6 +95,11 @@ public final class Run {
         return arrived.last();
     }
 
+    /** Whether it may have keys of which {@link RecentKeys} has never heard. */
+    public boolean hasUnseenKeys() {
+        return arrived.before() == Arrived.UNSEEN.before();
+    }
+
     Arrived arrived() {
         return arrived;
     }
@@ -122,6 +128,11 @@ public final class Run {
 
     Run withOrigin(Origin newOrigin) {
         return new Run(id, newOrigin, arrived, slices, edges, newestBySlice, bytes);
+    }
+
+    /** This run, all of whose keys now count as having arrived after this. */
+    Run seenAfter(long arrivedBefore) {
+        return new Run(id, origin, new Arrived(arrivedBefore, arrival()), slices, edges, newestBySlice, bytes);
     }
 
     /** This run, also holding rows that arrived then. */
