@@ -73,6 +73,16 @@ On c7cef09 four runs shared it, each on its own cores, and the untimed ones had 
 | e327dd9 | Empty, old, damaged and failed disks | 8 | 92,432 | Passed |
 | 2cf9020 | `--continuous` and `--standby`, kills, partitions, power cuts, full disks | 15 | 140,463 | **Failed**, only on a gap of 2.9 s beside a full disk, filled about 25 s later. Every answer, backup, restore and standby was right |
 
+## The full disk, for 0.5.0
+
+On bdc66858, where [rounds go on beside a full disk](continuous-backup.md#a-gap-that-the-fault-test-found), 200 s of
+`--continuous --faults full-disk kill` had six full disks and four replacements. No listing had a gap, although the check
+no longer excuses one for a replacement.
+
+The run still printed **FAILED**, on a mistake of the check. A full with history had rightly failed 4 s before a disk was
+freed, and the recorder saw that 0.04 s after. The check now also takes the time at which the job says that it ended. The
+same record then passed; it was not run again.
+
 ## Runs for 0.3.0
 
 On commit 6d2ec5b, **no run found a wrong answer, a lost write, a wrong backup or an error from a healthy node**. Both

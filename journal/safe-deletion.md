@@ -26,6 +26,8 @@ Blocks are expanded and decoded as a restore would, and not only checksummed.
 - The first draft asked only for the newest full of age. If fulls come of age faster than one is read, that never deletes
   anything. Pruning now takes the newest that has been read.
 - The first cut gave each node one span. The row then never moved, as every span was still in hand. There are now four or more.
+- The row was dropped whenever a pass wanted nothing, which a running incremental can cause. The test passed until other
+  changes moved its timing.
 - Sizes are checked once more just before the deletion, since the reading may be hours old.
 
 ## A deletion beside a publisher

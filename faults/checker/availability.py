@@ -35,17 +35,23 @@ def check_load_generator(windows, faults, findings):
             findings.expect(Promise.NO_ERRORS, not window["errors"], lambda: f"{window}")
 
 
-def check_failures(failures, faults, retention_seconds, findings):
+def check_failures(failures, faults, clocks, retention_seconds, findings):
     """A backup may fail, saying so, if it holds history past the retention while a disk is full. Nothing else may."""
     def is_due(failure):
         job = failure.get("job")
         return (job and job["kind"] in ("full", "incremental") and job["state"] == "failed"
                 and "was nearly full" in job["error"] and _held_seconds(job) >= retention_seconds
-                and any(fault["kind"] == "full-disk" and fault["start"] <= failure["time"] <= fault["end"]
-                        for fault in faults))
+                and any(fault["kind"] == "full-disk" and fault["start"] <= time <= fault["end"]
+                        for fault in faults for time in _times_of(failure, clocks)))
 
     wrong = [f"{failure['what']}: {failure['detail']}" for failure in failures if not is_due(failure)]
     findings.expect(Promise.RECOVERY, not wrong, lambda: "\n    ".join(wrong))
+
+
+def _times_of(failure: dict, clocks: list[dict]) -> list[float]:
+    """When the recorder saw it and, since that can be seconds later, when the job itself says that it ended."""
+    ended = int(failure["job"]["started_at"]) / 1e9 + failure["job"]["elapsed_seconds"]
+    return [failure["time"]] + [ended - clock["wall_offset"] for clock in clocks]
 
 
 def _held_seconds(job):

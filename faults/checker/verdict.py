@@ -36,7 +36,8 @@ class Verdict:
             backups.check_restore(restore, ledger, findings)
         self.impacts = availability.check(self._requests, by_type["fault"], findings)
         retention_seconds = min((event["seconds"] for event in by_type["retention"]), default=math.inf)
-        availability.check_failures(by_type["failure"], by_type["fault"], retention_seconds, findings)
+        availability.check_failures(by_type["failure"], by_type["fault"], by_type["clock"], retention_seconds,
+                                    findings)
         timestamps.check_expiry(self._requests, retention_seconds, findings)
         timestamps.check_async_order(self._requests, ledger, findings)
         timestamps.check_true_time(self._requests, by_type["clock"], findings)

@@ -41,6 +41,14 @@ class AvailabilityTest(HistoryTest):
         self.events[0]["kind"] = "full-disk"
         self.assert_allowed()
 
+    def test_a_failure_that_is_seen_late_counts_from_the_jobs_end(self):
+        self.events[0].update(kind="full-disk", end=9)
+        self.blame_a_full_disk()
+        self.events.append({"type": "clock", "wall_offset": 51.5})
+        self.assert_breaks(Promise.RECOVERY)
+        self.events[-1]["wall_offset"] = 53
+        self.assert_allowed()
+
     def test_a_backup_that_blames_a_full_disk_but_holds_no_extra_history(self):
         self.events[0]["kind"] = "full-disk"
         self.blame_a_full_disk(elapsed_seconds=59)
