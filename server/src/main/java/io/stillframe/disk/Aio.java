@@ -94,7 +94,12 @@ final class Aio implements AutoCloseable {
         requests.set(JAVA_LONG, at + REQUEST_BUFFER, bufferAddress);
         requests.set(JAVA_LONG, at + REQUEST_LENGTH, length);
         requests.set(JAVA_LONG, at + REQUEST_OFFSET, offset);
-        prepared.setAtIndex(JAVA_LONG, preparedCount++, requests.address() + at);
+        prepareAgain(slot);
+    }
+
+    /** Repeats the slot's last read, which has ended. */
+    void prepareAgain(int slot) {
+        prepared.setAtIndex(JAVA_LONG, preparedCount++, requests.address() + slot * REQUEST_BYTES);
     }
 
     /** Starts what has been prepared. A read that the kernel will not take ends at once. */

@@ -1,5 +1,6 @@
 package io.stillframe.disk;
 
+import java.util.concurrent.locks.LockSupport;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.io.IOException;
@@ -14,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It handles only the read that goes well. One that is too long, would make this thread wait, fails or comes up
  * short is <i>declined</i>. Its owner then makes it with {@link RandomReader#tryRead}, which is the one place that retries,
- * learns the size of sectors and reports errors. A buffered read is declined unless the page cache has it.
+ * learns the size of sectors and reports errors.
+ *
+ * <p>AIO cannot wait for a buffered read. But when the page cache lacks one, the kernel starts to fetch it as it refuses.
+ * So a refused read is tried again in the next few batches before it is declined.
  *
  * <p>It uses Linux's AIO. io_uring costs the same CPU, and Docker and several distributions forbid it. See
  * journal/asynchronous-reads.md.
@@ -23,6 +27,10 @@ public final class AsyncReader implements AutoCloseable {
     /** Enough for a block of ordinary rows, with the sectors at its ends. */
     private static final int SLOT_BYTES = 24 << 10;
 
+    /** A solid-state disk has answered by then. */
+    private static final int TRIES_MAX = 5;
+
+    private static final int EAGAIN = 11;
     private static final int EOPNOTSUPP = 95;
 
     private final Arena arena = Arena.ofShared();
@@ -32,7 +40,9 @@ public final class AsyncReader implements AutoCloseable {
     private final byte[] delivered = new byte[SLOT_BYTES];
     private final @Nullable Read[] reads;
     private final int[] freeSlots;
+    private final int[] tries;
     private int freeCount;
+    private boolean hasRetries;
     private boolean supported = true;
 
     /** Hears once how a read ended, and may start another. */
@@ -56,6 +66,7 @@ public final class AsyncReader implements AutoCloseable {
         buffers = arena.allocate((long) depth * SLOT_BYTES, RandomReader.LARGE_SECTOR_BYTES);
         reads = new Read[depth];
         freeSlots = IntStream.range(0, depth).toArray();
+        tries = new int[depth];
         freeCount = depth;
     }
 
@@ -75,13 +86,19 @@ public final class AsyncReader implements AutoCloseable {
         }
         int slot = freeSlots[--freeCount];
         reads[slot] = new Read(file, skipped, length, receiver);
+        tries[slot] = 1;
         aio.prepare(slot, file.descriptor(), offset - skipped, buffers.address() + (long) slot * SLOT_BYTES, asked);
     }
 
     /** Starts the batch, waits until no read is in flight or this part of a second has passed, and tells the receivers. */
     public void exchange(int nanos) throws IOException {
+        long start = System.nanoTime();
+        hasRetries = false;
         aio.submit(results);
         aio.reap(nanos, results);
+        if (hasRetries) {
+            LockSupport.parkNanos(nanos / 2 - (System.nanoTime() - start));
+        }
     }
 
     /** Waits for the reads in flight, and declines them. */
@@ -97,6 +114,11 @@ public final class AsyncReader implements AutoCloseable {
     }
 
     private void onEnded(int slot, long result) {
+        if (result == -EAGAIN && tries[slot]++ < TRIES_MAX) {
+            hasRetries = true;
+            aio.prepareAgain(slot);
+            return;
+        }
         Read read = free(slot);
         if (result >= read.skipped() + read.length()) {
             long at = (long) slot * SLOT_BYTES + read.skipped();

@@ -107,6 +107,23 @@ class AsyncReaderTest {
         buffered.release();
     }
 
+    /** Which of the two depends on how fast the disk is. */
+    @Test
+    void aBufferedReadThatThePageCacheLacksComesBackWholeOrIsDeclined() throws IOException {
+        RandomReader buffered = RandomReader.open(path, false);
+        for (int batch = 0; batch < 20; batch++) {
+            PageCache.drop(path);
+            List<Read> reads = random.ints(DEPTH, 0, content.length - 5000)
+                    .mapToObj(offset -> new Read(buffered, offset, 5000))
+                    .toList();
+            for (Read read : reads) {
+                assertThat(read.await()).isIn(Outcome.RIGHT, Outcome.DECLINED);
+            }
+        }
+        buffered.release();
+        assertThat(buffered.tryAcquire()).isFalse();
+    }
+
     @Test
     void aReadThatIsTooLongOrComesUpShortIsDeclined() throws IOException {
         assertThat(new Read(direct, 0, 100_000).await()).isEqualTo(Outcome.DECLINED);
