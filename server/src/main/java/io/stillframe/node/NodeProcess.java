@@ -171,7 +171,13 @@ public final class NodeProcess implements AutoCloseable {
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         return options.memoryBytes() > 0
                 ? options.memoryBytes()
-                : Math.clamp(machineBytes / 8, DEFAULT_MEMORY_BYTES_MIN, DEFAULT_MEMORY_BYTES_MAX);
+                : defaultMemoryBytes(machineBytes, Runtime.getRuntime().maxMemory());
+    }
+
+    /** A large machine holds more data, and so needs more index pages. Only a large heap has room for those. */
+    static long defaultMemoryBytes(long machineBytes, long heapBytes) {
+        return Math.clamp(
+                machineBytes / 8, DEFAULT_MEMORY_BYTES_MIN, Math.max(DEFAULT_MEMORY_BYTES_MAX, heapBytes / 2));
     }
 
     private static StillframeException cannotUse(NodeOptions options, IOException failure) {
