@@ -12,19 +12,24 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * Sends data files, each with a checksum that the store checks before it accepts the file.
  *
  * <p>Every store knows MD5, but that costs as much as compressing the file did. CRC-32C is nearly free, but some stores
- * refuse it, and others take it without looking. One that has checked it repeats it in its answer. So a large file goes
- * with CRC-32C, and unless the store confirms that, it goes again with MD5, as do all later ones. See {@code
- * journal/backup-speed.md}.
+ * refuse it, and others take it without looking. One that has checked it repeats it in its answer. So large files go
+ * with both until an answer has shown which kind this store is. See {@code journal/backup-speed.md}.
  */
 final class S3Uploader implements AutoCloseable {
-    /** For a smaller file, MD5 costs less than the request, and is not worth the risk of a second one. */
-    static final int LARGE_FILE_BYTES = 512 << 10;
+    /** For a smaller file, MD5 costs less than the request, and is not worth the risk of a refusal. */
+    private static final int LARGE_FILE_BYTES = 512 << 10;
 
     /** Bad Request, and Not Implemented. */
     private static final Set<Integer> STATUSES_FOR_UNKNOWN_HEADERS = Set.of(400, 501);
 
+    private enum Checksums {
+        BOTH,
+        CRC32C,
+        MD5
+    }
+
     private final S3Client client;
-    private volatile boolean needsMd5;
+    private volatile Checksums forLargeFiles = Checksums.BOTH;
 
     S3Uploader(S3Client client) {
         this.client = client;
@@ -34,13 +39,10 @@ final class S3Uploader implements AutoCloseable {
         PutObjectRequest file =
                 PutObjectRequest.builder().bucket(bucket).key(key).build();
         S3Body body = new S3Body(parts, limits.bytesPerSecond());
-        if (!needsMd5 && body.bytes() >= LARGE_FILE_BYTES) {
-            if (tryWithCrc32c(file, body, limits)) {
-                return;
-            }
-            needsMd5 = true;
+        Checksums checksums = body.bytes() < LARGE_FILE_BYTES ? Checksums.MD5 : forLargeFiles;
+        if (checksums == Checksums.MD5 || !tryWithCrc32c(file, body, limits, checksums == Checksums.BOTH)) {
+            send(file.toBuilder().contentMD5(body.md5()), body, limits);
         }
-        send(file.toBuilder().contentMD5(body.md5()), body, limits);
     }
 
     @Override
@@ -48,18 +50,24 @@ final class S3Uploader implements AutoCloseable {
         client.close();
     }
 
-    private boolean tryWithCrc32c(PutObjectRequest file, S3Body body, UploadLimits limits) {
+    /** Whether the file was checked and stored. */
+    private boolean tryWithCrc32c(PutObjectRequest file, S3Body body, UploadLimits limits, boolean alsoMd5) {
         String checksum = body.crc32c();
         // A bucket with Object Lock wants the algorithm named.
-        PutObjectRequest.Builder request =
-                file.toBuilder().checksumAlgorithm(ChecksumAlgorithm.CRC32_C).checksumCRC32C(checksum);
+        PutObjectRequest.Builder request = file.toBuilder()
+                .checksumAlgorithm(ChecksumAlgorithm.CRC32_C)
+                .checksumCRC32C(checksum)
+                .contentMD5(alsoMd5 ? body.md5() : null);
         try {
-            return checksum.equals(send(request, body, limits).checksumCRC32C());
+            boolean confirmed = checksum.equals(send(request, body, limits).checksumCRC32C());
+            forLargeFiles = confirmed ? Checksums.CRC32C : Checksums.MD5;
+            return confirmed || alsoMd5;
         } catch (S3Exception e) {
-            if (STATUSES_FOR_UNKNOWN_HEADERS.contains(e.statusCode())) {
-                return false;
+            if (!STATUSES_FOR_UNKNOWN_HEADERS.contains(e.statusCode())) {
+                throw e;
             }
-            throw e;
+            forLargeFiles = Checksums.MD5;
+            return false;
         }
     }
 

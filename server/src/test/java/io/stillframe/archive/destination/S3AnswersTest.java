@@ -124,14 +124,21 @@ class S3AnswersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"confirms, crc crc", "ignores, crc md5 md5", "400, crc md5 md5", "501, crc md5 md5"})
+    @CsvSource({
+        "confirms, crcmd5 crc",
+        "confirms once, crcmd5 crc md5",
+        "ignores, crcmd5 md5",
+        "400, crcmd5 md5 md5",
+        "501, crcmd5 md5 md5"
+    })
     void largeFilesGoWithMd5UnlessTheStoreConfirmsTheQuickerChecksum(String reaction, String expected) {
         List<String> sent = new CopyOnWriteArrayList<>();
         handler = exchange -> {
             String crc = exchange.getRequestHeaders().getFirst("x-amz-checksum-crc32c");
             String md5 = exchange.getRequestHeaders().getFirst("Content-MD5");
             sent.add((ZEROS_CRC32C.equals(crc) ? "crc" : "") + (ZEROS_MD5.equals(md5) ? "md5" : ""));
-            if (crc != null && reaction.equals("confirms")) {
+            if (crc != null
+                    && (reaction.equals("confirms") || (reaction.equals("confirms once") && sent.size() == 1))) {
                 exchange.getResponseHeaders().add("x-amz-checksum-crc32c", crc);
             }
             answer(exchange, crc != null && reaction.matches("\\d+") ? Integer.parseInt(reaction) : 200, "");
