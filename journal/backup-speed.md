@@ -110,3 +110,45 @@ Writing the files adds 0.5 to 0.8, and handing pages out on the jobs' loop 0.6.
 
 We expected the work for each row to dominate the scan. The profile is flat, with copying bytes at its top: a row is
 copied into its page and then into its block, and a page of 4 MiB has left the processor's cache by then.
+
+## To S3, in 0.5.0
+
+The earlier figures were to a folder, and a profile of three nodes that sent 2.8 GB to SeaweedFS looked quite different: the
+uploads cost two thirds as much as the export. The machine was shared, with a load of 11 to 50, which nearly doubles every
+figure here, those of the roofline too. Each change has its own stacks, so one profile before and one after give each gain by
+itself, in CPU-seconds for a GB of keys and values, at 48 MiB/s a node.
+
+| Part | Roofline | Before | After | Change |
+|---|--:|--:|--:|---|
+| zstd | 0.45 | 1.32 | 0.77 | The trial also tries levels -10 and -5, and accepts 5% more bytes than level 1, not 3% (b59d748a) |
+| Merging and packing rows | 0.1 | 0.71 | 0.61 | Stretches of one run skip the merge (fc1ccd12). See below |
+| New buffers for pages | 0 | 0.15 | 0.06 | They are used again (ac131591). The export's garbage fell from 2.1 GB for each GB to 1.1 |
+| Reading, checking and LZ4 | 0.75 | 1.15 | 1.02 | Read-ahead starts with an index page, which by calculation takes three reads and not 3.8, and goes once it is passed |
+| Asking whether the loops keep up | 0 | 0.34 | 0.21 | None: it follows the time of the rest. An idle network loop pays as much again to answer |
+| **The export threads, with all else** | 1.3 | 4.33 | 3.33 | |
+| MD5 | 0 | 0.84 | 0 or 0.88 | CRC-32C where the store checks it: MinIO does, and SeaweedFS 4.18 does not |
+| SHA-256 for the signature | 0 | 0.47 | 0.47 | None. The SDK insists on it without TLS, and skips it with |
+| The socket | 0.2 | 0.72 | 0.78 | None. The HTTP client writes 8 KiB at a time, and the SDK has no setting for that |
+| Asking the collection for its key | 0 | 0 | 1.4 | New, for plain backups only: three small requests for each file, in code that is hardly compiled |
+
+The roofline is each library alone on one backup's blocks, and the kernel's share of the direct reads. Unthrottled to a folder,
+the export threads went from 4.2 to 2.7, and the files grew by 1.4%. JSON stays at level 1, where level -1 is 58% larger.
+
+**What requests notice is the bursts, and those were in the upload.** A folder was written in paced slices, but a file for S3
+was hashed for up to 14 ms without giving way, and then sent at the speed of the link that Raft shares, 3 to 8 MB at a time from
+each of four threads. It now goes in the same slices, of about 300 KB. Without TLS the SDK reads the body once to sign it,
+so the pace starts only when the request is about to be sent.
+
+| Trial | Result |
+|---|---|
+| CRC-32C alone, and the file again with MD5 unless the store confirms it (2f2e6a2f) | Lost. A slow store that ignores it got 27 MB for a backup of 12. The first files now carry both |
+| Trusting the signature's SHA-256 in place of MD5 | SeaweedFS stored a body whose SHA-256 was wrong, and one whose CRC-32C was. It refused only a wrong MD5 |
+| The paced body as a `SequenceInputStream` | Closing one walks through all its remaining parts, and so waited out the pace after a failure. A test found it |
+| A smaller hash table for zstd | 5% quicker, within the noise |
+| Remembering the collection's identity between files (reasoned) | Saves one request of three, but would miss a collection that was deleted and made again with a key |
+
+**A wrong guess.** We expected the stretches to take most of the rows' cost away. They leave the merge almost nothing to do, but
+what is left is three comparisons of keys and two copies for each row, and the first touch of each expanded block.
+
+**Still missed.** The libraries and the disk alone take about two fifths of the export threads' time. Only a backup made of the
+store's own blocks would remove LZ4 and zstd, and with 2.5% of the keys changed, half of those blocks hold a dead version.

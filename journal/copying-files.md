@@ -47,3 +47,20 @@ A parcel's interval ends at a key's edge, but a copied file's ends among a key's
 key out. So a file with one hot key seemed not to meet the clear before it, was put beneath that, and vanished. And a file
 that went on with the key of the one before overlapped nothing, and was put in the oldest run, beneath its own earlier
 versions (89b99b3). The model test had copied into an empty store, where a real receiver always clears first.
+
+## Off the range loop, in 0.5.0
+
+A profile of a rebuild of 2.8 GB, on a shared machine with a load of 50, in CPU-seconds for a GB over all three nodes:
+
+| Threads | Before | After | Change |
+|---|--:|--:|---|
+| Range loops | 3.3 | 1.3 | The links for copies have a loop of their own (8c199b97). A link moves there with its first frame, so no message changed |
+| That loop | | 1.3 | |
+| Writing the files | 0.9 | 0.4 | [Direct writes](restore-speed.md#from-s3-in-050), with one sync for a file and not one for each 2 MiB |
+| Reading and packing | 1.4 | 0.9 | None, so this shows how the machine differed |
+| Compilers | 3.6 | 3.2 | A fixed cost, mostly of the new process |
+| All | 11.9 | 9.1 | |
+
+The move saves no CPU. It is for the writes, which waited behind each part's socket calls on the loop that replicates them.
+The bytes themselves now cost about 3, and the rest is compiling and what idle nodes use. Each part is still copied five times
+in Java. Sending from the file would avoid that, but could not check the checksums on the way, and does not work with TLS.

@@ -144,3 +144,52 @@ nodes on an overloaded machine, `bench/bulk-costs` gave 31, of which 14 was comp
 3.4, the network loops 2.9, the range loops 2.9 and writing 2.4. About half of that is in the kernel, for sockets, the page
 cache and waking threads, since each part passes five threads on each replica. Direct writes, and parts that go from the
 network loop straight to the disk, were not tried. Copies now go as files too: see [copying-files.md](copying-files.md).
+
+## From S3, in 0.5.0
+
+A profile of 2.8 GB into three new nodes, from SeaweedFS, on a shared machine with a load of 65 to 145. That about doubles every
+figure, and the compilers' 9 CPU-seconds a GB are a fixed cost that a real restore spreads over far more. Each change has its own
+stacks, so one profile before and one after give each gain by itself, in CPU-seconds for a GB of keys and values.
+
+| Part | Before | After | Change |
+|---|--:|--:|---|
+| Fetching | 3.7 | 1.7 | One request for a file of up to 4 MiB, where it took three, into one array, where the SDK copied it three times (6bab8ddf) |
+| Writing three copies | 2.1 | 1.1 | Direct writes once the store has outgrown the page cache, which here was half of the time (f6813513) |
+| Expanding and packing | 3.0 | 2.4 | None, so this shows how the machine differed |
+| The jobs' and network loops | 4.8 | 3.8 | None. Sockets, and copying in and out of their buffers |
+| All but the compilers | 20 | 14 to 16 | |
+
+The libraries and the kernel's copies alone come to about 4 on that machine: zstd 0.25, LZ4 0.8, the filter 0.3, and 0.53 GB sent
+twice and written three times. The rest is spread over the calls for each part, in code that is not compiled yet.
+
+| Not kept | Result |
+|---|---|
+| Steps of 2 or 4 MiB, again | The loops' time fell by under a tenth, against the compilers' as a yardstick |
+| LZ4 with an acceleration of 2 | Saves 0.2, but JSON then takes 3.7% more of every disk for good |
+
+### On more than three nodes
+
+Every earlier profile was of three nodes, where nothing can move. On six, a restore wrote 1.86 GB for each GB and not 1.51.
+
+- **Restored rows counted as load.** Placement saw a few very busy ranges, the ones that lanes were filling, and moved them.
+  A range with a learner takes no parcels, so its rows went through the log, and were copied as well. Without that load
+  (92251c1e) it wrote 1.52, took 10.9 s for 16.6 in one run each, and ended with 12 or 13 leases on each node, not 7 to 18.
+- **One refused part sent its lane through the log.** A node refuses parts while too many wait for its disk, and the log gives
+  it several times the work. The sender now waits. This was found by reading, and no run here was refused.
+
+### The source's ranges
+
+A restore cut the keys by size alone, so [the drill](disaster-drill.md) turned 2,796 ranges into 144. A full backup now saves where
+its ranges start, and which an operator made. Six nodes restored 2.8 GB from 1,461 ranges, one run each:
+
+| Option | Seconds | CPU-seconds a GB | Leases on a node at the end |
+|---|--:|--:|---|
+| By size alone: 73 ranges, from S3 | 10.9 | 33 | 12 or 13 |
+| All of the source's ranges before loading (2123bdd4, with 92251c1e) | 18.6 | 51 | 235 to 251 |
+| **Twelve of them for each node before, and the rest once the keys are open** (9a591201) | 10.5 | 33 | 236 to 260 |
+
+The loser makes a small file for each range, and each range opens every backup of its chain. A standby would also have paid for
+its ranges in every round. Splitting moves no data: 1,430 splits took 2 s. A standby makes them as it is promoted.
+
+The starts are in the manifest, which is signed and encrypted already. A file beside it would have been smaller to list, but
+an older coordinator would have swept it away. Only fulls have them, so a restore gets the ranges of its chain's first backup.
