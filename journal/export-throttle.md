@@ -68,3 +68,14 @@ The rate is charged by bytes scanned. After these runs' writes, a full of 560 MB
 over overwritten versions that are still retained. Under heavy overwriting a full therefore takes longer than its
 size suggests. [The floor now counts bytes saved](backup-speed.md), and the throttle
 [is warier](backup-latency.md) than the one measured here.
+
+## Bursts at a very low rate
+
+At 16 KiB a second the fault test saw up to 1.5 times the rate over five seconds. We logged the large pages: one with a
+budget of 409 bytes was charged 100 KB, for one hot key. To find its newest version, the page steps through the key's last
+block in every run, and each old version there was charged.
+
+Ending the page inside that search would put a new kind of cursor into backups, and each further page would read the same
+blocks again to find its place (reasoned). That opening seek has never been charged, nor the same search in a memtable, nor
+the jump over a key's later versions. So the search now counts only up to the page's limit. **This changes what is counted,
+and not what is read.** The rate limits rows; the seeks cost up to two blocks a run for each page on top, as they always did.

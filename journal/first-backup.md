@@ -31,4 +31,4 @@ rehearsed, since they need a network. Every start pays the rehearsal's CPU time,
 |---|---|
 | Asking the nodes while the coordinator opens the destination | It halves the wait, and leaves the work under traffic |
 | Rehearsing only if a schedule names S3 | It misses a first backup by hand |
-| The JDK's ahead-of-time cache for nodes | **Not tried.** It could also hold the export's profiles, but needs a training run of a whole node for each JDK and set of jars |
+| The JDK's ahead-of-time cache for nodes | It needs a training run of a whole node for each JDK and set of jars, and [saved only a sixth of the compilers' work](lease-moves.md#an-ahead-of-time-cache-for-nodes) |

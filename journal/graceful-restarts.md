@@ -15,6 +15,7 @@ served them with code that had never run.
 
 The cost is that balance returns later: after 10 s for 16 leases, and 24 s for 1,300. A new metadata leader also starts
 every node's allowance again, which delays only balancing. Failover and drains do not go through this limit.
+[Evidence has since replaced the clock](lease-moves.md#leases-by-evidence).
 
 ## With TLS, merges and lease moves
 

@@ -39,6 +39,74 @@ compiling and collecting. Its allowance went from 16 leases to 128 in six of tho
 cause is a guess: a node that answers one entry quickly has no room for a third of the traffic. The next thing to try is to double the allowance only
 while the node reports spare CPU, and not by the clock.
 
+## Leases by evidence
+
+That guess was half right. We sampled the returning node's threads and leases every two seconds, and found three faults.
+
+| Fault | How we knew |
+|---|---|
+| The allowance doubled while the node was behind and held nothing | It went from 0 leases to 126 in six seconds, and a write took 2.5 s |
+| Moves that were planned in the second after the node died waited for it, and all landed as it came back | In the simulator it got 25 at once, with an allowance of one |
+| A new leaseholder first reports a load of 0, so after a failover a busy range passed for new and idle, which has no limit | Read from the code |
+
+| Evidence that a node can take more | Verdict |
+|---|---|
+| Spare CPU | The compiler takes 0.6 of a core for half a minute, and the loops use whatever is free: at half of the load they used nearly as much |
+| The write p99 that `status` shows | Its window is 5 s, and a node without leases has none. Reasoned |
+| **The time from an entry's stamp until the node has applied it** | Chosen. A backlog, a slow disk and full cores all show, also on a follower |
+
+`LeaseRamp` compares that with the other nodes' median, for following and leading apart. A node that was within twice the
+median, or 25 ms, for two periods may have half as many leases again as it has shown to serve. With one period, a slow node
+crept to 11 leases of 40 on moments when the others were slow too. The rule has no memory of restarts, so a new metadata
+leader does not start it again. Its cost is that a share of 130 takes over 20 s, counted from when the node has caught up.
+
+## Catching up was the other half
+
+With leases held back, writes were still slow in the seconds after the return, on the *other* nodes. Each read and sent all
+that the peer had missed, as fast as the link took it: for two seconds both of its cores were full, and the log's reader had
+0.4 of one. The peer could not apply that much, and read it back from its own disk.
+
+`CatchUpPace` makes that background work under [the governor](governor.md). Its least rate is twice that of new entries. A
+member is not paced if its range has no majority without it. The cost is that a busy cluster can be a replica short for
+about twice as long as the node was away. A window on entries that the peer has not applied would also work, but needs
+accounts across ranges and terms, and would not spare a busy leader (reasoned).
+
+## What each gained
+
+Three nodes of two cores, 400 ranges and 40,000 operations a second, on a 32-core machine that ran nothing else. A node is
+killed, and restarted 15 s later. The two that are left are then about 80% busy. Rows of one group ran side by side, once.
+
+| Group | Build | Worst window's write p99 after the restart, ms | Longest write, ms |
+|---|---|--:|--:|
+| Three clusters on one disk | 0.4.0 | 121 | 1,384 |
+| | Leases by evidence | 169 | 293 |
+| | And the C2 compiler at nice 10 | 134 | 315 |
+| The same, while the host withheld processor time | 0.4.0 | 336 | 831 |
+| | Leases by evidence | 332 | 573 |
+| | And the C2 compiler at nice 10 | 127 | 252 |
+| Two clusters in memory | Leases by evidence | 52 | 144 |
+| | And paced catching up | 19 | 160 |
+| The same | Both | 32 | 90 |
+| | Both, and the C2 compiler at nice 10 | 147 | 330 |
+| One cluster on the disk, two restarts | Both | 50 and 47 | 125 and 133 |
+
+So the evidence ends the long stalls, and the pace lowers the p99. **That is at 50 ms here, and not under it.** In the worst
+window the other nodes' compilers take 0.4 of a core, presumably for the branches that a third replica brings back. A nice
+compiler won once and lost once, and delayed the leases, so it was not kept. These runs took steps after one prompt period.
+
+### An ahead-of-time cache for nodes
+
+We recorded a node through this very scenario, made a cache of 59 MB with its classes and profiles, and ran the scenario
+again at half of the load. One run each, on a busy machine:
+
+| The returning node | Seconds until it serves | Compilers' CPU-seconds in 30 s | All CPU-seconds |
+|---|--:|--:|--:|
+| No cache | 6.7 | 18 | 51 |
+| With it | 5.9 | 15 | 48 |
+
+That is the best case, since the training was the same traffic. JDK 25's cache holds no compiled code, so C2 still took
+0.6 of a core until the end. It was not built: each JDK and set of jars would need a training run of a whole cluster.
+
 ## A stall at the moment of a restart
 
 A write with a stale route reached the restarted node, which knew no leader yet and kept it waiting for one: 146 ms in the simulator. A node that cannot

@@ -110,3 +110,19 @@ gateway that has one loop.
 **A new client** paid for loading Jackson and Netty in its first request. It now does that in the background from `connect`.
 On a quiet machine, in a new JVM each time, the first `get` went from 486 to 653 ms to 272 to 327 when made at once, and from
 499 to 650 ms to 22 to 26 when made a second later. `connect` takes about 300 ms in both.
+
+## The Redis refusals
+
+We traced every large command in the gateway's client through the fault test's flood. The slow ones had waited 1.6 to 2.3 s
+in the client's window, all through the flood, and then about a second in their leader. The guess about the socket was wrong.
+
+A window sheds only while new work keeps coming, so that a batch is left to finish. But the gateway's memory refused the new
+work before the client saw it. So the flood looked like a batch, and the refusals queued behind its successes.
+
+| Option | Verdict |
+|---|---|
+| A shorter patience for large requests | Tried before. It also shortens the time after which nothing is refused, and a failover would outlast it |
+| Limit the gateway's memory by delay, as a node's backlog is | That reacts after seconds, so the first commands still miss. Reasoned |
+| **The gateway tells its client when it turns a large command away** | Chosen. Those that have waited 250 ms without a leader taking them are refused too. Nothing changes until the gateway refuses anyway |
+
+With a heap so large that the gateway refuses nothing, a refusal can still follow a success of 2 s plus its time in the leader.
