@@ -142,6 +142,11 @@ public final class Leadership {
         return NO_NODE;
     }
 
+    /** Whether every other member has this entry on its disk. */
+    public boolean allHave(long index) {
+        return others.stream().allMatch(member -> member.match >= index);
+    }
+
     /** Whether every other member has durably recorded that this control entry is committed. */
     public boolean allKnowCommitted(long index) {
         return others.stream().allMatch(member -> member.commit >= index);

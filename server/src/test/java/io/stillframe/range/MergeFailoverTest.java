@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Step;
+import io.stillframe.range.peer.PeerMessage;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,6 +32,27 @@ class MergeFailoverTest {
             writeThroughRedirects(cluster, "a", diedNanos);
             writeThroughRedirects(cluster, "z", diedNanos);
         }
+    }
+
+    @Test
+    void aRangeIsNotFrozenForAMergeWhileOneOfItsMembersIsBehind() {
+        TestCluster cluster = new TestCluster();
+        cluster.change("", cluster.splitAt("m"));
+        cluster.run(1500);
+        long right = cluster.descriptor("z").id();
+        cluster.lose(
+                (to, message) -> to == 3 && message instanceof PeerMessage.ForRaft raft && raft.rangeId() == right);
+        cluster.put("z", "v");
+
+        cluster.startChange("", new RangeChange.Merge(Key.of("m")));
+        for (int look = 0; look < 20; look++) {
+            cluster.run(50);
+            assertThat(cluster.holdsLease(cluster.node(1), "z")).isTrue();
+        }
+
+        cluster.heal();
+        cluster.run(500);
+        cluster.change("", new RangeChange.Merge(Key.of("m")));
     }
 
     /** A range may still serve at the death and freeze just after it, so only a write shows that it is back. */

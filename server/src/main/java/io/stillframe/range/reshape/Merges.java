@@ -45,7 +45,7 @@ public final class Merges {
 
     public void onFreezeRequest(int from, Replica right, FreezeRequest request) {
         if (right.raft.leadership() != null || right.shape().generation() > request.generation()) {
-            right.await(new Answering(from, request), node.durationOf(FREEZE_PATIENCE));
+            right.await(new Answering(from, request, right.raft.commit()), node.durationOf(FREEZE_PATIENCE));
         }
     }
 
@@ -112,9 +112,11 @@ public final class Merges {
     private final class Answering implements Waiter {
         private final int asker;
         private final FreezeRequest request;
+        private final long commitWhenAsked;
 
-        Answering(int asker, FreezeRequest request) {
+        Answering(int asker, FreezeRequest request, long commitWhenAsked) {
             this.asker = asker;
+            this.commitWhenAsked = commitWhenAsked;
             this.request = request;
         }
 
@@ -137,7 +139,8 @@ public final class Merges {
                 right.proposeChange(new LogCommand.TakeRole(new MergeRole.None()));
             } else if (role instanceof MergeRole.Frozen frozen) {
                 return confirm(right, leadership, frozen);
-            } else {
+            } else if (leadership.allHave(commitWhenAsked)) {
+                // A member that was behind would keep the range frozen until the merge was given up, at every try.
                 MergeRole frozen = new MergeRole.Frozen(request.leftId(), request.leftGeneration(), 0, 0);
                 right.proposeChange(new LogCommand.TakeRole(frozen));
             }
