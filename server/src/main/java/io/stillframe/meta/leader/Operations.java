@@ -16,7 +16,9 @@ import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -45,6 +47,7 @@ final class Operations {
     private final Directory directory;
     private final Members members;
     private final BooleanSupplier leading;
+    private final Set<Long> movingLeases = new HashSet<>();
 
     Operations(Cluster cluster, DirectoryStore catalog, Members members, BooleanSupplier leading) {
         this.cluster = cluster;
@@ -141,9 +144,17 @@ final class Operations {
 
     private CompletableFuture<Void> stepLease(long rangeId, int node) {
         DirectoryEntry state = existing(rangeId);
-        return state.leader() == node
-                ? done()
-                : change(state, new RangeChange.MoveLease(node)).thenCompose(_ -> stepLease(rangeId, node));
+        // A move that was ended has its last step still under way, which could undo this one.
+        if (movingLeases.contains(rangeId)) {
+            return notYet("the lease of range " + rangeId + " is already moving");
+        }
+        if (state.leader() == node) {
+            return done();
+        }
+        movingLeases.add(rangeId);
+        return change(state, new RangeChange.MoveLease(node))
+                .whenComplete((_, _) -> movingLeases.remove(rangeId))
+                .thenCompose(_ -> stepLease(rangeId, node));
     }
 
     /** The right range follows the left one wherever placement takes that, so the two never fight over it. */
