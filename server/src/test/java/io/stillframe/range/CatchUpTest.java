@@ -35,11 +35,11 @@ class CatchUpTest {
     }
 
     @Test
-    void aMemberThatIsNotNeededCatchesUpAtTheLeastRate() {
+    void aMemberThatIsNotNeededCatchesUpSlowlyAtFirstAndThenFaster() {
         cluster.run(5000);
         assertThat(hasArrived("last")).isFalse();
 
-        cluster.run(10_000);
+        cluster.run(4000);
         assertThat(hasArrived("last")).isTrue();
     }
 
