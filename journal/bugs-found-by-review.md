@@ -70,6 +70,25 @@ nothing there. Three things were judged and left:
   but a standby keeps what it applied.
 - If a share is unmounted in the instant between a round's first two calls, the round makes folders under the bare mount point.
 
+## Reading 0.5.0 as it landed
+
+Each commit was read on the day, with every line that it took out of an existing test. No test had been loosened without
+cause. Three faults were found, none of which reached a release:
+
+| Fault | Fix | Test |
+|---|---|---|
+| A standby refused a whole run of incrementals if one of them had another key. It left the older ones unapplied, and never got past a damaged plain round once encryption had begun | It follows as far as its key opens | `StandbyKeyTest` |
+| A standby that left the time of a replacement, through a round that had just been folded, deleted a key whose only version in the wider backup came after that round. The next step would have brought it back, but `--at-once` takes none | A key with no version by the step's time is no change | `FoldedRoundsTest` |
+| A follower with a full disk is alive and has been sent everything, so it counted as keeping up. The range's writes then waited for the other follower, whose catching up was paced at 1 MiB/s | Nobody is paced once a range has committed nothing for half a second | `CatchUpTest` |
+
+Real clusters were also driven as an operator would: a source of four nodes and a standby of three, with kills, freezes,
+wiped disks, unmounts, key changes, replacements and a rolling upgrade. Restored keys were compared with a model. Some runs
+had segments of 256 KiB and almost no cache, so that most reads went to the disk. None gave a wrong result.
+
+Two things were left. A restore, or a standby's first load, fails cleanly if its source changes key and folds the chain's
+rounds under the new one meanwhile. And a standby whose hold on the collection cannot be renewed tries again only after a
+minute.
+
 ## Judged, and left
 
 **A fenced restore of one prefix holds up all new backups.** A backup could take the half-loaded rows as they are, and
