@@ -222,6 +222,20 @@ The last is probably out of the simulator's reach: a flush is one task there, so
 We expected the first runs with knobs to fail, if only by running out of time. They did not: 5,100 cluster seeds, 200 of recovery
 and 3,000 of Raft passed, the last 700 of the cluster's with the knobs of reports and jobs too.
 
+## A removal that only one node had heard of
+
+Seed 60902786 at ba6413b8, one of 18,000, left every range without a leader. It had no knob turned. Node 3 was removed, node 2 heard of
+that, and all three lost power. Node 2 would not speak to node 3, so node 3 waited for its word. Node 1 still heard node 3, and so needed
+its vote, since all logs were in doubt. Only the metadata group could have told it, and that was waiting too.
+
+A removal is final, and a member's row has a version, so a peer's word is as good as the leader's. A node that has no metadata leader now
+tells the peers that it hears of any silent one that it knows to be removed or replaced. It uses the call that already passes addresses on,
+which older releases answer and ignore. Telling the removed node would only have stopped it, and left node 1 waiting for an operator.
+
+Our first fix passed its scripted test, in which node 3 stays down, and the seed passed too. But the fix had changed the seed's story. Switched
+on only after the faults, it failed: node 1 knew of the removal, yet kept the links that it had open, so node 3 never fell silent. Links to a
+node that has left now end. With both parts switched on after the same faults, the seed passes. `OldDiskTest` and `PeerLinksTest` have a part each.
+
 ## Cost
 
 After warm-up, on a busy shared machine, a cluster seed took 0.22 to 0.33 CPU-seconds for about 25 simulated seconds. A

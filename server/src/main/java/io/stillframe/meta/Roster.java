@@ -120,11 +120,14 @@ public final class Roster {
     /** Notes a member heard of from a peer. It gets version 0, so that the leader still sends all that came before. */
     public void hint(Member member) {
         Member known = members.get(member.id());
-        if (known == null
-                || (known.version() < member.version() && !known.address().equals(member.address()))) {
+        if (known == null || (known.version() < member.version() && changesWhereItIs(known, member))) {
             putAll(List.of(
                     new Member(member.id(), member.token(), member.address(), member.zone(), member.state(), 0)));
         }
+    }
+
+    private static boolean changesWhereItIs(Member known, Member heard) {
+        return !known.address().equals(heard.address()) || !heard.state().mayReturn();
     }
 
     private void putAll(List<Member> changed) {

@@ -104,7 +104,7 @@ final class Services implements AgentConfig.Host {
                 governor.newFlow(Urgency.AUDIT),
                 () -> BackupHistory.of(jobs),
                 config.listener()::onUnusableDisk);
-        silentPeers = new SilentPeers(config, loop, caller, replicas, agent::introduceTo);
+        silentPeers = new SilentPeers(config, loop, caller, replicas, agent);
         fullPeers = new FullPeers(agent, ranges);
         frontDoor = new FrontDoor(identity.nodeId(), ranges, fullPeers, loop, governor, onWrite);
         server.onPeerFrame(replicas::receive).onRequest(frontDoor::serve);

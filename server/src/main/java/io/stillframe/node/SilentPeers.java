@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntConsumer;
+import io.stillframe.meta.agent.Agent;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,18 +37,18 @@ final class SilentPeers {
     private final Loop loop;
     private final RpcCaller caller;
     private final Replicas replicas;
-    private final IntConsumer introduceTo;
+    private final Agent agent;
     private final Set<Integer> declaredLost = new TreeSet<>();
     private volatile List<Integer> longAwaited = List.of();
     private long unhinderedNanos;
     private boolean closed;
 
-    SilentPeers(NodeConfig config, Loop loop, RpcCaller caller, Replicas replicas, IntConsumer introduceTo) {
+    SilentPeers(NodeConfig config, Loop loop, RpcCaller caller, Replicas replicas, Agent agent) {
         this.config = config;
         this.loop = loop;
         this.caller = caller;
         this.replicas = replicas;
-        this.introduceTo = introduceTo;
+        this.agent = agent;
         unhinderedNanos = loop.nanoTime();
         look();
     }
@@ -79,7 +79,7 @@ final class SilentPeers {
 
     private CompletableFuture<Set<Integer>> findLost(Absences absences) {
         noteWait(absences.awaited().stream().filter(absences.silent()::contains).toList());
-        absences.silent().forEach(introduceTo::accept);
+        agent.explainSilence(absences.silent(), absences.heard());
         declaredLost.removeIf(
                 node -> absences.heard().contains(node) && !absences.silent().contains(node));
         Set<Integer> lost = new TreeSet<>(declaredLost);

@@ -110,6 +110,27 @@ class OldDiskTest {
     }
 
     @Test
+    void afterAPowerCutNobodyWaitsForANodeWhoseRemovalOnlyOneHasHeardOf() {
+        int leaderId = cluster.status().metaLeader();
+        TestNode leader = cluster.withId(leaderId);
+        TestNode unaware = cluster.withId(leaderId % 3 + 1);
+        int removedId = (leaderId + 1) % 3 + 1;
+        cluster.withId(removedId).cutPower();
+        cluster.runFor(Duration.ofSeconds(10));
+        cluster.put("k", "v");
+
+        unaware.stall("control", Duration.ofSeconds(10));
+        cluster.result(cluster.send(leader, new Admin.RemoveNode(removedId)));
+        cluster.runFor(Duration.ofMillis(1200));
+        leader.cutPower();
+        unaware.cutPower();
+        leader.start();
+        unaware.start();
+
+        assertThat(cluster.get("k")).isEqualTo("v");
+    }
+
+    @Test
     void afterAPowerCutAVoterIsAnsweredByOneThatHasNeverHeardOfIt() {
         cluster.add("").start();
         cluster.awaitServing();

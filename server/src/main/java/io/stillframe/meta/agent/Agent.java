@@ -2,6 +2,7 @@ package io.stillframe.meta.agent;
 
 import io.stillframe.environment.Tuning;
 import io.stillframe.meta.Cluster;
+import io.stillframe.meta.Member;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Release;
@@ -114,9 +115,24 @@ public final class Agent implements Cluster, AutoCloseable {
         return jobs;
     }
 
-    /** Tells a peer where this node is. Without a metadata leader, one that has never heard of it could not answer. */
-    public void introduceTo(int node) {
-        call(node, new Internal.Introduce(config.self()), INTRODUCTION_TIMEOUT);
+    /**
+     * Does for silent peers what the metadata group would, since it may be among those that wait for them. One that
+     * has never heard of this node could not answer, and is told where it is. One that has been removed or replaced gets
+     * no answer from this node, so the peers that are heard must learn that, or they would wait for it for ever.
+     */
+    public void explainSilence(List<Integer> silent, List<Integer> heard) {
+        for (int node : silent) {
+            Member member = roster.member(node);
+            if (member == null || member.state().mayReturn()) {
+                introduce(config.self(), node);
+            } else if (!link.hasLeader()) {
+                heard.stream().filter(peer -> peer != node).forEach(peer -> introduce(member, peer));
+            }
+        }
+    }
+
+    private void introduce(Member member, int to) {
+        call(to, new Internal.Introduce(member), INTRODUCTION_TIMEOUT);
     }
 
     /** An id above that of every range made so far. */

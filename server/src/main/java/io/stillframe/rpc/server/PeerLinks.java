@@ -26,13 +26,13 @@ public final class PeerLinks implements AutoCloseable {
 
     private record Target(int node, int lane) {}
 
-    /** {@code addressOf} is asked, on the sender's thread, each time that a connection is opened. */
+    /** {@code addressOf} is asked on any thread, and gives null for a node that is unknown or has left. */
     public PeerLinks(Environment environment, Loop loop, Self self, IntFunction<@Nullable String> addressOf) {
         this.network = environment.network();
         this.loop = loop;
         this.self = self;
         this.addressOf = addressOf;
-        ticker = loop.repeat(Silence.TICK, () -> links.values().removeIf(link -> !link.tick()));
+        ticker = loop.repeat(Silence.TICK, () -> links.entrySet().removeIf(link -> !tick(link.getKey(), link.getValue())));
     }
 
     /** Sends a frame, which must not be empty, or drops it. It never blocks. */
@@ -48,6 +48,15 @@ public final class PeerLinks implements AutoCloseable {
         closed = true;
         ticker.cancel();
         links.values().forEach(PeerLink::close);
+    }
+
+    /** Returns false once the link has ended. A node that has left the cluster loses even the links that it had. */
+    private boolean tick(Target target, PeerLink link) {
+        if (addressOf.apply(target.node) == null) {
+            link.close();
+            return false;
+        }
+        return link.tick();
     }
 
     private @Nullable PeerLink open(Target target) {

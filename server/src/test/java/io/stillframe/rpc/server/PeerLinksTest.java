@@ -18,6 +18,7 @@ class PeerLinksTest {
     private final Simulator simulator = new Simulator(1);
     private final SimMachine receiver = simulator.newMachine("n2");
     private final List<byte[]> received = new ArrayList<>();
+    private String addressOfNode2 = "n2:7000";
 
     @Test
     void aLinkComesBackAfterItsPeerLosesPower() {
@@ -44,6 +45,20 @@ class PeerLinksTest {
         assertThat(received).isEmpty();
     }
 
+    @Test
+    void anOpenLinkEndsWhenItsNodeLeavesTheCluster() {
+        receiveAs(new Identity("blue", 2, 0));
+        sendToNode2();
+        simulator.await("a frame", Duration.ofSeconds(1), () -> !received.isEmpty());
+
+        addressOfNode2 = null;
+        simulator.runFor(Duration.ofSeconds(1));
+        received.clear();
+        simulator.runFor(Duration.ofSeconds(1));
+
+        assertThat(received).isEmpty();
+    }
+
     private SimProcess receiveAs(Self self) {
         SimProcess process = receiver.start();
         Loop loop = process.newLoop("peers");
@@ -59,7 +74,7 @@ class PeerLinksTest {
     private void sendToNode2() {
         SimProcess sender = simulator.newMachine("n1").start();
         Loop loop = sender.newLoop("links");
-        PeerLinks links = new PeerLinks(sender, loop, new Identity("blue", 1, 0), _ -> "n2:7000");
+        PeerLinks links = new PeerLinks(sender, loop, new Identity("blue", 1, 0), _ -> addressOfNode2);
         loop.repeat(Duration.ofMillis(50), () -> links.send(2, 0, new byte[] {42}));
     }
 }
