@@ -151,7 +151,9 @@ final class LeaderLink {
             if (failure == null && hint.term() > 0) {
                 found(node, hint.term());
             } else if (failure == null) {
-                hint.metaVoters().stream().filter(voter -> voter.id() != cluster.nodeId()).forEach(roster::hint);
+                hint.metaVoters().stream()
+                        .filter(voter -> voter.id() != cluster.nodeId())
+                        .forEach(roster::hint);
                 hint.metaVoters().forEach(voter -> suggested.add(voter.id()));
             }
         });

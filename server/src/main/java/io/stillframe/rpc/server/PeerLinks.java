@@ -32,7 +32,8 @@ public final class PeerLinks implements AutoCloseable {
         this.loop = loop;
         this.self = self;
         this.addressOf = addressOf;
-        ticker = loop.repeat(Silence.TICK, () -> links.entrySet().removeIf(link -> !tick(link.getKey(), link.getValue())));
+        ticker = loop.repeat(
+                Silence.TICK, () -> links.entrySet().removeIf(link -> !tick(link.getKey(), link.getValue())));
     }
 
     /** Sends a frame, which must not be empty, or drops it. It never blocks. */
