@@ -21,12 +21,12 @@ import org.slf4j.LoggerFactory;
  * of the write p99 beside a backup. The compilers belong here because a backup's code is cold each time it is first used.
  *
  * <p>Such threads get almost nothing of a machine that is full, and the whole JVM may have to wait for one. So they are in
- * that class only beside a {@link Crowd}, and only while they can have a core between them. The way back takes a
+ * that class only beside a {@link Crowd}, and only while most of a core is idle or theirs. The way back takes a
  * right that not every process has, and without it nothing is changed. See journal/spare-cores.md.
  */
 final class SpareCores {
     private static final Logger LOG = LoggerFactory.getLogger(SpareCores.class);
-    private static final double CORES_MIN = 1;
+    private static final double CORES_MIN = 0.75;
 
     /** Linux keeps only so much of a thread's name. */
     private static final int NAME_LENGTH_MAX = 15;
@@ -94,13 +94,13 @@ final class SpareCores {
         Map<Integer, ThreadState> background = findBackgroundThreads();
         double elapsedNanos = nowNanos - reviewedNanos;
         Duration newIdleTime = scheduler.idleTime();
-        Duration spare = newIdleTime.minus(idleTime);
+        long spareNanos = newIdleTime.minus(idleTime).toNanos();
         // What they used while they competed with requests says nothing about what they would get.
         if (yielding) {
-            spare = spare.plus(timeUsedBy(background));
+            spareNanos = Math.max(spareNanos, timeUsedBy(background).toNanos());
         }
         boolean inCrowd = crowded.getAsBoolean();
-        yielding = inCrowd && measuring && spare.toNanos() / elapsedNanos >= CORES_MIN;
+        yielding = inCrowd && measuring && spareNanos / elapsedNanos >= CORES_MIN;
         measuring = inCrowd;
         reviewedNanos = nowNanos;
         idleTime = newIdleTime;

@@ -50,7 +50,7 @@ class SpareCoresTest {
     @Test
     void theyCompeteAgainOnceStarvedAndUntilACoreIsIdle() throws IOException {
         startYielding();
-        passSecond(0.1, 0.1);
+        passSecond(0.6, 0.5);
         assertThat(system.inIdleClass()).isEmpty();
         passSecond(0, 1);
         assertThat(system.inIdleClass()).isEmpty();
