@@ -61,6 +61,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Storage layout](storage-layout.md) | The first store, all in RocksDB; since replaced |
 | [The store's speed](store-speed.md) | Memtables and runs of our own |
 | [Reading data that is far larger than memory](cold-reads.md) | Paged indexes and filters, for one disk read a get |
+| [Cold gets without a thread each](asynchronous-reads.md) | Batches through Linux's AIO, and asking fewer runs |
 | [A conditional write parks its own range, and the writer never reads the disk](cold-conditional-writes.md) | Parking one range instead of the store's writer |
 | [Copying a replica as files](copying-files.md) | Building a replica without sorting its rows again |
 | [Garbage collection as compaction](garbage-collection.md) | Queues that were never collected, and dead spans |

@@ -116,4 +116,4 @@ A random load writes each stored byte 2.0 to 2.7 times, and an ordered one once.
 
 ## Left
 
-Index pages are on the heap, so 2 TB wants a heap of 32 GiB. They are read on demand after a restart, and the filter of recent keys starts empty. Nothing was run at 2 TB.
+Index pages are on the heap, so 2 TB wants a heap of 32 GiB. They are read on demand after a restart, and the filter of recent keys is [rebuilt](asynchronous-reads.md). Nothing was run at 2 TB.

@@ -70,5 +70,5 @@ first reported 17,609 wrong keys, because its `--notes` still held six records o
 
 ## What to try next
 
-Each cold get still puts a thread to sleep twice, which is about 45 µs of kernel time on these machines. Submitting a loop's reads
-together through io_uring would remove most of that. It was not built.
+In these runs each cold get put a thread to sleep twice, which is about 45 µs of kernel time on these machines.
+Reads are now [submitted in batches](asynchronous-reads.md), and that entry lists what is left.
