@@ -91,6 +91,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Scans and multi-gets](scans-and-multi-gets.md) | Speeding up the slowest operations |
 | [Requests of very many keys](large-requests.md) | Keeping one huge request from stalling the rest |
 | [The tail of write latency at high load](write-tail.md) | Where the slowest writes wait |
+| [Background work on spare cores](spare-cores.md) | Which threads get a core first on a busy machine |
 | [Waking less often](waking-less.md) | Trading a little latency for CPU under many connections |
 | [Pacing a leader's sends, and the garbage collector](pacing-and-collector.md) | How long to batch, and why ZGC |
 | [Overload that outlasted its cause](overload.md) | Windows in the client |
