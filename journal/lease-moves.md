@@ -60,6 +60,18 @@ median, or 25 ms, for two periods may have half as many leases again as it has s
 crept to 11 leases of 40 on moments when the others were slow too. The rule has no memory of restarts, so a new metadata
 leader does not start it again. Its cost is that a share of 130 takes over 20 s, counted from when the node has caught up.
 
+### A node that stays slow
+
+On three virtual machines, one on a slow host had a write p99 of 160 ms and full cores, while the others had 23 ms and cores
+to spare. All kept equal leases. So the same evidence now takes leases away (`LeaseShare`): an eighth of an even share for every five
+periods at over three times the median, down to half. The ramp alone would give them back in seconds and flap, so the share
+rises by a thirty-second for every 30 prompt periods. Between twice and three times the median it rests. These constants are
+reasoned, and tested only in the simulator.
+
+Two things had to change for it. A slow leader's followers looked slow too, and could take nothing from it, so a follower is
+now allowed the slowest leader's delay. And a second with under 20 entries no longer counts: by chance one had kept a node of
+40 from its share of a new cluster's ranges.
+
 ## Catching up was the other half
 
 With leases held back, writes were still slow in the seconds after the return, on the *other* nodes. Each read and sent all
@@ -68,7 +80,8 @@ that the peer had missed, as fast as the link took it: for two seconds both of i
 
 `CatchUpPace` makes that background work under [the governor](governor.md). Its least rate is twice that of new entries. A
 member is not paced if its range has no majority without it. The cost is that a busy cluster can be a replica short for
-about twice as long as the node was away. A window on entries that the peer has not applied would also work, but needs
+about twice as long as the node was away. We first let the least rate fall with the writes, so the backlog of a flood could take
+minutes; it now also rises by 15% a second while anyone is behind. A window on entries that the peer has not applied would also work, but needs
 accounts across ranges and terms, and would not spare a busy leader (reasoned).
 
 ## What each gained

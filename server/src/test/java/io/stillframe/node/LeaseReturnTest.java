@@ -63,6 +63,21 @@ class LeaseReturnTest {
         assertThat(leases()).isGreaterThan(FAIR_SHARE * 9 / 10);
     }
 
+    @Test
+    void aNodeThatStaysSlowGivesUpHalfOfItsLeasesAndEarnsThemBackSlowly() {
+        cluster.eventually("its share", () -> leases() > FAIR_SHARE * 9 / 10);
+        slowDown(returning);
+        cluster.runFor(Duration.ofSeconds(3));
+        assertThat(leases()).isGreaterThan(FAIR_SHARE * 9 / 10);
+
+        cluster.runFor(Duration.ofSeconds(90));
+        assertThat(leases()).isBetween(FAIR_SHARE / 2, FAIR_SHARE / 2 + 1);
+
+        recovered = true;
+        cluster.runFor(Duration.ofSeconds(80));
+        assertThat(leases()).isBetween(FAIR_SHARE / 2 + 2, FAIR_SHARE * 2 / 3);
+    }
+
     private void slowDown(TestNode node) {
         repeat(STALL.multipliedBy(2), () -> !recovered, () -> node.stall("writer", STALL));
     }

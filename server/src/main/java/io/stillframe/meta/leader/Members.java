@@ -145,7 +145,8 @@ final class Members {
                 isLive(id),
                 leaving,
                 willing && !figures.disk().nearlyFull(),
-                willing ? ramp.leasesMax(id) : 0);
+                willing ? ramp.leasesMax(id) : 0,
+                ramp.leasesKept(id));
     }
 
     /** Saves a member at its address. One address has one node, so whichever had it before is gone. */

@@ -146,9 +146,9 @@ public final class PlanningRound {
         }
     }
 
-    /** A hot node sheds leases first, since copies are slow and few may run at once. */
+    /** A slow or hot node sheds leases first, since copies are slow and few may run at once. */
     private @Nullable Move balance(DirectoryEntry state) {
-        Move relief = leases.isHot(state.leader()) ? betterLeaseholder(state) : null;
+        Move relief = relief(state);
         if (relief != null) {
             return relief;
         }
@@ -163,6 +163,19 @@ public final class PlanningRound {
             }
         }
         return betterLeaseholder(state);
+    }
+
+    private @Nullable Move relief(DirectoryEntry state) {
+        int leader = state.leader();
+        if (leases.count(leader) <= topology.node(leader).leasesKept()) {
+            return leases.isHot(leader) ? betterLeaseholder(state) : null;
+        }
+        return state.voters().stream()
+                .filter(voter -> leases.count(voter) < topology.node(voter).leasesMax())
+                .filter(voter -> !state.figures().lagging().contains(voter))
+                .min(Comparator.comparingLong(leases::count))
+                .map(Move.MoveLease::new)
+                .orElse(null);
     }
 
     private boolean isWhole(DirectoryEntry state) {
@@ -296,7 +309,8 @@ public final class PlanningRound {
         long leasesMax = topology.node(node).leasesMax();
         boolean newAndIdle =
                 state.figures().measured() && state.unused() && nowNanos - state.settledSinceNanos() < NEW_RANGE_NANOS;
-        return newAndIdle ? leasesMax > 0 : leases.count(node) < leasesMax;
+        return leases.count(node) < leasesMax
+                || (newAndIdle && (leasesMax > 0 || topology.node(node).takesReplicas()));
     }
 
     private Holdings held(int node) {

@@ -9,7 +9,7 @@ import java.util.Map;
 
 /** The nodes at one moment, as far as placement cares. */
 public final class Topology {
-    private static final Node UNKNOWN = new Node(0, "", false, true, false, 0);
+    private static final Node UNKNOWN = new Node(0, "", false, true, false, 0, Long.MAX_VALUE);
 
     private final Node[] byId;
     private final List<Node> staying;
@@ -21,8 +21,16 @@ public final class Topology {
      *
      * @param leaving whether its replicas belong elsewhere: it is draining, removed, long dead or out of disk space
      * @param leasesMax the number of leases up to which balancing may give it more
+     * @param leasesKept the number above which it is too slow, so that balancing takes them away
      */
-    public record Node(int id, String zone, boolean live, boolean leaving, boolean takesReplicas, long leasesMax) {}
+    public record Node(
+            int id,
+            String zone,
+            boolean live,
+            boolean leaving,
+            boolean takesReplicas,
+            long leasesMax,
+            long leasesKept) {}
 
     /** Takes every node that was ever a member, since a range may still list one that is long gone. */
     public Topology(List<Node> all) {

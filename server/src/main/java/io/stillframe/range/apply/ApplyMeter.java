@@ -10,6 +10,9 @@ import org.HdrHistogram.Histogram;
 public final class ApplyMeter {
     public static final Duration WINDOW = Duration.ofSeconds(1);
 
+    /** Fewer say more about chance than about the node. */
+    private static final int SAMPLES_MIN = 20;
+
     private final LongSupplier clusterTime;
     private final Histogram followingMicros = new Histogram(2);
     private final Histogram leadingMicros = new Histogram(2);
@@ -25,9 +28,13 @@ public final class ApplyMeter {
     }
 
     public void endWindow() {
-        delays = new ApplyDelays(followingMicros.getValueAtPercentile(99), leadingMicros.getValueAtPercentile(99));
+        delays = new ApplyDelays(p99Of(followingMicros), p99Of(leadingMicros));
         followingMicros.reset();
         leadingMicros.reset();
+    }
+
+    private static long p99Of(Histogram micros) {
+        return micros.getTotalCount() < SAMPLES_MIN ? 0 : micros.getValueAtPercentile(99);
     }
 
     void onApplied(long timestamp, boolean leading) {

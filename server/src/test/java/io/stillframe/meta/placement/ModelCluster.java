@@ -40,12 +40,16 @@ final class ModelCluster {
     void add(int count) {
         for (int i = 0; i < count; i++) {
             int id = nodes.size() + 1;
-            nodes.put(id, new Topology.Node(id, "zone" + id % zones, true, false, true, Long.MAX_VALUE));
+            nodes.put(
+                    id, new Topology.Node(id, "zone" + id % zones, true, false, true, Long.MAX_VALUE, Long.MAX_VALUE));
         }
     }
 
     void setDead(int id, boolean dead) {
-        nodes.put(id, new Topology.Node(id, nodes.get(id).zone(), !dead, dead, !dead, dead ? 0 : Long.MAX_VALUE));
+        nodes.put(
+                id,
+                new Topology.Node(
+                        id, nodes.get(id).zone(), !dead, dead, !dead, dead ? 0 : Long.MAX_VALUE, Long.MAX_VALUE));
         for (DirectoryEntry state : ranges()) {
             if (dead && state.leader() == id) {
                 lead(
