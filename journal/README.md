@@ -48,7 +48,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Retries that apply once, at one store row a batch](at-most-once-writes.md) | Sessions and receipts |
 | [Cluster time: order without wall clocks, a leader or the metadata group](cluster-clock.md) | Stamping writes in order without trusting wall clocks |
 | [A merge is decided in the left range's log](merges.md) | Knowing that a merge has failed |
-| [Moving a lease to a node that is behind](lease-moves.md) | Trying a successor before closing the range |
+| [Moving a lease to a node that is behind](lease-moves.md) | Trying a successor before closing the range; leases by evidence, and the pace of catching up |
 | [The stall of a graceful restart](graceful-restarts.md) | What a stopping or returning node held up |
 | [Noticing a disk that was rolled back in place](old-disks.md) | Evidence that lies outside the disk |
 | [Ending the needless waits after a reboot](reboots.md) | Rejoining safely while a peer is dead |

@@ -83,6 +83,33 @@ The run still printed **FAILED**, on a mistake of the check. A full with history
 freed, and the recorder saw that 0.04 s after. The check now also takes the time at which the job says that it ended. The
 same record then passed; it was not run again.
 
+## Times and zones, for 0.5.0
+
+The timed runs had a 32-core machine to themselves. The others shared one with a load of 60 to 200.
+
+| Commit | Run | Faults | Requests | Verdict |
+|---|---|---|---|---|
+| 979251c | `truncation-all`, three nodes | 2 | 50,358 | Passed |
+| 979251c | `cut-zone`, six nodes | 4 | 53,993 | **Failed:** before the first cut, one command reached no node in 12 s, on a starved machine. Every answer was right. The longest write of a cut was 2.3 s |
+| bdc66858 | `--timed`, six minutes | 12 | 295,540 | **Failed** on write p99 alone: five windows in a row, at up to 679 ms |
+| 70439543 | `cut-zone`, six nodes | 8 | 68,328 | Passed. The longest write of a cut was 1.3 s |
+| 70439543 | `--timed`, 170 s of `calm kill restart overload` | 6 | 138,052 | **Failed** on write p99 alone: 61 ms in one of the Java client's windows |
+
+Of the six limits that 0.4.0 missed, two needed changes: [the Redis refusals](overload.md#the-redis-refusals) and [what
+`export.rate` counts](export-throttle.md#bursts-at-a-very-low-rate). Nothing was changed for splits. Most of their time is the
+command's start, and 0.4.0's run had shared its machine. That may explain its restart too, which we did not measure apart from
+[the return of leases](lease-moves.md#leases-by-evidence).
+
+The five windows came just after a flood, and all their slow requests lay beside one merge, at steps of 750 ms. That is how
+long [a merge freezes its right range](merges.md#a-member-that-is-behind) before it gives up. We infer that a member was still
+behind from the flood, which the new pace of catching up would have prolonged. Both were changed.
+
+**The one window of 61 ms is not explained.** Some 40 requests took up to 122 ms at one moment, nine seconds after a killed node
+was back. That is the likely window, but the record was not kept.
+
+On separate machines each server now breaks its own node by a timetable. A controller with a shell on each would allow more
+kinds of fault, but needs access that the test otherwise does not. The timetable has passed untimed on loopback, for seven turns.
+
 ## Runs for 0.3.0
 
 On commit 6d2ec5b, **no run found a wrong answer, a lost write, a wrong backup or an error from a healthy node**. Both

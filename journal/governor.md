@@ -54,3 +54,10 @@ watching reads has been shown to work only in `GovernorTest`.
 The flow counts bytes saved, and a page is sized in bytes scanned. We first paid for each page as if it saved all that it
 scanned, and gave the rest back afterwards, to do without an estimate of the yield. With a quarter saved, pages were a
 quarter of the size and ran strictly in turn, and the rate became uneven enough to fail `AdmissionTest`. The estimate is back.
+
+## `Courtesy` near the peak
+
+We meant to remove it, and first ran `bench/write-tail` with and without it, side by side on a quiet machine with the data in
+memory, once. At 80% of the peak beside backups, the median second's write p99 was 36 ms with it and 221 ms without, and the
+worst 165 and 692 ms. The run without it was offered 6% more, as its peak was higher, and that may be much of the gap. At half of
+the peak there was no difference. That was too little to take it out on.

@@ -33,3 +33,10 @@ freeze.
 
 News that a range was merged away must not delete its replica while the left replica on that node has yet to apply the
 merge. If two nodes did that, the only copy would be on the third.
+
+## A member that is behind
+
+A merge needs every replica of the right range to know of the freeze, but only the left range's members were checked before it
+began. With a member of the right one behind, each try froze that range for 700 ms and gave up, and the next followed at once:
+25 s of that in a timed fault test. Now the right range's leader freezes only once every member has what was committed when it
+was asked. Until then the range serves. The left leader could not check this, since it does not know the right one's progress.
