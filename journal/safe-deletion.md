@@ -20,6 +20,10 @@ Each node has one flow of the governor for it, with the 31 MB/s of keys and valu
 keeps up with any schedule that is itself kept, whatever the size. It downloads each full once and each change twice.
 Blocks are expanded and decoded as a restore would, and not only checksummed.
 
+On three real nodes, with a folder and a key, a full of 840 MB (398 MB stored) was read back and the older one pruned.
+The transfer threads used 1.7 CPU-seconds in all, which includes uploading another such full and code that was not yet
+compiled. So it costs under 0.07 cores a node at 31 MB/s. That is one run. S3 and larger sizes were not measured.
+
 - A call is bounded by time, not by bytes, and answers with how far it came. A timeout then means the same at any rate.
 - A row holds the key up to which all is read. Without it, a change of coordinator every few hours would stop pruning for
   good, and each hourly retry after damage would read terabytes.

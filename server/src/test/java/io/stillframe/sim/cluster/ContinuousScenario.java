@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
@@ -46,7 +47,6 @@ public final class ContinuousScenario {
     private final List<CollectionWatch.Replacement> replacements = new ArrayList<>();
     private int key;
     private boolean mayHaveGaps;
-    private boolean deletionIsDue;
     private boolean healed;
 
     public ContinuousScenario(Simulator simulator) {
@@ -78,7 +78,7 @@ public final class ContinuousScenario {
         Nemesis nemesis = new Nemesis(world, terminal, hosts, users);
         world.scheduleDestination().alsoAroundEachCall((operation, name) -> {
             watch.onCall(operation, name);
-            deleteIfDue(name);
+            maybeDelete(operation, name);
         });
         Reshaper reshaper = new Reshaper(world, terminal, nemesis);
         Jobs jobs = new Jobs(simulator, terminal, nemesis);
@@ -113,8 +113,6 @@ public final class ContinuousScenario {
             changeKey();
         } else if (choice == 1) {
             fillADiskForAWhile();
-        } else if (choice < 5) {
-            deletionIsDue = deletes;
         } else {
             replace(jobs, earlier);
         }
@@ -211,11 +209,13 @@ public final class ContinuousScenario {
         }
     }
 
-    private void deleteIfDue(String name) {
-        if (!deletionIsDue || healed || !name.startsWith(Layout.MANIFESTS) || !simulator.chance(0.15)) {
+    /** Most often at the worst moment: an incremental has checked its parent, and is about to get its manifest. */
+    private void maybeDelete(MemoryDestination.Operation operation, String name) {
+        boolean isPublishing =
+                operation == MemoryDestination.Operation.PUT_IF_ABSENT && name.endsWith(Layout.MANIFEST_SUFFIX);
+        if (!deletes || healed || !name.startsWith(Layout.MANIFESTS) || !simulator.chance(isPublishing ? 0.3 : 0.01)) {
             return;
         }
-        deletionIsDue = false;
         Archive archive = watch.withPresentKey();
         List<String> newestFirst =
                 archive.list().reversed().stream().map(Manifest::id).toList();
