@@ -236,6 +236,17 @@ Our first fix passed its scripted test, in which node 3 stays down, and the seed
 on only after the faults, it failed: node 1 knew of the removal, yet kept the links that it had open, so node 3 never fell silent. Links to a
 node that has left now end. With both parts switched on after the same faults, the seed passes. `OldDiskTest` and `PeerLinksTest` have a part each.
 
+## A backup deleted before its job had ended
+
+Continuous seed 72401106 at ac2758ff waited for a round for ever. A schedule's first full had stored its manifest, and its coordinator
+lost power before the job's last row was committed. `backup delete` then removed the backup, and with it the mark by which nodes know the
+destination. Each later coordinator took the missing mark for an unmounted share, and waited. A job that is finishing cannot be cancelled, so
+only `history.max-hold` would have ended it, and the schedule took no backup meanwhile.
+
+A finishing job now fails if its mark is gone while the collection's identity is there. Without that, or with another than the schedule's, it
+still waits. It sweeps no files, since a mark can merely look absent. The identity is read only once the mark is missed, so the
+seed keeps its story up to that moment, and passes. `RacesTest` has both the deletion and the unmounted share.
+
 ## Cost
 
 After warm-up, on a busy shared machine, a cluster seed took 0.22 to 0.33 CPU-seconds for about 25 simulated seconds. A

@@ -5,14 +5,20 @@ import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.destination.MemoryDestination.Operation;
 import io.stillframe.archive.destination.SetupException;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobState;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +83,50 @@ class RacesTest extends ClusterFixture {
 
         cluster.nodes.forEach(TestNode::release);
         assertThatThrownBy(() -> cluster.await(() -> answer)).hasMessageContaining("access denied");
+    }
+
+    @Test
+    void aBackupThatIsDeletedBeforeItsJobHasEndedFails() {
+        cluster.load(10, 10);
+        JobInfo job = publishWithoutEnding();
+
+        long now = cluster.await(cluster.client::now);
+        endOutage();
+        archive.delete(Set.of(archive.list().getFirst().id()), now, Runnable::run);
+        pass(20);
+
+        JobInfo ended = cluster.call(new JobCalls.ShowJob(job.job()));
+        assertThat(ended.state()).isEqualTo(JobState.FAILED);
+        assertThat(ended.error()).contains("was deleted");
+        assertExact(cluster.completed(cluster.startFull()));
+    }
+
+    @Test
+    void aShareThatIsUnmountedBeforeAJobHasEndedIsNotTakenForADeletion() {
+        cluster.load(10, 10);
+        JobInfo job = publishWithoutEnding();
+        Map<String, byte[]> share = Map.copyOf(destination.files());
+
+        destination.files().clear();
+        endOutage();
+        cluster.untilWaitingFor(job, "does not see the destination");
+        destination.files().putAll(share);
+
+        assertExact(cluster.completed(job));
+    }
+
+    /** The manifest is stored, but its answer is lost in an outage. */
+    private JobInfo publishWithoutEnding() {
+        destination.afterEachCall((operation, name) -> {
+            if (operation == Operation.PUT_IF_ABSENT && name.startsWith(Layout.MANIFESTS)) {
+                destination.afterEachCall((_, _) -> {});
+                destination.beforeEachCall((_, _) -> {
+                    throw MemoryDestination.outage();
+                });
+                throw MemoryDestination.outage();
+            }
+        });
+        return cluster.untilWaitingFor(cluster.startFull(), "the destination is unavailable");
     }
 
     @Test

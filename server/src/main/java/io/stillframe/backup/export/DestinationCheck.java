@@ -69,6 +69,22 @@ public final class DestinationCheck {
         }
     }
 
+    /**
+     * Like {@link #requireMark}, but true if the mark is gone from a collection that is still there, since that wait would
+     * never end. A backup can be deleted as soon as it is listed, which is before its job has ended.
+     */
+    public static boolean wasDeleted(Archive archive, Location location, String backupId) {
+        if (archive.isMarked(backupId)) {
+            return false;
+        }
+        String found = archive.ownership().collectionId();
+        if (found == null || (location.id() != null && !location.id().equals(found))) {
+            throw new StillframeException(ErrorCode.UNAVAILABLE, noMark(backupId));
+        }
+        // The share may have come back only just now.
+        return !archive.isMarked(backupId);
+    }
+
     private static CompletableFuture<Void> ask(Cluster cluster, int node, FindMark call) {
         return cluster.call(node, call, TIMEOUT)
                 .exceptionally(_ -> new MarkSearch(null))

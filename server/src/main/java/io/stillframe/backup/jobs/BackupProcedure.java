@@ -36,6 +36,9 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     /** How far a stamp, and so a backup of the newest state, can be ahead of cluster time. */
     private static final long STAMP_LEAD_NANOS_MAX = 2 * ClusterClock.WIDTH_MAX.toNanos();
 
+    private static final String DELETED =
+            "it was deleted from the collection before its job had ended. Run the backup again";
+
     @Override
     public CompletableFuture<Job> step(Job job, PhaseRun run) {
         return switch (job.phase()) {
@@ -146,7 +149,9 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         List<Piece> unlisted = Output.piecesOf(store.checkpointRows(job.id()).values());
         SplittableRandom random = new SplittableRandom(term.random().nextLong());
         return term.archives().call(job.order().collection(), archive -> {
-            DestinationCheck.requireMark(archive, job.name());
+            if (DestinationCheck.wasDeleted(archive, job.order().collection(), job.name())) {
+                return Optional.of(DELETED);
+            }
             try {
                 archive.publishInChain(spec, lists, unlisted, random);
                 return Optional.empty();
@@ -159,7 +164,9 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     }
 
     private Job failed(Job job, String reason) {
-        return job.with(new Outcome(JobState.FAILED, term.time(), store.totals(job.id()), reason, null));
+        Job failed = job.with(new Outcome(JobState.FAILED, term.time(), store.totals(job.id()), reason, null));
+        // Its mark may merely look absent, so that is no ground to delete any file.
+        return reason.equals(DELETED) ? failed.afterSweep() : failed;
     }
 
     private static Kind kind(Job job) {
