@@ -247,6 +247,24 @@ A finishing job now fails if its mark is gone while the collection's identity is
 still waits. It sweeps no files, since a mark can merely look absent. The identity is read only once the mark is missed, so the
 seed keeps its story up to that moment, and passes. `RacesTest` has both the deletion and the unmounted share.
 
+## The longest log on a voter without data
+
+Continuous seed 72401165 at ac2758ff left a range without a leader. Its voters were 1, 2, 4 and 5, and node 1 was lost. Node 5 had the longest log
+and had thrown its data away, so it refused both candidates and could not stand. Letting such a voter stand aside had cured only elections in
+which all must agree. Here its vote was needed for the majority itself.
+
+| Option | Finding |
+|---|---|
+| Count its refusal as a vote (reasoned) | With three voters, its log may hold the only copy of an acknowledged write. With four, its last entry may be a removal that two nodes committed |
+| A follower copies its data to it (reasoned) | Copies belong to a leader, and the follower may have applied less than that log has released |
+| It is elected, passes its log on, and resigns | Chosen. It is an ordinary election, and needs no new message |
+
+It stands only after eight refusals with no leader in between, so a group that can elect another does. It goes by the members in its log, serves
+nothing and offers no copy. It resigns once one voter has its log, or after a second. The seed keeps its story up to that election, and passes.
+`HollowVoterTest` has three stories, and each left the range without a leader before.
+
+This does not help if every other voter is behind the start of that log, or if the node has the log and no replica at all.
+
 ## Cost
 
 After warm-up, on a busy shared machine, a cluster seed took 0.22 to 0.33 CPU-seconds for about 25 simulated seconds. A

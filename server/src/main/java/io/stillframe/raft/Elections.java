@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * How one member of a group votes, and when it stands.
  *
  * <p>A pre-vote comes first, so that a member which was cut off disturbs no leader. Nobody votes while bound to a
- * {@link StickyLeader}, which is what makes leases safe. A member without data still votes, but never stands. When a
+ * {@link StickyLeader}, which is what makes leases safe. A member without data still votes. It stands only if its log
+ * is the longest and so keeps the others from being elected, and then leads just until one of them has that log. When a
  * node dies, thousands of groups elect at once and the slowest sets the outage, so equal candidates settle a tie by id
  * and not by another random wait. See {@code journal/raft-core.md}.
  */
@@ -23,6 +24,9 @@ final class Elections {
     private static final Knob ELECTION = Knob.time("election", Duration.ofMillis(100));
     private static final Knob EXPECT_LEADER = Knob.time("wait for a leader", Duration.ofMillis(400));
     private static final int BACKOFF_DOUBLINGS_MAX = 3;
+
+    /** A member without data takes this many refusals, with no leader in between, to mean that its log is needed. */
+    private static final int HOLLOW_REFUSALS_MAX = 8;
 
     private final Raft raft;
     private final RaftLog log;
@@ -33,6 +37,7 @@ final class Elections {
     private @Nullable Campaign campaign;
     private long standAtNanos;
     private int lostElections;
+    private int hollowRefusals;
 
     Elections(Raft raft, RaftLog log, RaftHost host, Promises promises, StickyLeader stickyLeader) {
         this.raft = raft;
@@ -58,6 +63,7 @@ final class Elections {
 
     void resetBackoff() {
         lostElections = 0;
+        hollowRefusals = 0;
     }
 
     void tick() {
@@ -95,6 +101,8 @@ final class Elections {
         if (reply.granted()) {
             raft.follow(NO_NODE);
             standAtNanos = host.nanoTime() + host.valueOf(ELECTION) + electionTimeout();
+        } else if (reply.weight() == Weight.HOLLOW) {
+            hollowRefusals++;
         }
         host.sendWhenDurable(from, withAlibi(reply));
         host.wake();
@@ -158,11 +166,13 @@ final class Elections {
     }
 
     private boolean mayStand() {
-        return raft.members().isVoter(host.self()) && host.hasData() && promises.mayVote();
+        boolean fit = host.hasData() || hollowRefusals >= HOLLOW_REFUSALS_MAX;
+        return fit && raft.loggedMembers().isVoter(host.self()) && promises.mayVote();
     }
 
     private void stand(Ballot ballot) {
         raft.follow(NO_NODE);
+        raft.adoptLoggedMembers();
         long term = log.term() + 1;
         Campaign round = new Campaign(term, ballot, host.steadyNanos(), raft.members(), host::isLost);
         campaign = round;

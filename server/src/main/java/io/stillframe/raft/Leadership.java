@@ -38,6 +38,7 @@ public final class Leadership {
     private final Promises promises;
     private final long term;
     private final long firstIndex;
+    private final long startNanos;
     private final Replicator replicator;
     private final List<Progress> others = new ArrayList<>();
 
@@ -60,6 +61,7 @@ public final class Leadership {
         this.promises = promises;
         this.term = log.term();
         this.firstIndex = log.lastIndex() + 1;
+        this.startNanos = host.nanoTime();
         this.replicator = new Replicator(raft, log, host, promises);
         trackMembers();
         this.lease = currentLease();
@@ -324,6 +326,10 @@ public final class Leadership {
     /** Returns whether there is still something to wait for. */
     boolean tick() {
         long now = host.nanoTime();
+        if (!host.hasData() && (hasPassedLogOn() || now - startNanos > host.valueOf(NO_LEASE))) {
+            raft.resign();
+            return true;
+        }
         if (lease.isValid()) {
             leaseless = false;
         } else if (!leaseless) {
@@ -344,6 +350,11 @@ public final class Leadership {
         }
         flush();
         return busy;
+    }
+
+    /** That is all that a leader without data was elected for. */
+    private boolean hasPassedLogOn() {
+        return others.stream().anyMatch(member -> raft.members().isVoter(member.node) && member.match >= firstIndex);
     }
 
     private void trackMembers() {

@@ -330,9 +330,18 @@ public final class Raft {
         return urgentIndex;
     }
 
+    /** A member without data otherwise goes by its host's word, but every candidate must go by its log. */
+    void adoptLoggedMembers() {
+        members = loggedMembers();
+    }
+
     private Membership latestMembers() {
+        return host.hasData() ? loggedMembers() : host.appliedMembership();
+    }
+
+    Membership loggedMembers() {
         List<Entry> changes = log.membershipEntries();
-        if (!host.hasData() || changes.isEmpty() || changes.getLast().index() <= host.appliedIndex()) {
+        if (changes.isEmpty() || changes.getLast().index() <= host.appliedIndex()) {
             return host.appliedMembership();
         }
         return Membership.decode(changes.getLast().payload());

@@ -58,7 +58,7 @@ final class Replicator {
     }
 
     void startCopy(Progress member) {
-        if (member.mode != Mode.COPYING) {
+        if (member.mode != Mode.COPYING && host.hasData()) {
             member.mode = Mode.COPYING;
             host.startCopy(member.node);
         }
