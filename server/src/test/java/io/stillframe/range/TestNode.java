@@ -35,6 +35,7 @@ final class TestNode implements RangeListener {
     private final Peers peers;
     private Executor writer;
     private List<Runnable> heldWrites;
+    private Runnable afterInstantWrite;
 
     TestNode(int id, Simulator simulator, Peers peers) {
         this.id = id;
@@ -76,8 +77,16 @@ final class TestNode implements RangeListener {
         heldWrites = null;
     }
 
+    /** The writer's thread, and then another, run while the range loop stands still just after giving it work. */
+    void overtakeLoopOnEachWrite(Runnable otherThread) {
+        afterInstantWrite = otherThread;
+    }
+
     private void write(Runnable task) {
-        if (heldWrites == null) {
+        if (afterInstantWrite != null) {
+            task.run();
+            afterInstantWrite.run();
+        } else if (heldWrites == null) {
             writer.execute(task);
         } else {
             heldWrites.add(task);

@@ -96,6 +96,7 @@ public final class Lifecycle implements Applier.Listener {
         RangeShape before = replica.shape();
         if (task.absorbed() != null) {
             Replica right = requireNonNull(replicas.get(task.absorbed().shape().id()));
+            right.close();
             forget(right);
             tombstones.onWritten(right.id, Tombstone.MERGED_AWAY);
         }
@@ -240,12 +241,13 @@ public final class Lifecycle implements Applier.Listener {
     public void destroy(Replica replica, Tombstone cause) {
         RangeState state = replica.state();
         Tombstone tombstone = cause.withVoteOf(replica.log);
+        // The writer may erase the keys at once. A reader that still saw the old view would take them for absent.
+        replica.close();
         writer.run(stored -> stored.destroy(state, tombstone), () -> tombstones.onWritten(replica.id, tombstone));
         forget(replica);
     }
 
     private void forget(Replica replica) {
-        replica.close();
         replicas.remove(replica);
         tombstones.onLeft(replica.id);
         node.listener().onRangeChanged(replica.id);
