@@ -89,6 +89,11 @@ Two things were left. A restore, or a standby's first load, fails cleanly if its
 rounds under the new one meanwhile. And a standby whose hold on the collection cannot be renewed tries again only after a
 minute.
 
+Neither this reading nor those runs found that a removed replica's keys could be erased before its view was withdrawn. Once
+that was known, every other place that erases keys was checked for the same order. One has it: a follower can discard a
+cancelled restore's rows just before its view shows the undoing. No backup or client reads those rows, so at worst the
+audit takes that replica to differ. It was left.
+
 ## Judged, and left
 
 **A fenced restore of one prefix holds up all new backups.** A backup could take the half-loaded rows as they are, and
