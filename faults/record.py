@@ -6,7 +6,8 @@ request   `connection`, `node`, `start`, `end`, `command`, and `reply` or `error
           same `start`. A transaction is ["EXEC", command...], and `watched` is what it read under WATCH.
 backup    `start`, `id`, `kind` (full, history or incremental), `after`, `as_of`, `latest` (no time was asked for), and
           `versions`: the [key, timestamp, value] that `backup dump` printed. `restored_versions` counts those
-          under RESTORED_PREFIX.
+          under RESTORED_PREFIX, and `background_keys` those that the load generator loaded.
+loaded    `keys`: how many the load generator wrote before the first backup. It deletes none of those.
 restore   `prefix`, `as_of`, the job's `state` (running, complete or cancelled), its `start` and `end`, and `rows`: the
           [key, value] that a scan found then.
 restoring `prefix`, `source`: a restore to that moment was filling an empty span from the timestamp `begun` to `after`.

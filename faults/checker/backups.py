@@ -2,7 +2,7 @@
 
 import collections
 
-from faults.checker.findings import Promise
+from faults.checker.findings import Findings, Promise
 from faults.record import CLIENT_PREFIXES, RESTORED_PREFIX
 
 
@@ -17,6 +17,12 @@ def check_backup(backup, ledger, findings):
     wrong = differences(expected, backup["versions"])
     promise = Promise.INCREMENTAL_BACKUP if kind == "incremental" else Promise.FULL_BACKUP
     findings.expect(promise, not wrong, lambda: f"{kind} backup {backup['id']} of ({after}, {as_of}] {wrong}")
+
+
+def check_background_keys(backup: dict, loaded_keys: int, findings: Findings) -> None:
+    if backup["kind"] != "incremental":
+        findings.expect(Promise.FULL_BACKUP, backup["background_keys"] == loaded_keys,
+                        lambda: f"backup {backup['id']} has {backup['background_keys']} of {loaded_keys} loaded keys")
 
 
 def check_restore(restore, ledger, findings):

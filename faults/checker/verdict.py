@@ -32,6 +32,8 @@ class Verdict:
         timestamps.check(self._requests, by_type["backup"], ledger, findings)
         for backup in by_type["backup"]:
             backups.check_backup(backup, ledger, findings)
+            for loaded in by_type["loaded"]:
+                backups.check_background_keys(backup, loaded["keys"], findings)
         for restore in by_type["restore"]:
             backups.check_restore(restore, ledger, findings)
         self.impacts = availability.check(self._requests, by_type["fault"], findings)

@@ -17,6 +17,7 @@ class Background:
     def load(self):
         keys, ranges = self._options.background_keys, self._options.background_ranges
         self._cli("workload", "load", "--keys", keys, "--ranges", ranges, timeout=600)
+        self._record.add("loaded", keys=keys)
 
     def run(self):
         """It uses the Java client and checks its own answers, so a wrong one is a failure too."""

@@ -3,6 +3,7 @@
 import base64
 import json
 import random
+import re
 import time
 
 from faults.record import CLIENT_PREFIXES, RESTORED_PREFIX
@@ -12,6 +13,8 @@ from harness.waits import Failed, persist
 OPTIONS = {"full": [], "history": ["--with-history"], "incremental": ["--incremental"]}
 # Each prefix has three bytes, so all its keys start alike in base64. Other lines need not be parsed.
 MARKS = ['"' + base64.b64encode(prefix.encode()).decode() for prefix in (*CLIENT_PREFIXES, RESTORED_PREFIX)]
+# The load generator's accounts: 24 bytes that start with "acc". The keys that some mixes add beside them are longer.
+BACKGROUND_KEY = re.compile(r'\{"key":"YWNj[^"]{28}"')
 
 
 def collection(root_uri, name):
@@ -36,9 +39,9 @@ class Backups:
             with paused(self._cli, job, self._record):
                 time.sleep(2)
         done = await_job(self._cli, job)
-        versions = list(self._dump(done["id"]))
+        versions, background_keys = self._dump(done["id"])
         self._record.add("backup", start=start, id=done["id"], kind=kind, after=int(done["from"]),
-                         as_of=int(done["as_of"]), latest=True,
+                         as_of=int(done["as_of"]), latest=True, background_keys=background_keys,
                          versions=[version for version in versions if version[0].startswith(CLIENT_PREFIXES)],
                          restored_versions=sum(version[0].startswith(RESTORED_PREFIX) for version in versions))
         self.moments.append(int(done["as_of"]))
@@ -57,11 +60,16 @@ class Backups:
     def _start(self, kind):
         return time.monotonic(), self._cli("backup", "create", self.uri, "--detach", *OPTIONS[kind])["job"]
 
-    def _dump(self, backup_id):
+    def _dump(self, backup_id: str) -> tuple[list[tuple], int]:
+        """The versions of the recorded keys, and how many of the load generator's keys there are."""
+        versions, background_keys = [], set()
         for line in self._cli.lines("backup", "dump", self.uri, "--id", backup_id):
-            if any(mark in line for mark in MARKS):
+            if account := BACKGROUND_KEY.match(line):
+                background_keys.add(account[0])
+            elif any(mark in line for mark in MARKS):
                 version = json.loads(line)
-                yield _decode(version["key"]), int(version["ts"]), _decode(version["value"])
+                versions.append((_decode(version["key"]), int(version["ts"]), _decode(version["value"])))
+        return versions, len(background_keys)
 
 
 def _decode(text):

@@ -43,10 +43,9 @@ class Restores:
         self._pausing = itertools.cycle([True, False, False, False])
         self._replacing = itertools.cycle([False, True, False])
         self._busy_periods = []
-        self._replacing_periods: list[_Period] = []
 
     def restore_some_moment(self, prefix, earliest, latest):
-        """A moment during a replacement, or before 0.3.0 during any restore, is rightly refused, so it tries others."""
+        """Before 0.3.0, a moment during a restore was rightly refused, so after an upgrade it may try others."""
         for _ in range(MOMENTS_TRIED):
             as_of = random.randint(earliest, latest)
             try:
@@ -56,9 +55,9 @@ class Restores:
                 return self._record.add("restore", prefix=prefix, as_of=as_of, state="complete", start=now, end=now,
                                         rows=[])
             except _DuringRestore as refusal:
-                periods = self._replacing_periods + (self._busy_periods if self._upgrading else [])
+                periods = self._busy_periods if self._upgrading else []
                 if not any(period.before <= as_of <= period.after for period in periods):
-                    raise Failed(f"no restore was running at {as_of}, but: {refusal}") from None
+                    raise Failed(f"the moment {as_of} must be restorable, but: {refusal}") from None
                 self._record.add("note", what="moment refused as being during a restore")
         raise Failed("every moment was refused as being during a restore")
 
@@ -134,8 +133,7 @@ class Restores:
                 self._cli("job", "cancel", job)
         good_ends = ["complete"] if cancel_after_seconds is None else ["complete", "cancelled"]
         state = await_job(self._cli, job, peek, good_ends)["state"]
-        self._replacing_periods.append(_Period(before, before, self._now(), state))
-        self._record.add("replacing", before=before, after=self._replacing_periods[-1].after)
+        self._record.add("replacing", before=before, after=self._now())
         self._record.add("note", what=f"replacement {state}")
         persist(lambda: _unfenced(look, state), PATIENCE_SECONDS)
 

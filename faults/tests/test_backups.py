@@ -28,6 +28,14 @@ class BackupTest(HistoryTest):
         self.backup("full", 0, 20, A1)
         self.assert_breaks(Promise.FULL_BACKUP)
 
+    def test_a_full_needs_every_key_of_the_load_generator(self):
+        self.add("loaded", keys=100)
+        self.backup("full", 0, 20, A1, B1)
+        self.events[-1]["background_keys"] = 100
+        self.assert_allowed()
+        self.events[-1]["background_keys"] = 99
+        self.assert_breaks(Promise.FULL_BACKUP)
+
     def test_a_full_with_a_later_version(self):
         self.backup("full", 0, 20, A2, B1)
         self.assert_breaks(Promise.FULL_BACKUP)
