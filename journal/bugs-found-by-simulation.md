@@ -263,6 +263,10 @@ It stands only after eight refusals with no leader in between, so a group that c
 nothing and offers no copy. It resigns once one voter has its log, or after a second. The seed keeps its story up to that election, and passes.
 `HollowVoterTest` has three stories, and each left the range without a leader before.
 
+Raft seeds never discard data, and 4,000 of them elected no such voter. A scratch copy of that scenario discarded data often, and stood after
+one refusal. Its 3,000 seeds had 1,986 such elections and broke no rule of safety. It says nothing of progress: 301 seeds never healed. In the 12 that
+we read, no voter had data left, or a leader with data could not get its copy taken, which that scratch host had no means to report.
+
 This does not help if every other voter is behind the start of that log, or if the node has the log and no replica at all.
 
 ## Cost

@@ -24,7 +24,7 @@ public final class Ballots {
         return new VoteReply(granted ? request.term() : log.term(), request.ballot(), granted);
     }
 
-    /** The same for a voter without data, which cannot lead however long its log is, and says so if it refuses. */
+    /** The same for a voter without data, which cannot serve however long its log is, and says so if it refuses. */
     public static VoteReply castWithoutData(RaftLog log, int candidate, VoteRequest request, Weight weight) {
         VoteReply reply = cast(log, candidate, request);
         return reply.withWeight(!reply.granted() && isFree(log, candidate, request) ? Weight.HOLLOW : weight);

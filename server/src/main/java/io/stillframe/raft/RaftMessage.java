@@ -33,7 +33,7 @@ public sealed interface RaftMessage {
         SURE,
         /** The voter's log may lack entries that it once acknowledged. */
         IN_DOUBT,
-        /** The voter refuses only because its log is further on, but it has no data and so cannot lead. */
+        /** The voter refuses only because its log is further on, but it has no data and so cannot serve. */
         HOLLOW
     }
 
