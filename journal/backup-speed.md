@@ -150,5 +150,10 @@ so the pace starts only when the request is about to be sent.
 **A wrong guess.** We expected the stretches to take most of the rows' cost away. They leave the merge almost nothing to do, but
 what is left is three comparisons of keys and two copies for each row, and the first touch of each expanded block.
 
+**A plain backup to SeaweedFS is no cheaper than before.** The three requests for each file take back what the export saved, and
+MD5 stays. `bench/bulk-costs --uri` gave 18.5 for a node's first backup of 2 GB and 12.5 for its second, on the shared machine: 4.7 in
+uploads, 3.5 in compiling and 2.8 in the export. An encrypted backup makes no such requests, and a heap of 1 GiB makes files of 3 MB
+where a large one makes 8. Neither of those was measured, nor was the gain of pacing for requests.
+
 **Still missed.** The libraries and the disk alone take about two fifths of the export threads' time. Only a backup made of the
 store's own blocks would remove LZ4 and zstd, and with 2.5% of the keys changed, half of those blocks hold a dead version.

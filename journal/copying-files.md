@@ -64,3 +64,7 @@ A profile of a rebuild of 2.8 GB, on a shared machine with a load of 50, in CPU-
 The move saves no CPU. It is for the writes, which waited behind each part's socket calls on the loop that replicates them.
 The bytes themselves now cost about 3, and the rest is compiling and what idle nodes use. Each part is still copied five times
 in Java. Sending from the file would avoid that, but could not check the checksums on the way, and does not work with TLS.
+
+That rebuild sent most files unchanged. `bench/bulk-costs` on the same machine gave 9.2 for such a one, and 13.3 and 15.9 after its
+load, where most are packed and the receiver spent 1.6 to 1.9 on compactions, which were not traced. So the goal of 2 is missed by far.
+**What the new loop gains for the writes' p99 was not measured:** the one comparison on a quiet machine ran out of its time.

@@ -193,3 +193,6 @@ its ranges in every round. Splitting moves no data: 1,430 splits took 2 s. A sta
 
 The starts are in the manifest, which is signed and encrypted already. A file beside it would have been smaller to list, but
 an older coordinator would have swept it away. Only fulls have them, so a restore gets the ranges of its chain's first backup.
+
+**Still missed.** `bench/bulk-costs --uri` restored 2 GB at 337 MB/s for 26 CPU-seconds a GB, 11 of them in compiling, in one run on the
+shared machine. The goal is 4. Whether the ranges mend the first seconds of a promoted standby has not been measured.
