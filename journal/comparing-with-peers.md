@@ -63,3 +63,31 @@ All on a busy machine, one run each.
   write that passes a waiting read. It also has no good answer for the read when that write fails, since later writes
   may have been applied by then. The node's one network thread was its busiest by far (53% of a core, against 17%).
   Not tried: a second network thread on three cores, and handing requests for local leaders over without a socket.
+
+## The run for 0.5.0
+
+Commit 897a62b8, on an idle virtual machine of 32 AMD EPYC cores: `taskset -c 12-31 bench/compare --warm-up 20 --seconds 10`, once for each
+of `--systems`. Version 0.4.0 ran first, with fewer rows, and then Stillframe, Valkey, etcd and Ignite. No answer was wrong.
+
+| | etcd | Ignite | Valkey | 0.5.0 | 0.4.0 |
+|---|--:|--:|--:|--:|--:|
+| Peak operations/s | 26,468 | 32,353 | 624,132 | 921,363 | 845,091 |
+| Through the Redis protocol | | | | 639,348 | |
+| Increments/s on one key | 65,842 | 2,379 | 492,428 | 377,462 | |
+| At half of its own peak: write p99, ms | 303 | 14 | 19 | 8.9 | 164 |
+| The same with backups | 281 | 7,471 | 99 | 13 | 129 |
+| Operations/s served meanwhile | 13,286 | 12,350 | 312,186 | 460,710 | 422,624 |
+| Those backups, MB/s a node | 35.0 | 19.7 | 35.0 | 33.4 | 31.9 |
+| At 80% of peak: write p99, ms | | | | 34 | |
+| The same with backups of 35.0 MB/s a node | | | | 51 | |
+| Unthrottled backup, MB/s | 159 | 595 | 168 | 425 | 408 |
+| Restore, MB/s | 20 | 1,106 | 54 | 244 | 276 |
+| Errors | 210,146 | 0 | 0 | 0 | 0 |
+
+- Each figure is of one run of 10 s, so differences of a tenth or so say nothing.
+- **0.4.0's tails are no evidence of a gain.** These machines are slow at the first touch of a page, memory was not touched beforehand as
+  it was for 0.3.0, and 0.4.0 ran first. 0.5.0 also had other rows, and so more warm-up, before its own.
+- [0.3.0's run](performance-of-0.3.0.md#against-other-stores), on another machine of this kind, had a peak of 1,014,000 and 504,000
+  increments. The other stores' peaks are within a tenth of what they were then, so the quarter fewer increments may be real. It was not looked into.
+- etcd's errors were not recorded by kind. In 0.3.0's run they were refusals of too many requests. They do not count as operations.
+- During Ignite's turn the host kept the machine's cores waiting for 51 s, against 887 s of work. In the other turns it was under a second.
