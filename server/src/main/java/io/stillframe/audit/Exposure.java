@@ -22,6 +22,11 @@ public final class Exposure {
 
     /** A backup that is complete or may become so, and the timestamps between which its job ran. */
     public record Backup(String name, long startedAt, long endedAt) {
+        /** One that any replica may have fed, since nothing records when it ran. */
+        public static Backup atAnyTime(String name) {
+            return new Backup(name, 0, Long.MAX_VALUE - SKEW_NANOS);
+        }
+
         boolean ranDuring(Period period) {
             return period.overlaps(new Period(startedAt - SKEW_NANOS, endedAt + SKEW_NANOS));
         }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.Pace;
+import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
@@ -74,6 +76,23 @@ class ReplicaAuditTest {
                 .singleElement()
                 .asString()
                 .endsWith("take a full backup: " + show(job).id());
+    }
+
+    @Test
+    void theWarningNamesContinuousRounds() {
+        long schedule = cluster.call(
+                        new CreateSchedule(1, "/backups", null, "0 0 29 2 *", null, 0, false, true, Pace.USUAL, false))
+                .schedule();
+        cluster.runFor(Duration.ofSeconds(10));
+        corrupt(2, "wrong");
+
+        cluster.eventually("the repair", () -> valueOn(2).equals(VALUE));
+
+        assertThat(cluster.status().warnings())
+                .filteredOn(warning -> warning.contains("node 2's replica"))
+                .singleElement()
+                .asString()
+                .endsWith("the continuous rounds of schedule " + schedule);
     }
 
     @Test
