@@ -1,5 +1,6 @@
 package io.stillframe.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,11 +13,14 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.environment.NodeMemory.Share;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.meta.Admin;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.RejectedExecutionException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -157,6 +161,45 @@ class DestinationTroubleTest extends ClusterFixture {
         pass(2);
 
         assertThat(budgets()).allMatch(budget -> budget.heldBytes() == 0);
+    }
+
+    @Test
+    void anUploadThatACancelCutsShortIsNoOutage() {
+        cluster.set("export.rate", "4KiB");
+        JobInfo job = cluster.until(cluster.startFull(), shown -> shown.doneBytes() > 0);
+        cluster.nodes.forEach(node -> node.hang(TestNode.DESTINATION_THREADS));
+        pass(6);
+        cluster.nodes.forEach(TestNode::hangNoMore);
+        cluster.call(new JobCalls.CancelJob(job.job()));
+        pass(2);
+        List<String> cutShort = new ArrayList<>();
+        destination.beforeEachCall((operation, name) -> {
+            if (operation == MemoryDestination.Operation.PUT && name.endsWith(".data")) {
+                cutShort.add(name);
+                throw new RejectedExecutionException("the client has been closed");
+            }
+        });
+
+        String log = logOf(() -> {
+            cluster.nodes.forEach(TestNode::release);
+            pass(2);
+        });
+
+        assertThat(cutShort).isNotEmpty();
+        assertThat(log).doesNotContain("an upload failed");
+        assertThat(budgets()).allMatch(budget -> budget.heldBytes() == 0);
+    }
+
+    private static String logOf(Runnable action) {
+        PrintStream usual = System.err;
+        ByteArrayOutputStream log = new ByteArrayOutputStream();
+        System.setErr(new PrintStream(log, true, UTF_8));
+        try {
+            action.run();
+        } finally {
+            System.setErr(usual);
+        }
+        return log.toString(UTF_8);
     }
 
     private List<MemoryBudget> budgets() {

@@ -177,6 +177,9 @@ final class Uploads {
         Trouble trouble = Trouble.of(failure);
         if (isOverdue(attempt)) {
             speed.onOverdue(upload.bytes, attempt.timeout());
+        } else if (outage == null && upload.assignment.isStopped()) {
+            // Stopping closes the collection under its uploads, so this says nothing of the destination.
+            return;
         }
         if (outage == null) {
             LOG.warn("Job {}: an upload failed: {}", upload.assignment.job(), trouble.reason());
