@@ -7,7 +7,9 @@ import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.clock.Timelines;
@@ -98,6 +100,27 @@ class WriteOrderTest {
         long effect = write(west, WEST);
 
         assertThat(effect).isGreaterThan(((Response.Written) cluster.result(written)).timestamp());
+    }
+
+    /** Or a backup between the two times would hold a write that was made from restored rows, and not those rows. */
+    @Test
+    void aWriteThatFollowsAReadOfRestoredRowsIsStampedAboveTheRestore() {
+        long job = 9;
+        Span span = Span.ofPrefix(YONDER);
+        cluster.result(send(yonder, new Request.Fence(job, span)));
+        cluster.result(send(yonder, new Request.Load(job, List.of(new Version(YONDER, 0, new byte[1])))));
+        cutOffYonder();
+        cluster.runFor(Duration.ofSeconds(100));
+        long visibleAt = clock(yonder).stamp();
+
+        send(yonder, new Request.Unfence(job, span, visibleAt));
+        Request read = new Request.Get(List.of(YONDER), Request.LATEST);
+        for (int i = 0; i < 1000 && !(cluster.result(send(yonder, read)) instanceof Response.Values); i++) {
+            cluster.runFor(Duration.ofMillis(1));
+        }
+
+        assertThat(cluster.result(send(yonder, read))).isInstanceOf(Response.Values.class);
+        assertThat(write(west, WEST)).isGreaterThan(visibleAt);
     }
 
     @Test

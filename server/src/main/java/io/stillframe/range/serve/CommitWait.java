@@ -30,6 +30,9 @@ final class CommitWait {
     private static final Response WRITE_UNSETTLED = new Response.Failure(ErrorCode.UNKNOWN, NO_TIME);
     private static final Response READ_REFUSED = new Response.Failure(ErrorCode.UNAVAILABLE, NO_TIME);
 
+    /** Stands in for the answer of a held step, and is sent to nobody. */
+    private static final Response DUE = new Response.Values(List.of());
+
     private record Held(long timestamp, boolean write, long sinceNanos, Response response, Consumer<Response> reply) {}
 
     private final Loop loop;
@@ -64,6 +67,22 @@ final class CommitWait {
         }
         Held read = new Held(revealed, false, loop.nanoTime(), response, reply);
         loop.execute(() -> hold(read));
+    }
+
+    /** Any thread. Takes a step that reveals the timestamp once a read could, or else refuses as for a read. */
+    void onceRevealable(long timestamp, Runnable step, Consumer<Response> refusal) {
+        if (clock.mayReveal(timestamp)) {
+            step.run();
+            return;
+        }
+        Held waiting = new Held(timestamp, false, loop.nanoTime(), DUE, outcome -> {
+            if (outcome instanceof Response.Failure) {
+                refusal.accept(outcome);
+            } else {
+                step.run();
+            }
+        });
+        loop.execute(() -> hold(waiting));
     }
 
     private static List<Version> versionsIn(Response response) {

@@ -71,7 +71,7 @@ public final class Requests {
             case Request.Get _, Request.Scan _, Request.Time _ -> read(request, reply);
             case Request.Attempt attempt -> attempt(attempt, reply);
             case Request.Load _, Request.Fence _, Request.Discard _ -> write(request, 0, reply);
-            case Request.Unfence lift -> write(request, lift.visibleAt(), reply);
+            case Request.Unfence lift -> unfence(lift, reply);
         }
     }
 
@@ -103,6 +103,15 @@ public final class Requests {
             attempt(Watches.resolve(attempt, values.versions(), store.gcThreshold()), reply);
         } else {
             reply.accept(found);
+        }
+    }
+
+    /** Lifting reveals the restore, so whatever its readers write next must be stamped above its visible time. */
+    private void unfence(Request.Unfence lift, Consumer<Response> reply) {
+        if (isInFuture(lift.visibleAt())) {
+            reply.accept(inFuture(lift.visibleAt()));
+        } else {
+            commitWait.onceRevealable(lift.visibleAt(), () -> write(lift, lift.visibleAt(), reply), reply);
         }
     }
 
