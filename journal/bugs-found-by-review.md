@@ -66,8 +66,8 @@ nothing there. Three things were judged and left:
 
 - A coordinator that freezes between checking a round's files and writing its manifest, for longer than two folds, can
   publish a round whose files are gone. On a directory the missing folder stops it; on S3 only `backup verify` would tell.
-- The warning about a replica that differs names jobs' backups, and not rounds. Rounds are exported again within the hour,
-  but a standby keeps what it applied.
+- The warning about a replica that differs named jobs' backups, and not rounds. It now names every continuous schedule,
+  since nothing records when rounds ran (`ReplicaAuditTest`). A schedule that has been dropped is still not named.
 - If a share is unmounted in the instant between a round's first two calls, the round makes folders under the bare mount point.
 
 ## Reading 0.5.0 as it landed
@@ -92,7 +92,16 @@ minute.
 Neither this reading nor those runs found that a removed replica's keys could be erased before its view was withdrawn. Once
 that was known, every other place that erases keys was checked for the same order. One has it: a follower can discard a
 cancelled restore's rows just before its view shows the undoing. No backup or client reads those rows, so at worst the
-audit takes that replica to differ. It was left.
+audit takes that replica to differ. A follower that gets the undoing and the discard in one batch did show no rows under
+its old view. But a discard is sent only once the leader has applied the undoing, and the auditing leader checks its own
+view after all hashes are in. So a false warning also needs that node to lose its lease during the comparison. It was left.
+
+Two more were then proved and fixed:
+
+| Fault | Fix | Test |
+|---|---|---|
+| A restore's visible time can be ahead of cluster time by a node's uncertainty, and its fence was lifted without waiting for it. A client could read a restored row and then write elsewhere with a lower stamp: 136 ms lower, in a simulated partition. A round or an `--as-of` backup between the two would hold the effect without its cause. Backups of the newest state were safe, since their time is above the lifting entry | The range holds the request to lift until that time has passed, as it holds a read's answer | `WriteOrderTest` |
+| A cancel closes the collection under its uploads. Their failure was logged, and counted as an outage of the destination | A stopped assignment's upload starts no outage, unless it was overdue | `DestinationTroubleTest` |
 
 ## Judged, and left
 

@@ -21,7 +21,8 @@ final class BackupHistory {
         return jobs(cluster)
                 .thenCombine(
                         rounds(cluster),
-                        (jobs, rounds) -> Stream.concat(jobs.stream(), rounds.stream()).toList());
+                        (jobs, rounds) ->
+                                Stream.concat(jobs.stream(), rounds.stream()).toList());
     }
 
     /** Rounds have no rows, and read every few seconds, so a schedule's are named together. */
