@@ -273,7 +273,7 @@ final class BackupCommands extends Helpful {
             if (!withoutManifest) {
                 archive.delete(named, Moment.nanosOf(Instant.now()), ReadThreads.POOL);
             } else if (archive.unfinished().containsAll(named)) {
-                named.forEach(archive::discard);
+                named.forEach(id -> archive.deleteUnfinished(id, Moment.nanosOf(Instant.now())));
             } else {
                 throw new Failure(
                         "not all of those ids have data without a manifest. 'backup verify' lists the ones that do.");

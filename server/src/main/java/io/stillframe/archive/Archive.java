@@ -6,6 +6,7 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Destinations;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.UploadLimits;
 import io.stillframe.archive.format.BackupReader;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
@@ -109,6 +110,16 @@ public final class Archive implements AutoCloseable {
         destination.requireConditionalWrites(Layout.markOf(backupId), mark());
     }
 
+    /** Claims and marks for a writer that must not start the collection again, since that may be under a bare mount point. */
+    public void markInExisting(String clusterId, String backupId, RandomGenerator random) {
+        ownership().claimExisting(clusterId, random, this::requireMounted);
+        String name = Layout.markOf(backupId);
+        if (!destination.putIfAbsent(name, mark(), Layout.IDENTITY)) {
+            destination.putInExistingFolder(name, List.of(mark()), UploadLimits.patient(0));
+        }
+        destination.requireConditionalWrites(name, mark());
+    }
+
     /** Why deleting backups frees no space here, and the remedy; null if it does. Ask after reading something. */
     public @Nullable String whyDeletesFreeNothing() {
         return destination.whyDeletesFreeNothing();
@@ -178,7 +189,8 @@ public final class Archive implements AutoCloseable {
                 lists,
                 unlisted,
                 random,
-                manifest -> manifest.startsChain() ? manifests.publish(manifest) : extendChain(spec, manifest, random));
+                manifest -> eraser().takeBackIfErased(
+                manifest.startsChain() ? manifests.publish(manifest) : extendChain(spec, manifest, random)));
     }
 
     public Contents contents() {
@@ -410,6 +422,11 @@ public final class Archive implements AutoCloseable {
     /** Deletes the files of a job that has failed or was cancelled, and counts them. */
     public int discard(String backupId) {
         return eraser().discard(backupId);
+    }
+
+    /** Deletes data without a manifest on an operator's word. If its job still runs, that job fails. */
+    public void deleteUnfinished(String backupId, long now) {
+        eraser().eraseUnfinished(backupId, "delete-" + now);
     }
 
     /** Ids with files but no manifest: running and failed jobs, of any cluster, and backups half pruned. */

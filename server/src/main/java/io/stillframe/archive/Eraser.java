@@ -4,6 +4,7 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.UploadLimits;
+import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.PieceIndex;
@@ -14,10 +15,12 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Removes backups and their files. Stopping at any point leaves every listed backup restorable.
@@ -82,6 +85,40 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
     int discard(String id) {
         Listing folder = new Listing(destination, Layout.folderOf(id));
         return manifests.find(id) != null ? removeLeftovers(id) : deleteDrafts(id) + folder.deleteRest();
+    }
+
+    /** Erases data whose job may still run. A manifest that comes too late for the check goes with the files. */
+    void eraseUnfinished(String id, String deleter) {
+        List<String> intent = List.of(intents.announceDeletingUnfinished(id, deleter));
+        if (manifests.ids().contains(id) || manifests.find(id) != null) {
+            intents.withdraw(intent);
+            throw ArchiveException.refused("backup " + id + " has just got its manifest, and was not deleted");
+        }
+        deleteDrafts(id);
+        erase(List.of(id));
+    }
+
+    /**
+     * For a publisher that has just stored the manifest, however long after it checked the files. An erasure that has
+     * yet to write its tombstone will delete the manifest itself. Any other shows by its tombstone or, once that is gone,
+     * by the missing files.
+     */
+    Manifest takeBackIfErased(Manifest backup) {
+        if (destination.read(Layout.tombstoneOf(backup.id()), 0, 1) == null && hasItsFiles(backup)) {
+            return backup;
+        }
+        destination.delete(List.of(Layout.manifestOf(backup.id())));
+        throw new BackupRejected("the files of backup " + backup.id() + " were deleted as it was being completed");
+    }
+
+    private boolean hasItsFiles(Manifest backup) {
+        FileCheck present = new FileCheck(destination, backup.id());
+        if (present.faultOf(backup.catalog()) != null) {
+            return false;
+        }
+        PieceIndex catalog = new PieceIndex(files, backup, Span.ALL);
+        return Stream.iterate(catalog.nextSection(), Objects::nonNull, _ -> catalog.nextSection())
+                .allMatch(section -> present.faultOf(Objects.requireNonNull(section)) == null);
     }
 
     /** Finishes deletions that were cut short. */

@@ -38,8 +38,15 @@ record Intents(Destination destination) {
 
     /** Gives the name to {@link #withdraw}. The file is empty, so that a full disk takes it. */
     String announceDeleting(String id, String deleter) {
-        String name = nameOf(id + "." + deleter + ".deleting");
+        String name = nameOfDeleting(id, deleter);
         destination.putInExistingFolder(name, List.of(), UploadLimits.patient(0));
+        return name;
+    }
+
+    /** The same where there may be no manifest yet, and so no folder for them. */
+    String announceDeletingUnfinished(String id, String deleter) {
+        String name = nameOfDeleting(id, deleter);
+        destination.putIfAbsent(name, new byte[0], Layout.DATA);
         return name;
     }
 
@@ -86,6 +93,10 @@ record Intents(Destination destination) {
 
     private Stream<Matcher> matches(Pattern form) {
         return destination.list(Layout.MANIFESTS).stream().map(form::matcher).filter(Matcher::matches);
+    }
+
+    private static String nameOfDeleting(String id, String deleter) {
+        return nameOf(id + "." + deleter + ".deleting");
     }
 
     private static String nameOf(String file) {

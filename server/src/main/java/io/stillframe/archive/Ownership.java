@@ -56,6 +56,18 @@ public final class Ownership {
         });
     }
 
+    /** Like {@link #claim}, but where no identity is seen, the check must pass before one is written. */
+    void claimExisting(String clusterId, RandomGenerator random, Runnable requireMounted) {
+        Identity identity = identities.newest().identity();
+        if (identity == null) {
+            requireMounted.run();
+            claim(clusterId, false, random);
+        } else {
+            requireOwner(identity, clusterId);
+            requireKey(identity);
+        }
+    }
+
     /** Afterwards the new key alone opens every encrypted backup. It may be repeated. Returns the collection's id. */
     public String changeKey(String clusterId, EncryptionKey next, @Nullable String nextFile, RandomGenerator random) {
         return change(clusterId, random, identity -> {

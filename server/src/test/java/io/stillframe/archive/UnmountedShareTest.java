@@ -60,6 +60,14 @@ class UnmountedShareTest {
     }
 
     @Test
+    void aRoundDoesNotStartTheCollectionAgain() throws IOException {
+        assertWaitsWhileUnmounted(() -> archive.markInExisting(History.CLUSTER, "round", new Random(2)));
+        archive.markInExisting(History.CLUSTER, "round", new Random(2));
+
+        assertThat(archive.isMarked("round")).isTrue();
+    }
+
+    @Test
     void aManifestWaitsForTheShare() throws IOException {
         Manifest manifest = archive.publish(History.full(1), file.upload(), new Random(2));
 

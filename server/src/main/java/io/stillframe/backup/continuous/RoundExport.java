@@ -86,8 +86,7 @@ final class RoundExport {
         return collection
                 .run(archive -> {
                     DestinationCheck.requireCollection(archive, collection.location());
-                    archive.ownership().claim(id.clusterId(), false, random);
-                    archive.mark(spec.id());
+                    archive.markInExisting(id.clusterId(), spec.id(), random);
                 })
                 .thenCompose(_ -> changed)
                 .thenCompose(spans -> export(portions, spans))

@@ -1,0 +1,79 @@
+package io.stillframe.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.format.Piece;
+import io.stillframe.archive.format.RoundId;
+import io.stillframe.archive.format.RoundReplaced;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+
+/** Wherever a publisher or a deleter pauses for the other, no backup stays listed without its files. */
+class LatePublisherTest {
+    private final History history = History.random(1, 300, 20);
+
+    @Test
+    void aRoundThatIsFoldedWhileItsCoordinatorIsFrozen() {
+        String id = new RoundId(History.CLUSTER, 0, 100, 150).toString();
+        BackupSpec round = new BackupSpec(id, History.CLUSTER, Kind.INCREMENTAL, 100, 150, List.of());
+
+        race(round, publishing(round), (archive, _) -> {
+            history.backUp(archive, History.incremental(100, 200));
+            assertThat(History.fold(archive, 200)).containsExactly(id);
+        });
+    }
+
+    @Test
+    void dataThatIsDeletedWhileItsJobCompletes() {
+        for (BackupSpec spec : List.of(History.full(150), History.incremental(100, 150))) {
+            BiConsumer<Archive, List<Piece>> delete = (archive, _) -> archive.deleteUnfinished(spec.id(), 1);
+            race(spec, publishing(spec), delete);
+            race(spec, delete, publishing(spec));
+        }
+    }
+
+    private static BiConsumer<Archive, List<Piece>> publishing(BackupSpec spec) {
+        return (archive, pieces) -> archive.publishInChain(spec, List.of(), pieces, new Random(1));
+    }
+
+    /** Runs the second before each call of the first in turn. */
+    private void race(
+            BackupSpec spec, BiConsumer<Archive, List<Piece>> first, BiConsumer<Archive, List<Piece>> second) {
+        AtomicInteger left = new AtomicInteger(-1);
+        for (int call = 0; left.get() < 0; call++) {
+            MemoryDestination destination = new MemoryDestination();
+            Archive other = new Archive(destination.withoutFaults(), null);
+            history.backUp(other, History.full(100));
+            List<Piece> pieces = history.export(other, spec.id(), history.heldBy(spec));
+            left.set(call);
+            destination.beforeEachCall((_, _) -> {
+                if (left.getAndDecrement() == 0) {
+                    tryTo(() -> second.accept(other, pieces));
+                }
+            });
+
+            tryTo(() -> first.accept(new Archive(destination, null), pieces));
+
+            Archive reader = new Archive(destination.withoutFaults(), null);
+            reader.list().forEach(backup -> assertThat(History.drain(reader.dump(backup.id())))
+                    .isNotEmpty());
+        }
+    }
+
+    private static void tryTo(Runnable action) {
+        try {
+            action.run();
+        } catch (RoundReplaced folded) {
+            // Its manifest was stored in time to go with its files.
+        } catch (ArchiveException refusal) {
+            assertThat(refusal.isRetryable()).as(refusal.toString()).isFalse();
+        }
+    }
+}
