@@ -65,10 +65,13 @@ The same reading covered parked writes, commit wait, timelines, copies as files,
 nothing there. Three things were judged and left:
 
 - A coordinator that freezes between checking a round's files and writing its manifest, for longer than two folds, can
-  publish a round whose files are gone. On a directory the missing folder stops it; on S3 only `backup verify` would tell.
+  publish a round whose files are gone. Since 0.5.0 it [takes the manifest back](safe-deletion.md), unless it dies first
+  (`LatePublisherTest`).
 - The warning about a replica that differs named jobs' backups, and not rounds. It now names every continuous schedule,
   since nothing records when rounds ran (`ReplicaAuditTest`). A schedule that has been dropped is still not named.
-- If a share is unmounted in the instant between a round's first two calls, the round makes folders under the bare mount point.
+- If a share was unmounted between a round's first two calls, the round made folders under the bare mount point. Since
+  0.5.0 it waits (`UnmountedShareTest`). A job's start, a hold and the key check still look and then write in two calls.
+  And an unmount between a write's own check and its `mkdir` can still leave empty folders.
 
 ## Reading 0.5.0 as it landed
 

@@ -53,7 +53,16 @@ command for that. Intents are listed before manifests, in a listing of their own
 The same race lay between two deletions: pruning on the word of a full that an operator was deleting, because the older
 chain ran past it. So pruning and folding announce theirs too. `DeletionRaceTest` runs each side at every call of the other.
 
-`backup delete --without-manifest` is the operator's word that a job has ended, and is not guarded against one that has not.
+## A deletion of the publisher's own files
+
+Folding and `backup delete --without-manifest` erase data that has no manifest. They cannot give way to a publisher's intent,
+since a frozen publisher looks like a dead one, and removing what dead ones left is their purpose. So here the publisher
+does check again after its manifest, and takes it back if it finds a tombstone or misses a file. An erasure that starts later
+deletes the manifest itself. That costs each backup a read, a listing and a pass over its catalog. `LatePublisherTest` runs
+the deletion at every call of the publisher.
+
+No job reports such a backup as complete. But it is listed for a moment, and stays if the publisher dies or loses the
+destination just then; `backup verify` names it. Closing that needs the deleter to take the manifest's name, which is a new format.
 
 ## In the simulator
 

@@ -190,7 +190,9 @@ public final class Archive implements AutoCloseable {
                 unlisted,
                 random,
                 manifest -> eraser().takeBackIfErased(
-                manifest.startsChain() ? manifests.publish(manifest) : extendChain(spec, manifest, random)));
+                                manifest.startsChain()
+                                        ? manifests.publish(manifest)
+                                        : extendChain(spec, manifest, random)));
     }
 
     public Contents contents() {

@@ -62,8 +62,9 @@ class LatePublisherTest {
             tryTo(() -> first.accept(new Archive(destination, null), pieces));
 
             Archive reader = new Archive(destination.withoutFaults(), null);
-            reader.list().forEach(backup -> assertThat(History.drain(reader.dump(backup.id())))
-                    .isNotEmpty());
+            reader.list()
+                    .forEach(backup ->
+                            assertThat(History.drain(reader.dump(backup.id()))).isNotEmpty());
         }
     }
 
