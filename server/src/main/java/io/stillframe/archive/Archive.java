@@ -459,6 +459,10 @@ public final class Archive implements AutoCloseable {
             UnaryOperator<Manifest> publish) {
         Manifest published = manifests.find(spec.id());
         if (published == null) {
+            // An earlier attempt may have succeeded. A deleter removes the manifest first, and its tombstone last.
+            if (eraser().hasBegunOn(spec.id())) {
+                throw new BackupRejected("it is being deleted from the collection. Run the backup again");
+            }
             Manifest manifest = storeCatalog(spec, lists, unlisted, random);
             ownership().requireMayPublish(spec.clusterId());
             published = publish.apply(manifest);

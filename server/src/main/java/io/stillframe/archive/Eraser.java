@@ -123,9 +123,11 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
 
     /** Finishes deletions that were cut short. */
     void finishDeleting() {
-        erase(unfinished().stream()
-                .filter(id -> destination.read(Layout.tombstoneOf(id), 0, 1) != null)
-                .toList());
+        erase(unfinished().stream().filter(this::hasBegunOn).toList());
+    }
+
+    boolean hasBegunOn(String id) {
+        return destination.read(Layout.tombstoneOf(id), 0, 1) != null;
     }
 
     List<String> unfinished() {

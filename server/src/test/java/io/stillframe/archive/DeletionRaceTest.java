@@ -8,6 +8,8 @@ import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.Piece;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -33,6 +35,21 @@ class DeletionRaceTest {
     void anIncrementalAtAnyCallOfADeletion() {
         assertThat(race(archive -> delete(archive, "full-100", "inc-100-150"), this::publishNext))
                 .contains(List.of(), List.of("full-100", "inc-100-150", "inc-150-200"));
+    }
+
+    @Test
+    void aRepeatedPublicationAtAnyCallOfThatBackupsDeletion() {
+        BackupSpec full = History.full(200);
+        List<Piece> pieces = new ArrayList<>();
+        Consumer<Archive> publish = archive -> archive.publishInChain(full, List.of(), pieces, random);
+        Consumer<Archive> backUp = archive -> {
+            pieces.clear();
+            pieces.addAll(history.export(archive, full.id(), history.heldBy(full)));
+            publish.accept(archive);
+        };
+
+        assertThat(race(backUp, archive -> delete(archive, full.id()), publish))
+                .containsExactly(List.of("full-100", "inc-100-150"));
     }
 
     @Test
@@ -66,15 +83,19 @@ class DeletionRaceTest {
         assertThat(destination.files()).isEmpty();
     }
 
-    /** Runs the second before each call of the first in turn, and gives the different listings that result. */
     private Set<List<String>> race(Consumer<Archive> first, Consumer<Archive> second, BackupSpec... more) {
+        return race(archive -> history.backUp(archive, more), first, second);
+    }
+
+    /** Runs the second before each call of the first in turn, and gives the different listings that result. */
+    private Set<List<String>> race(Consumer<Archive> setUp, Consumer<Archive> first, Consumer<Archive> second) {
         Set<List<String>> outcomes = new HashSet<>();
         AtomicInteger left = new AtomicInteger(-1);
         for (int call = 0; left.get() < 0; call++) {
             MemoryDestination destination = new MemoryDestination();
             Archive archive = new Archive(destination, null);
             history.backUp(archive, History.full(100), History.incremental(100, 150));
-            history.backUp(archive, more);
+            setUp.accept(archive);
             left.set(call);
             destination.beforeEachCall((_, _) -> {
                 assertAllListedRestore(destination);
