@@ -246,6 +246,12 @@ only `history.max-hold` would have ended it, and the schedule took no backup mea
 A finishing job now fails if its mark is gone while the collection's identity is there. Without that, or with another than the schedule's, it
 still waits. It sweeps no files, since a mark can merely look absent. The identity is read only once the mark is missed, so the
 seed keeps its story up to that moment, and passes. `RacesTest` has both the deletion and the unmounted share.
+Seed 82300969 at 505c3a2f was the same.
+
+Reading that code showed a worse neighbour, which no seed had found. An attempt that was repeated just after the deleter had removed the manifest found
+the files still there, and listed the backup again as they went. [Taking the manifest back](safe-deletion.md) leaves it listed for a moment, or for good
+if the publisher dies. So a publisher that finds no manifest also looks first for the deleter's tombstone, at the cost of one small read.
+`DeletionRaceTest` repeats the attempt at every call of the deletion.
 
 ## The longest log on a voter without data
 

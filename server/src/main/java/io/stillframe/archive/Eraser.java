@@ -104,7 +104,7 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
      * by the missing files.
      */
     Manifest takeBackIfErased(Manifest backup) {
-        if (destination.read(Layout.tombstoneOf(backup.id()), 0, 1) == null && hasItsFiles(backup)) {
+        if (!hasBegunOn(backup.id()) && hasItsFiles(backup)) {
             return backup;
         }
         destination.delete(List.of(Layout.manifestOf(backup.id())));
