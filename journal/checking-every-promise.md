@@ -65,7 +65,7 @@ On c7cef09 four runs shared it, each on its own cores, and the untimed ones had 
 | 6ad9f3c | `faults.days`, without TLS, four restores | 4 | 60,063 | Passed |
 | 8d84d71 | Clock jumps, full disks, a slow destination, `--continuous` | 16 | 230,008 | **Failed:** the gap, not yet fixed, and 1.2 times an `export.rate` of 16 KiB |
 | 8ccbfb5 | Five replicas on six nodes, power cuts, old disks, a full disk, `--continuous` | 13 | 176,702 | Passed |
-| c7cef09 | `--timed` | 13 | 266,941 | **Failed** on [six limits](../docs/fault-test.md#results). Every answer was right |
+| c7cef09 | `--timed` | 13 | 266,941 | **Failed** on six limits: write p99, splits with and without queued exports, a restart, refusals and `export.rate`. Every answer was right |
 | c7cef09 | Upgrade from an aged 0.3.0 | 12 | 171,751 | Passed |
 | c7cef09 | Destinations and lost nodes, `--continuous` | 7 | 240,325 | **Failed:** the deleted keys |
 | c7cef09 | Old disks and clock jumps, on five cores | 9 | 182,329 | **Failed.** An outage of 87 s outlasted the retention, so the test lost its chain of incrementals and could place no later write. It reported thousands of wrong answers, none before that point, and one command found no node |
@@ -109,6 +109,61 @@ was back. That is the likely window, but the record was not kept.
 
 On separate machines each server now breaks its own node by a timetable. A controller with a shell on each would allow more
 kinds of fault, but needs access that the test otherwise does not. The timetable has passed untimed on loopback, for seven turns.
+
+## The last check of 0.5.0
+
+All runs had `--isolate --tls` and four nodes unless stated. Only the timed one had the machine to itself. The others ran
+three or more at once, at a load of 60 to 280.
+
+| Commit | Run | Faults | Requests | Verdict |
+|---|---|---|---|---|
+| abab33db | `--continuous` and `--standby`: kills, cuts, power cuts, a full disk | 8 | 123,927 | **Failed: a complete full lacked 1,916 keys.** The test also lost its chain |
+| abab33db | `--continuous`: old and damaged disks, lost nodes | 6 | 123,585 | **Failed:** an incremental took 191 s, and the test waits 180. It had spent 130 s in an outage, during which nodes took up to 45 s to start. Every answer was right |
+| abab33db | Drills, destinations, truncation | 7 | 233,889 | Passed |
+| abab33db | `--continuous --faults full-disk drain kill`, twice, to reproduce the lost keys | 8 and 7 | 117,033 and 113,456 | Both passed, with the bug still there |
+| 897a62b8 | `--continuous` and `--standby`: kills, cuts, power cuts, full disks | 16 | 172,777 | Passed |
+| 897a62b8 | `--continuous`: empty, old, damaged and failed disks, a drain, `lose-node` | 10 | 186,996 | Passed |
+| 897a62b8 | Destinations, truncation, reboots | 6 | 229,185 | Passed |
+| 897a62b8 | `lost-node`, `truncation-all`, `lose-node` | 4 | 92,112 | Passed |
+| 897a62b8 | Clock jumps and `cut-zone`, on three nodes | 7 | 66,352 | Passed |
+| 897a62b8 | Upgrade from an aged 0.3.0 | 17 | 180,296 | Passed |
+| 897a62b8 | Upgrade from an aged 0.4.0 | 18 | 185,816 | **Failed** on one window of the load generator's errors. Every answer was right |
+| 897a62b8 | `--timed`, six minutes | 15 | 295,082 | **Failed** on one split of 2.001 s |
+
+### A full that lacked the end of a range
+
+**Seen.** `backup verify` found that a continuous backup's full disagreed with the rounds before it, and a promoted standby
+disagreed with the collection. The full was the wrong one: a dump lacked 1,916 keys in a row, up to a range's end. One piece of its
+catalog claimed that whole range, and held only the first 1,417 keys. So a page had reported the end too early.
+
+**Wrong guesses.** A `--replace` beside the full disk, since both were new ground for rounds; then the new scan that bypasses the
+merge; then a copy that had lost its last part. Reading found nothing in the last two, and two more runs did not reproduce it.
+
+**Cause.** Found by reading, and then reproduced by `ErasureOrderTest`. A node that removed a replica told the writer to erase
+its keys, and only in the next line withdrew its view. An export between the two saw a valid view and an empty span. 0.3.0 had
+those lines in the right order, and 0.4.0 did not. The simulator runs each task whole, so no seed could show it. A load of 280,
+which can stop a thread between any two lines, probably did. Fixed in 897a62b8.
+
+**The test nearly missed it.** It compared each full only on the 1,200 keys that clients record, and the load generator's
+20,000 only in the last. Since 5be7d679 it counts those in every full, and the runs on 897a62b8 had that check. It also no longer
+excuses a refused moment during a `--replace`.
+
+### The other failures
+
+- **The lost chain.** An incremental on the starved machine held history past the retention, and so rightly failed when the
+  disk filled. The checker could place no later write, and reported thousands of wrong answers. Cut at the last
+  incremental, the record has none. A full failed then too, after only 44 s, which the check does not excuse. It had begun
+  during a long `--replace`, and so probably held the history from that one's start.
+- **The upgrade from 0.4.0.** The load generator's 1,318 errors fell in a window that began 0.4 s after a `kill-all` was over, and 2.5 s
+  after the nodes served again. That window's write p99 was 17 s, so the outage's backlog was still draining. Three nodes and the
+  generator were still 0.4.0's. No recorded client had an error then. The generator reports only when requests end, so we cannot
+  show that all of those had begun in the outage, which would excuse them. The check was left as it is.
+- **The split** was the run's first, eight seconds after the clients' JVMs began to start on the six cores that its command
+  shares. The other 20 took at most 1.4 s. The record does not tell the command's start from the cluster's work.
+
+No check looks at the replaced prefix itself at a moment inside a `--replace`. So we did by hand, for the eleven replacements of
+the two continuous runs on 897a62b8: three moments inside each and one at its end, from the incrementals and from the rounds. All 88
+restores gave all the old values or all the new ones, and never the old after the new.
 
 ## Runs for 0.3.0
 
