@@ -66,7 +66,8 @@ def _check_operation(operation, ledger, floors, findings):
 
 def _reach(operation, ledger, floors):
     if operation.claims and operation.as_of is None:
-        return _earliest(operation.claims, operation, ledger, floors) or _at_one_instant(operation, ledger, floors)
+        # In this order, since a shared timestamp can take "nothing" for a later delete that the read never saw.
+        return _at_one_instant(operation, ledger, floors) or _earliest(operation.claims, operation, ledger, floors)
     if operation.span:
         seen = {key: ledger.at(key, operation.as_of).timestamp for key in ledger.keys(*operation.span)}
         return seen if all(timestamp >= floors[key] for key, timestamp in seen.items()) else None

@@ -39,6 +39,22 @@ class ReadTest(HistoryTest):
         self.send(f"MGET {A} {B}", [None, "2"])
         self.assert_allowed()
 
+    def test_a_multi_get_that_finds_nothing_need_not_have_seen_a_pending_delete(self):
+        self.send(f"SF.PUT {A} 1", "10", end=99)
+        self.send(f"SF.DEL {A}", "15", end=99)
+        self.send(f"SF.PUT {B} 2", "20")
+        self.send(f"MGET {A} {B}", [None, "2"])
+        self.send(f"GET {A}", "1")
+        self.assert_allowed()
+
+    def test_a_delete_that_a_multi_get_must_have_seen_binds_later_reads(self):
+        self.send(f"SF.PUT {A} 1", "10")
+        self.send(f"SF.DEL {A}", "15", end=99)
+        self.send(f"SF.PUT {B} 2", "20")
+        self.send(f"MGET {A} {B}", [None, "2"])
+        self.send(f"GET {A}", "1")
+        self.assert_breaks(Promise.LINEARIZABLE)
+
     def test_a_multi_get_of_half_a_group_write(self):
         self.send(f"SF.TXN PUT {GROUP_A} 1 PUT {GROUP_B} 1", ["10"], end=99)
         self.send(f"MGET {GROUP_A} {GROUP_B}", ["1", None])
