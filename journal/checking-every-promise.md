@@ -165,6 +165,22 @@ No check looks at the replaced prefix itself at a moment inside a `--replace`. S
 the two continuous runs on 897a62b8: three moments inside each and one at its end, from the incrementals and from the rounds. All 88
 restores gave all the old values or all the new ones, and never the old after the new.
 
+### Thirty minutes on virtual machines
+
+On 505c3a2f, six machines of 4 cores followed the timetable with TLS and `--timed`, for 24 turns and 1,626,589 requests. The run
+**failed**, on [five limits](../docs/fault-test.md#results) and on two reads that the checker called stale.
+
+A put and two deletes of one key were all unanswered for about a second. Meanwhile a multi-get found the key absent, beside newer
+keys of other ranges. The checker looked first for a timestamp that fits all keys, and so took "absent" for the last delete. Two
+later reads of the put then seemed to go back. But a multi-get across ranges promises one instant and not one timestamp, and it
+may have come before the put. Since bbee054b the checker takes the earliest explanation.
+
+That change was reviewed by someone who had not written it. It accepts each single read exactly as before, but binds later ones
+less, in one case too little. Let a put and a delete of A be unanswered. During a slow multi-get, another client reads the put and then
+writes B. If the multi-get has B and no A, it saw the delete, so a later read of the put is stale. The old order caught that and
+the new one does not, because only acknowledged writes count as having overwritten a key. Counting those that a read revealed would
+close it. That is not done.
+
 ## Runs for 0.3.0
 
 On commit 6d2ec5b, **no run found a wrong answer, a lost write, a wrong backup or an error from a healthy node**. Both
