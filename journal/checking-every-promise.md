@@ -178,8 +178,10 @@ may have come before the put. Since bbee054b the checker takes the earliest expl
 That change was reviewed by someone who had not written it. It accepts each single read exactly as before, but binds later ones
 less, in one case too little. Let a put and a delete of A be unanswered. During a slow multi-get, another client reads the put and then
 writes B. If the multi-get has B and no A, it saw the delete, so a later read of the put is stale. The old order caught that and
-the new one does not, because only acknowledged writes count as having overwritten a key. Counting those that a read revealed would
-close it. That is not done.
+bbee054b did not, because only acknowledged writes counted as having overwritten a key. Those that a read revealed now count too.
+
+The explanation rests on that key's part of the record, read by hand, and on a test with the same shape that the old checker fails.
+A second check of the whole record had not ended when its machine was given back, so **the corrected checker has not confirmed that run**.
 
 ## Runs for 0.3.0
 

@@ -19,6 +19,7 @@ from faults.checker.operations import Claim, Outcome
 
 def check(operations, ledger, findings):
     floors = collections.defaultdict(int)
+    shown = _first_shown(operations)
     revealed = 0
     running = []
     pipeline, pipeline_floors = None, {}
@@ -33,10 +34,10 @@ def check(operations, ledger, findings):
         if operation in ledger.placed:
             findings.expect(Promise.CAUSE, ledger.placed[operation] > revealed,
                             lambda: f"{operation} is at {ledger.placed[operation]}, after a write at {revealed}")
-        reached = _check_operation(operation, ledger, floors, findings)
+        reached = _check_operation(operation, ledger, floors, shown, findings)
         if reached and pipeline_floors.keys() & reached.keys():
             bounds = {key: max(floors[key], pipeline_floors.get(key, 0)) for key in reached}
-            reached = _reach(operation, ledger, bounds)
+            reached = _reach(operation, ledger, bounds, shown)
             findings.expect(Promise.PIPELINE, reached is not None, lambda: f"{operation} came before {bounds}")
         # A write with an unknown outcome may take effect at any later time, so it holds nobody back.
         if reached and operation.outcome is not Outcome.UNKNOWN:
@@ -44,7 +45,18 @@ def check(operations, ledger, findings):
             heapq.heappush(running, (operation.end, number, reached))
 
 
-def _check_operation(operation, ledger, floors, findings):
+def _first_shown(operations):
+    """When the first read that returned each key's value ended."""
+    shown = {}
+    for operation in operations:
+        if operation.outcome is Outcome.DONE and operation.as_of is None:
+            for claim in operation.claims:
+                if claim.value is not None and not claim.negated:
+                    shown[claim.key, claim.value] = min(operation.end, shown.get((claim.key, claim.value), math.inf))
+    return shown
+
+
+def _check_operation(operation, ledger, floors, shown, findings):
     """Returns, for each of the operation's keys, the timestamp of the version that it wrote or saw."""
     is_read = operation.claims or operation.span
     if not is_read and operation not in ledger.placed:
@@ -54,7 +66,7 @@ def _check_operation(operation, ledger, floors, findings):
         promise = Promise.SNAPSHOT if operation.is_latest else Promise.AS_OF
         if not findings.expect(promise, not wrong, lambda: f"{operation}: {wrong[:3]}") or not operation.is_latest:
             return None
-    reached = _reach(operation, ledger, floors)
+    reached = _reach(operation, ledger, floors, shown)
     if len(operation.claims) > 1 and operation.as_of is None:
         # If each key's answer is possible alone, they are not from one moment.
         torn = reached is None and all(_earliest([claim], operation, ledger, floors) for claim in operation.claims)
@@ -64,10 +76,11 @@ def _check_operation(operation, ledger, floors, findings):
     return reached
 
 
-def _reach(operation, ledger, floors):
+def _reach(operation, ledger, floors, shown):
     if operation.claims and operation.as_of is None:
         # In this order, since a shared timestamp can take "nothing" for a later delete that the read never saw.
-        return _at_one_instant(operation, ledger, floors) or _earliest(operation.claims, operation, ledger, floors)
+        return (_at_one_instant(operation, ledger, floors, shown)
+                or _earliest(operation.claims, operation, ledger, floors))
     if operation.span:
         seen = {key: ledger.at(key, operation.as_of).timestamp for key in ledger.keys(*operation.span)}
         return seen if all(timestamp >= floors[key] for key, timestamp in seen.items()) else None
@@ -91,7 +104,7 @@ def _earliest(claims, operation, ledger, floors):
         moment = max(seen.values())
 
 
-def _at_one_instant(operation, ledger, floors):
+def _at_one_instant(operation, ledger, floors, shown):
     """Ranges stamp their own writes, so versions that were all the newest at one instant may share no timestamp.
 
     Those of one group always do. Across groups, no version may have been overwritten before another's write began.
@@ -103,8 +116,20 @@ def _at_one_instant(operation, ledger, floors):
             return None
         seen |= in_group
     begun = max(ledger.at(key, timestamp).write.start if timestamp else -math.inf for key, timestamp in seen.items())
-    later = (version.write for key, timestamp in seen.items() for version in ledger.between(key, timestamp, math.inf))
-    return None if any(write.outcome is Outcome.DONE and write.end < begun for write in later) else seen
+    overwritten = any(_was_overwritten(key, timestamp, begun, ledger, shown) for key, timestamp in seen.items())
+    return None if overwritten else seen
+
+
+def _was_overwritten(key, timestamp, before, ledger, shown):
+    """Whether a later version had been acknowledged or read by then."""
+    for version in itertools.islice(ledger.since(key, timestamp), 1, None):
+        write = version.write
+        if write.start >= before:
+            return False  # All that was known by then has a lower timestamp, which is a promise of its own.
+        acknowledged = write.outcome is Outcome.DONE and write.end < before
+        if acknowledged or write.start < shown.get((key, version.value), math.inf) < before:
+            return True
+    return False
 
 
 def _group(claim):

@@ -55,6 +55,15 @@ class ReadTest(HistoryTest):
         self.send(f"GET {A}", "1")
         self.assert_breaks(Promise.LINEARIZABLE)
 
+    def test_a_put_that_was_only_read_also_shows_that_a_multi_get_saw_the_delete(self):
+        self.send(f"SF.PUT {A} 1", "10", end=999)
+        self.send(f"SF.DEL {A}", "15", end=999)
+        self.send(f"MGET {A} {B}", [None, "2"], end=55)
+        self.send(f"GET {A}", "1")
+        self.send(f"SF.PUT {B} 2", "20")
+        self.send(f"GET {A}", "1")
+        self.assert_breaks(Promise.LINEARIZABLE)
+
     def test_a_multi_get_of_half_a_group_write(self):
         self.send(f"SF.TXN PUT {GROUP_A} 1 PUT {GROUP_B} 1", ["10"], end=99)
         self.send(f"MGET {GROUP_A} {GROUP_B}", ["1", None])
