@@ -1,6 +1,41 @@
 # The large runs
 
-[Scale](../docs/scale.md) has the results. Larkspur was run twice. The second run cost 813 core-hours.
+[Scale](../docs/scale.md) has the results. Larkspur was run twice for 0.3.0, and the second of those runs cost 813 core-hours.
+
+## The run of 0.5.0
+
+Commit 897a62b8, on 60 virtual machines of 6 cores, with 48 generators of 3 cores and 14 SeaweedFS machines. Nodes had a heap of 6 GiB and
+`--memory 8GiB`. Loading 200 GB took about 260 s. It cost about 250 core-hours with the 1,020 nodes below.
+
+![Latency and throughput of 60 nodes](larkspur-payments.svg)
+
+| Step | Write p99: median window, worst | Without a conditional's get | Read p99: median, worst |
+|---|--:|--:|--:|
+| A program that only sends and fsyncs, before | 145, 159 ms | | 87, 93 ms |
+| No backup | 165, 173 | 146, 158 | 83, 89 |
+| The first full: 28.8 MB/s a node, under a limit of 40 MiB/s | 177, 217 | 159, 199 | 94, 109 |
+| A second, crawling while ranges change | 148, 166 | 129, 146 | 83, 93 |
+| The same, sped up | 157, 174 | 138, 154 | 86, 98 |
+| That program again | 118, 126 | | 90, 95 |
+
+- **The run says little about latency.** That program had 20 to 22 ms on 60 machines on another day, and 11 to 23 on three machines on this one.
+  We had not picked the machines, and they lost 0.35 cores each to their hosts, the worst 2.3. They were 59% busy, and a node's process used 2.0 cores.
+- **The first full missed 31 MB/s a node.** We did not trace whether the slow machines or S3 held it back.
+- **Slow nodes gave up leases.** Three held 117, which is half a share, and still had a write p99 of 107 to 255 ms.
+- **A killed node** cost a longest stall of 1.8 s. Its return 15 s later did not show: 155 ms in the worst window.
+- **A zone that froze for 10 s** gave three windows of 1.4, 7.1 and 8.7 s, a longest stall of 15 s, and 117,288 refusals from the nodes that
+  were left ("cannot keep up"). Version 0.3.0 had 2.6 to 5.8 s and no refusal, with blind puts and a zone that was cut off. Our guess is that
+  the new leaders' caches were cold, which blind puts never meet. It was not traced.
+
+### 1,020 nodes
+
+Seventeen nodes ran on each of the same machines, with 100,000 ranges and 10 million keys. The machines' write p99 was 330 to 550 ms before any job.
+To queue 300 exports on a node we started four throttled fulls. The metadata leader could not hand that much out: the median node had 38 queued, and
+`status` showed 871 nodes as live. The command that changes ranges for 30 s took over three minutes, and made four splits (2.3 s in the median, 2.4 at worst), four merges and four
+lease moves (6.6 s at worst). We cancelled three jobs and lifted the rate while it ran, so those figures are not all of a full queue. The backup then ended within 90 s. Read
+back from S3 in 105 s, it had the cluster's fingerprint, with 10,229,663 keys. So a loop for jobs was not enough: their checkpoints and reports still go through one leader.
+
+We first ran `init` before a node had finished touching its heap, and lost two minutes of all these machines.
 
 ## The second run
 

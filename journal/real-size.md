@@ -33,9 +33,9 @@ Each row is one run on separate machines, beside a backup at about 34 MB/s a nod
 A profile at 32e5306 gave half of the readers' time to the kernel (submitting, sleeping and waking), and most of the rest to
 walking the runs before any filter was asked. That led to the filter of recent keys. Its gain by itself is in the entry on cold reads.
 
-## The published runs
+## The runs of 0.4.0
 
-[The table](../docs/performance.md#the-main-job-at-real-size) has three clusters of virtual machines, which ran at the same time. Loaded,
+Its table is at the end of this section. It has three clusters of virtual machines, which ran at the same time. Loaded,
 rebuilt and aged ran ec16432, except that the rebuilt node ran ffcc52b. Restored ran e327dd9. The nine servers were the ones that lost
 least time to their hosts, of sixteen, in a 12 s trial. Aging lasted 90 s, not the default three minutes. Other heavy tests ran on other machines of the
 same hosts throughout. The two runs on one machine are of 2211526; there was no time for a third.
@@ -49,6 +49,44 @@ same hosts throughout. The two runs on one machine are of 2211526; there was no 
 
 All three restored clusters matched their sources' fingerprints, with 78.7 million keys each, and the clients' record. One record check
 first reported 17,609 wrong keys, because its `--notes` still held six records of an earlier cluster on the same machines. Without those it found none.
+
+| Machines | State | Keys | Write p99 alone | Write p99 with the backup | Read p99 with it | Backup, MB/s a node |
+|---|---|---|--:|--:|--:|--:|
+| One | Loaded | Skew 0.9 | 6.4, 7.1 | **7.4, 7.6** | 3.2, 3.4 | 43 |
+| One | Loaded | Uniform | 8.4, 11 | **14, 14** | 4.8, 5.0 | 41 |
+| Separate | Loaded | Skew 0.9 | 65, 72, 65 | 383, 110, 166 | 117, 45, 46 | 34 to 35 |
+| Separate | Loaded | Uniform | 1,581, 108, 77 | 832, 191, 840 | 346, 71, 281 | 33 to 36 |
+| Separate | Rebuilt | Skew 0.9 | 59, 70, 135 | 59, 141, 93 | 25, 35, 38 | 35 to 36 |
+| Separate | Rebuilt | Uniform | 84, 104, 168 | 163, 291, 235 | 71, 125, 106 | 36 |
+| Separate | Aged | Skew 0.9 | 91, 154, 112 | 119, 157, 157 | 56, 108, 112 | 36 |
+| Separate | Aged | Uniform | 136, 115, 186 | 173, 182, 315 | 103, 87, 116 | 36 |
+| Separate | Restored | Skew 0.9 | 63, 74, 178 | 37, 69, 557 | 23, 34, 223 | 35 to 39 |
+| Separate | Restored | Uniform | 46, 81, 268 | 47, 99, 660 | 26, 66, 352 | 36 to 38 |
+| Separate, disks held to 16,000 operations a second | Restored | Skew 0.9 | 51, 213, 59 | 171, 110, 90 | 96, 87, 35 | 36 to 38 |
+
+## The runs of 0.5.0
+
+[The table](../docs/performance.md#the-main-job-at-real-size) is of 897a62b8, on two clusters at the same time. Unlike last time, the
+servers were not picked for losing little to their hosts. A 60-node run shared those hosts throughout. Three changes lie between the versions:
+
+| Change | Seen on one cluster, with uniform keys |
+|---|---|
+| [Asynchronous reads](asynchronous-reads.md) | The readers' kernel time fell from 0.82 to 0.36 cores. Their total fell only from 1.46 to 1.22, as a restart had emptied the filter of recent keys |
+| Rebuilding that filter after a restart | The readers' total fell to 0.7 to 0.95 cores on two nodes, and stayed at 1.1 to 1.4 on the third. We did not find out why |
+| [Background work on spare cores](spare-cores.md) | Write p99 of 39 to 84 ms, where it had been 58 to 247 |
+| [Slow nodes give up leases](lease-moves.md) | The third node went from 63 to 56 leases, and the median window from about 150 ms to 65. The hosts were also quieter, so this proves little |
+
+A node's process now uses 2.1 to 3.1 cores (median 2.45), where it used 2.7 to 3.3. The least is about 1.3.
+
+**We spoiled the first generator's figures.** To touch the generators' heaps in advance we set `STILLFRAME_JAVA_OPTS`, which also reached
+`config set` and `backup create` on the first generator's machine. Each then touched a gigabyte, just as the backup began. In the run that we read window
+by window, that generator's reads and writes rose to 140 ms at that moment, while another generator saw 24 and 46. We noticed after the third state, and
+corrected it for the fourth. There the first cluster's first generator had 39 and 47 ms. The second cluster's still had 156 and 136, and it had 95 to 142 before
+its backups too, so that machine had a trouble of its own. The table keeps all three generators, and shows the other two beside them. By those two, 4 of 16 runs are
+under 50 ms, the median is 53 and the worst 138. There was no budget left to repeat the runs, or for capped disks or one machine.
+
+Both restores matched their sources' fingerprints. The check against the clients' record first reported about 1,300 wrong keys on each, because we had not
+copied the other generators' records to the first, as the manual says to. With them it found none in 73,000 keys.
 
 ## What it costs in memory
 
@@ -70,5 +108,6 @@ first reported 17,609 wrong keys, because its `--notes` still held six records o
 
 ## What to try next
 
-In these runs each cold get put a thread to sleep twice, which is about 45 µs of kernel time on these machines.
-Reads are now [submitted in batches](asynchronous-reads.md), and that entry lists what is left.
+Reads still cost about 45 µs each in a node on these machines, most of it cache misses, and the network loops 30. With a heap of 1 GiB the
+collector runs twice a second, and the worst windows had safepoints of 50 to 150 ms that we did not trace. Give the benchmark's commands a
+machine of their own.
