@@ -275,6 +275,12 @@ we read, no voter had data left, or a leader with data could not get its copy ta
 
 This does not help if every other voter is behind the start of that log, or if the node has the log and no replica at all.
 
+## The run for 0.5.0
+
+At 897a62b8, 102,000 new seeds passed with timeouts and limits varied: 92,000 of the cluster, and 5,000 each of recovery and continuous backup.
+A few small fixes to backups and restores came after it. The seeds missed the worst bug of the release, [a full that lacked the end of a range](checking-every-promise.md#a-full-that-lacked-the-end-of-a-range),
+because a simulated task is never interrupted. `ErasureOrderTest` lets the writer overtake the loop at one such place. No seed does that yet.
+
 ## Cost
 
 After warm-up, on a busy shared machine, a cluster seed took 0.22 to 0.33 CPU-seconds for about 25 simulated seconds. A

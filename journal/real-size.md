@@ -100,6 +100,18 @@ copied the other generators' records to the first, as the manual says to. With t
 | Backup, MB/s a node | 43, 43, 43 | 44, 43, 44 | 30, 29, 29 | 45, 43, 43 |
 | Restore, MB/s | 282, 339, 278 | 291, 299, 299 | 61, 81, 76 | 236, 226, 307 |
 
+The same for 0.5.0, in two calls, of which only columns within one compare:
+
+| | 15029f6 | 897a62b8 | ebb9007 | 897a62b8 |
+|---|--:|--:|--:|--:|
+| Peak, thousands a second | 698, 611, 939 | 730, 603, 560 | 350, 366, 432 | 713, 612, 701 |
+| Write p99 alone, ms | 3.7, 3.0, 4.3 | 4.9, 3.5, 5.7 | 4.9, 5.0, 4.4 | 3.9, 3.7, 4.3 |
+| Write p99 with backups, ms | 4.7, 4.5, 4.3 | 5.8, 4.4, 4.7 | 9.0, 12, 8.8 | 5.0, 5.0, 5.3 |
+| Longest stall alone, ms | 11, 8.5, 9.0 | 10, 13, 52 | 12, 11, 15 | 17, 10, 9.9 |
+| Backup, MB/s a node | 43, 43, 44 | 43, 44, 44 | 29, 29, 29 | 43, 43, 43 |
+| Restore, MB/s | 212, 240, 270 | 243, 270, 244 | 71, 66, 80 | 219, 213, 251 |
+| Loading, thousands of keys a second | 224, 170, 259 | 170, 175, 193 | 114, 127, 125 | 234, 229, 205 |
+
 ## Wrong guesses
 
 - **That one machine could generate the load.** Its tunnel is one thread, which was 92% busy, and the floor itself then had a p99
