@@ -129,6 +129,11 @@ three or more at once, at a load of 60 to 280.
 | 897a62b8 | Upgrade from an aged 0.3.0 | 17 | 180,296 | Passed |
 | 897a62b8 | Upgrade from an aged 0.4.0 | 18 | 185,816 | **Failed** on one window of the load generator's errors. Every answer was right |
 | 897a62b8 | `--timed`, six minutes | 15 | 295,082 | **Failed** on one split of 2.001 s |
+| e3be4a7a | `--continuous` and `--standby`: kills, cuts, power cuts, a full disk | 9 | 121,371 | Passed |
+| e3be4a7a | `--continuous`: old disks, a torn log, `lose-node` | 5 | 135,581 | Passed |
+| e3be4a7a | Truncation and reboots | 3 | | **Failed: three ranges stopped,** and the test lost its chain in an outage of over 60 s. It was ended before its verdict |
+
+Every kind of fault ran on 897a62b8. The runs on e3be4a7a shared the machine with the whole test suite, and reached 17 kinds.
 
 ### A full that lacked the end of a range
 
@@ -148,6 +153,18 @@ which can stop a thread between any two lines, probably did. Fixed in 897a62b8.
 20,000 only in the last. Since 5be7d679 it counts those in every full, and the runs on 897a62b8 had that check. It also no longer
 excuses a refused moment during a `--replace`.
 
+### Whole, by `status`, while replicas still waited
+
+**This is not fixed.** Node 2 of four lost power, and served again with all its peers up. Eight seconds later `status` counted no range as
+under-replicated, so the test went on, and killed node 1. Three of 19 ranges then had no leader, and still had none four minutes
+later, with the load gone. Node 2's replicas of them were waiting for node 1 to confirm that its disk was not old. Two of those ranges
+had no replica on the node that the fault rebooted next, so the one kill was enough.
+
+The manual gives that confirmation under a second when all voters are up. Here it had not come in ten, at a load of 250; we do not know why.
+Either way `status` should have counted those replicas as missing, since operators go by it before they stop the next node.
+Afterwards it showed "0 unavailable", though it did warn, and named `node lost 1` as the remedy. Up to the loss of the chain, no read, write or
+backup was wrong, and each of the nine fulls had all of the load generator's keys.
+
 ### The other failures
 
 - **The lost chain.** An incremental on the starved machine held history past the retention, and so rightly failed when the
@@ -160,6 +177,10 @@ excuses a refused moment during a `--replace`.
   show that all of those had begun in the outage, which would excuse them. The check was left as it is.
 - **The split** was the run's first, eight seconds after the clients' JVMs began to start on the six cores that its command
   shares. The other 20 took at most 1.4 s. The record does not tell the command's start from the cluster's work.
+
+Other checks on 897a62b8, each run once on the idle machine, also missed. After a killed node came back under 40,000 operations a
+second, one write took 299 ms, against a goal of 250. In a flood of 256 KiB writes, one request of a Java client had its connection reset and then got no
+answer for 20 s. **That is not explained:** the logs were not kept, and a second flood did not show it.
 
 No check looks at the replaced prefix itself at a moment inside a `--replace`. So we did by hand, for the eleven replacements of
 the two continuous runs on 897a62b8: three moments inside each and one at its end, from the incrementals and from the rounds. All 88
