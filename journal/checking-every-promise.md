@@ -112,7 +112,7 @@ kinds of fault, but needs access that the test otherwise does not. The timetable
 
 ## The last check of 0.5.0
 
-All runs had `--isolate --tls` and four nodes unless stated. Only the timed one had the machine to itself. The others ran
+All runs had `--isolate --tls` and four nodes unless stated. Only the timed one and the last had the machine to itself. The others ran
 three or more at once, at a load of 60 to 280.
 
 | Commit | Run | Faults | Requests | Verdict |
@@ -132,8 +132,10 @@ three or more at once, at a load of 60 to 280.
 | e3be4a7a | `--continuous` and `--standby`: kills, cuts, power cuts, a full disk | 9 | 121,371 | Passed |
 | e3be4a7a | `--continuous`: old disks, a torn log, `lose-node` | 5 | 135,581 | Passed |
 | e3be4a7a | Truncation and reboots | 3 | | **Failed: three ranges stopped,** and the test lost its chain in an outage of over 60 s. It was ended before its verdict |
+| e3be4a7a | `--continuous` and `--standby`, alone on the machine: 14 kinds, with a full disk and `dead-then-reboot` | 19 | 226,474 | Passed. That does not clear the run above |
 
-Every kind of fault ran on 897a62b8. The runs on e3be4a7a shared the machine with the whole test suite, and reached 17 kinds.
+Every kind of fault ran on 897a62b8. The first three runs on e3be4a7a shared the machine with the whole test suite. All four together
+reached 28 of the 39 kinds.
 
 ### A full that lacked the end of a range
 
