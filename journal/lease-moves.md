@@ -66,7 +66,8 @@ On three virtual machines, one on a slow host had a write p99 of 160 ms and full
 to spare. All kept equal leases. So the same evidence now takes leases away (`LeaseShare`): an eighth of an even share for every five
 periods at over three times the median, down to half. The ramp alone would give them back in seconds and flap, so the share
 rises by a thirty-second for every 30 prompt periods. Between twice and three times the median it rests. These constants are
-reasoned, and tested only in the simulator.
+reasoned. On [60 machines](large-runs.md#the-run-of-050) three slow nodes went down to half a share, and stayed slow. No run has compared
+the rule with its absence under the same conditions, so its own gain is not known.
 
 Two things had to change for it. A slow leader's followers looked slow too, and could take nothing from it, so a follower is
 now allowed the slowest leader's delay. And a second with under 20 entries no longer counts: by chance one had kept a node of
