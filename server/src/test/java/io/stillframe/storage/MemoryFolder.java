@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /** Segments in memory. A file is durable once it has its last part, as {@link SegmentFolder} promises. */
 final class MemoryFolder implements SegmentFolder {
@@ -18,6 +19,7 @@ final class MemoryFolder implements SegmentFolder {
     private final Set<Long> unfinished = ConcurrentHashMap.newKeySet();
     private volatile Runnable beforeEachRead = () -> {};
     private volatile Runnable beforeEachDelete = () -> {};
+    private volatile Consumer<byte[]> onEachBuffer = _ -> {};
     private volatile boolean asynchronous = true;
     private final AtomicLong reads = new AtomicLong();
     private final AtomicLong bytesRead = new AtomicLong();
@@ -25,6 +27,11 @@ final class MemoryFolder implements SegmentFolder {
 
     void beforeEachRead(Runnable action) {
         beforeEachRead = action;
+    }
+
+    /** Shows each array that a read fills. */
+    void onEachBuffer(Consumer<byte[]> action) {
+        onEachBuffer = action;
     }
 
     void beforeEachDelete(Runnable action) {
@@ -75,6 +82,7 @@ final class MemoryFolder implements SegmentFolder {
     @Override
     public void read(long id, int offset, byte[] into, int length, boolean bulk) {
         beforeEachRead.run();
+        onEachBuffer.accept(into);
         reads.incrementAndGet();
         bytesRead.addAndGet(length);
         System.arraycopy(files.get(id), offset, into, 0, length);

@@ -47,6 +47,9 @@ public final class CopySender {
     /** A part, its frame, and what is read ahead or being packed. */
     private static final long COPY_BYTES = 8L * CopySource.PART.scannedBytes();
 
+    /** A part with a large value is also held as a row, as a block and in the file being packed. */
+    private static final long COPIES_OF_A_PART = 4;
+
     static final long LEAST_BYTES_PER_SECOND = 64 << 20;
 
     private static final Knob RESEND = Knob.time("resend of a part", Duration.ofSeconds(1));
@@ -226,9 +229,7 @@ public final class CopySender {
             pace.inTurn(part.rowBytes(), () -> {
                 number = part.message().number();
                 sentLast = part.isLast();
-                if (sentLast) {
-                    memory.resize(part.rowBytes());
-                }
+                memory.resize(sentLast ? part.rowBytes() : Math.max(COPY_BYTES, COPIES_OF_A_PART * part.rowBytes()));
                 send(part.message());
                 startCopies();
             });

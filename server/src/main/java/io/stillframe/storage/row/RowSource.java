@@ -105,6 +105,6 @@ public abstract class RowSource implements AutoCloseable {
     }
 
     public final void exhaust() {
-        at = EXHAUSTED;
+        land(Bytes.NONE, EXHAUSTED);
     }
 }

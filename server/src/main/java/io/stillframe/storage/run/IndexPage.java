@@ -8,6 +8,9 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /** A part of a segment's index: a filter of some neighbouring blocks' keys, and where those blocks are. */
 abstract sealed class IndexPage permits RibbonPage, OldIndexPage {
+    /** A block with a larger row is read by itself, into buffers that nobody keeps once the row is passed. */
+    static final int LARGE_ROW_BYTES = 128 << 10;
+
     private static final LZ4SafeDecompressor LZ4 = LZ4Factory.fastestInstance().safeDecompressor();
 
     final byte[] bytes;

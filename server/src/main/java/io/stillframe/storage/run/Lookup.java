@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * <p>The runs must be pinned. One thread at a time uses it.
  */
 public final class Lookup {
-    /** A block with a larger row is read into buffers of its own, by few threads at a time. */
-    private static final int LARGE_ROW_BYTES = 128 << 10;
-
     private static final ThreadLocal<BlockReader> READER = ThreadLocal.withInitial(BlockReader::new);
 
     private final List<Run> runs;
@@ -177,9 +174,10 @@ public final class Lookup {
     }
 
     private static boolean isLargeValue(Part part) {
-        return part instanceof Block block && block.page().loneRowBytes(block.number()) > LARGE_ROW_BYTES;
+        return part instanceof Block block && block.page().loneRowBytes(block.number()) > IndexPage.LARGE_ROW_BYTES;
     }
 
+    /** Few threads do this at a time. */
     private void readLargeValue(Part part) {
         part.segment().owner().largeLookups().acquireUninterruptibly();
         try {

@@ -59,6 +59,9 @@ final class ReadAhead {
             return known;
         }
         int end = Search.countWhile(first + 1, last + 1, block -> page.fileOffset(block) - partStart < windowBytes);
+        if (end > first + 1 && page.storedBytes(end - 1) > IndexPage.LARGE_ROW_BYTES) {
+            end--; // It is longer than a window, so it can only be the last.
+        }
         Window window = new Window(place, offset, new byte[page.fileOffset(end) - offset]);
         page.segment.read(offset, window.bytes(), window.bytes().length, true);
         put(place, window, window.bytes().length);

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A segment's rows within an interval. Pages that the selection has no use for are not read. A large value is alone in
- * its block, and the index has its key, so passing it is free.
+ * its block, and the index has its key, so passing it is free. It is kept only while it is the present row, since a
+ * merge has one of these for every run.
  */
 final class SegmentRows extends RowSource {
     private static final int READ_BYTES_MAX = 64 << 10;
@@ -90,7 +91,7 @@ final class SegmentRows extends RowSource {
     @Override
     public RowSource whole() {
         if (!expanded) {
-            land(expand(), 0);
+            land(blockBytes > IndexPage.LARGE_ROW_BYTES ? expandAlone() : expand(), 0);
         }
         return this;
     }
@@ -167,6 +168,13 @@ final class SegmentRows extends RowSource {
         expanded = true;
         blockBytes = rows.size();
         return rows.array();
+    }
+
+    private byte[] expandAlone() {
+        BlockReader once = new BlockReader();
+        once.fetch(page(), block, block + 1, access.isBulk());
+        expanded = true;
+        return once.rows(page(), block).array();
     }
 
     private void fetchAhead() {
