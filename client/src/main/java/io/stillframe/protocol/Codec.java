@@ -91,7 +91,26 @@ public final class Codec {
         };
     }
 
+    /** Writes a response that ends its frame. Inside another record, use {@link #writeNestedResponse}. */
     public static ByteWriter writeResponse(ByteWriter out, Response response) {
+        // A client that does not know this code reads no further than the message, and retries.
+        if (response instanceof Response.Failure(ErrorCode code, String message) && code == ErrorCode.DISK_FULL) {
+            return writeNestedResponse(out, new Response.Failure(ErrorCode.UNAVAILABLE, message))
+                    .writeByte(code.ordinal());
+        }
+        return writeNestedResponse(out, response);
+    }
+
+    /** Reads a response that ends its frame, where a failure may be followed by a more exact code. */
+    public static Response readResponse(ByteReader in) {
+        Response response = readNestedResponse(in);
+        return response instanceof Response.Failure failure && in.hasMore()
+                ? new Response.Failure(in.readEnum(ERROR_CODES), failure.message())
+                : response;
+    }
+
+    /** Writes a response that other bytes may follow. */
+    public static ByteWriter writeNestedResponse(ByteWriter out, Response response) {
         return switch (response) {
             case Response.Values values -> out.writeByte(VALUES).writeList(values.versions(), ByteWriter::writeVersion);
             case Response.Written written ->
@@ -111,19 +130,12 @@ public final class Codec {
                 out.writeByte(REDIRECT).writeBoolean(route != null);
                 yield route == null ? out : writeRoute(out, route);
             }
-            // A client that does not know this code reads no further than the message, and retries.
-            case Response.Failure(ErrorCode code, String message)
-            when code == ErrorCode.DISK_FULL ->
-                out.writeByte(FAILURE)
-                        .writeByte(ErrorCode.UNAVAILABLE.ordinal())
-                        .writeString(message)
-                        .writeByte(code.ordinal());
             case Response.Failure failure ->
                 out.writeByte(FAILURE).writeByte(failure.code().ordinal()).writeString(failure.message());
         };
     }
 
-    public static Response readResponse(ByteReader in) {
+    public static Response readNestedResponse(ByteReader in) {
         return switch (in.readByte()) {
             case VALUES -> new Response.Values(in.readList(ByteReader::readVersion));
             case WRITTEN ->
@@ -133,15 +145,9 @@ public final class Codec {
                 new Response.Rows(in.readList(ByteReader::readVersion), in.readBoolean() ? in.readKey() : null);
             case DONE -> new Response.Done(in.readLong(), in.readSpan());
             case REDIRECT -> new Response.Redirect(in.readBoolean() ? readRoute(in) : null);
-            case FAILURE -> readFailure(in);
+            case FAILURE -> new Response.Failure(in.readEnum(ERROR_CODES), in.readString());
             default -> throw malformed("unknown kind of response");
         };
-    }
-
-    private static Response.Failure readFailure(ByteReader in) {
-        ErrorCode code = in.readEnum(ERROR_CODES);
-        String message = in.readString();
-        return new Response.Failure(in.hasMore() ? in.readEnum(ERROR_CODES) : code, message);
     }
 
     public static ByteWriter writeWrite(ByteWriter out, Write write) {

@@ -41,6 +41,25 @@ class CodecTest {
     }
 
     @Property
+    void aRequestLeavesTheBytesBehindItUnread(@ForAll("requests") Request request, @ForAll long behind) {
+        ByteReader in = new ByteReader(
+                Codec.writeRequest(new ByteWriter(0), request).writeLong(behind).toBytes());
+
+        assertThat(Codec.readRequest(in)).usingRecursiveComparison().isEqualTo(request);
+        assertThat(in.readLong()).isEqualTo(behind);
+    }
+
+    @Property
+    void aNestedResponseLeavesTheBytesBehindItUnread(@ForAll("responses") Response response, @ForAll long behind) {
+        ByteReader in = new ByteReader(Codec.writeNestedResponse(new ByteWriter(0), response)
+                .writeLong(behind)
+                .toBytes());
+
+        assertThat(Codec.readNestedResponse(in)).usingRecursiveComparison().isEqualTo(response);
+        assertThat(in.readLong()).isEqualTo(behind);
+    }
+
+    @Property
     void aRequestCutShortIsRefused(@ForAll("requests") Request request, @ForAll int cut) {
         byte[] whole = encode(request);
         byte[] part = Arrays.copyOf(whole, Math.floorMod(cut, whole.length));

@@ -127,12 +127,14 @@ final class Journal {
                     state.applied = position;
                     unsavedSince.putIfAbsent(state, pageNumber);
                 }
-            } else {
+            } else if (kind == RECEIPT) {
                 long timestamp = in.readLong();
                 Receipt receipt = Receipt.read(in);
                 if (state != null) {
                     state.sessions.add(receipt, timestamp);
                 }
+            } else {
+                throw ByteReader.malformed("the journal of ranges has a record of unknown kind " + kind);
             }
         }
     }

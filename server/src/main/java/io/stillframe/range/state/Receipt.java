@@ -54,11 +54,12 @@ record Receipt(long session, long sequence, long settledBelow, long issuedAt, Re
     }
 
     static Receipt read(ByteReader in) {
-        return new Receipt(in.readLong(), in.readVarint(), in.readVarint(), in.readLong(), Codec.readResponse(in));
+        return new Receipt(
+                in.readLong(), in.readVarint(), in.readVarint(), in.readLong(), Codec.readNestedResponse(in));
     }
 
     void write(ByteWriter out) {
         out.writeLong(session).writeVarint(sequence).writeVarint(settledBelow).writeLong(issuedAt);
-        Codec.writeResponse(out, outcome);
+        Codec.writeNestedResponse(out, outcome);
     }
 }

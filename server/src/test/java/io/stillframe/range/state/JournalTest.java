@@ -1,10 +1,13 @@
 package io.stillframe.range.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Write;
@@ -49,6 +52,33 @@ class JournalTest {
         assertThat(journalBytes()).as("of 70 MiB written").isLessThan(14 << 20);
     }
 
+    @Test
+    void theReceiptsOfFailedWritesAreRecoveredWithAllThatFollowsThem() {
+        RangeStore ranges = new RangeStore(store);
+        RangeState state = newRange(0);
+        Key key = state.shape().span().start();
+        Step swap = new Step.Set(key, new byte[20 << 10], Step.When.ALWAYS, null, true);
+        ranges.found(List.of(state));
+
+        for (Step step : List.of(swap, swap, new Step.Increment(key, 1), Step.delete(key))) {
+            ranges.apply(List.of(nextWrite(state, step)));
+        }
+
+        assertThat(digests(new RangeStore(store).recover().states())).isEqualTo(digests(List.of(state)));
+        assertThat(RangeState.decode(state.encode()).encode()).isEqualTo(state.encode());
+    }
+
+    @Test
+    void aRecordOfUnknownKindIsRefused() {
+        Store.Batch batch = store.batch();
+        ByteWriter page = new ByteWriter(0).writeByte(9).writeVarint(2).writeLong(1);
+        new Receipt(7, 1, 1, 1, new Response.Written(1, false, List.of())).write(page);
+        batch.putSystem(Journal.numbered(Key.of("journal/"), 0), page.toBytes());
+        batch.commit();
+
+        assertThatThrownBy(() -> new RangeStore(store).recover()).hasMessageContaining("unknown kind");
+    }
+
     private static RangeState newRange(int number) {
         Span span = Span.ofPrefix(Key.of(number + "/"));
         return RangeState.founded(new RangeDescriptor(2 + number, 1, span, List.of(1), List.of(), false));
@@ -58,7 +88,10 @@ class JournalTest {
     private ApplyTask nextWrite(RangeState state) {
         byte[] value = new byte[VALUE_BYTES];
         simulator.random().nextBytes(value);
-        Step swap = new Step.Set(state.shape().span().start(), value, Step.When.ALWAYS, null, true);
+        return nextWrite(state, new Step.Set(state.shape().span().start(), value, Step.When.ALWAYS, null, true));
+    }
+
+    private ApplyTask nextWrite(RangeState state, Step step) {
         timestamp++;
         Request attempt = new Request.Attempt(
                 7,
@@ -67,7 +100,7 @@ class JournalTest {
                 1,
                 0,
                 new long[0],
-                new Write(List.of(), List.of(swap), false));
+                new Write(List.of(), List.of(step), false));
         byte[] command = new LogCommand.Client(attempt).encode();
         return new ApplyTask(
                 state, List.of(new Entry(state.applied().index() + 1, 1, timestamp, Entry.Kind.DATA, command)), null);
