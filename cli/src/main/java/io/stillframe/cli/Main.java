@@ -44,6 +44,7 @@ public final class Main {
                 .registerConverter(Moment.class, Arguments.checked(Moment::parse))
                 .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
                 .setExpandAtFiles(false) // A key may start with '@'.
+                .setPosixClusteredShortOptionsAllowed(false) // Or a value such as "-hello" would ask for help.
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler((error, arguments) -> explainUsage(error));
     }

@@ -43,6 +43,8 @@ class UsageTest {
                 "backup create here --deadline 0s --addr h:1",
                 "backup create here --rate 20MiB --deadline 6h --addr h:1",
                 "put key",
+                "put key -hello --addr h:1",
+                "del -hot --addr h:1",
                 "scan b a",
                 "backup create here --as-of 2027-01-05T12:00:00",
                 "local start --dir unused --heap lots",

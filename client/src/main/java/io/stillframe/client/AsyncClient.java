@@ -5,7 +5,6 @@ import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Origin;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
@@ -23,29 +22,28 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The asynchronous client. Each method means what the {@link StillframeClient} method of the same name does.
  *
  * <p>Any thread may call it, and no method blocks or throws: a failure is a {@link StillframeException} in the future.
- * Futures complete on the client's loop, so what is chained to them must not block. Arrays and lists are not copied,
- * and must not change until the future completes.
+ * Futures complete on the client's loop, so what is chained to them must not block. A write's arrays and lists are
+ * copied before its method returns. A read's must not change until its future completes. Ending a write's future, as
+ * with {@code cancel} or {@code orTimeout}, does not recall what has been sent.
  *
  * <p>Writes to one key that one thread makes take effect in that order, even when all are in flight at once. A read is
  * not ordered with a write that has not completed.
  */
 public final class AsyncClient implements AutoCloseable {
-    private final ClientEnvironment environment;
     private final Loop loop;
     private final ClientOptions options;
-    private final Self self;
-    private final OriginSearch originSearch;
-    private volatile Attachment attachment;
-    private volatile boolean closed;
+    private final Attachments attachments;
+
+    /** A node never reuses the arrays of a write, and its budgets allow for no copy of them. */
+    private final boolean inNode;
 
     /** A client that runs on the given loop. It connects when first used. */
     public AsyncClient(ClientEnvironment environment, Loop loop, ClientOptions options) {
@@ -60,22 +58,30 @@ public final class AsyncClient implements AutoCloseable {
     /** One of several clients that each stamp their writes above every timestamp that any of them has seen. */
     public AsyncClient(
             ClientEnvironment environment, Loop loop, ClientOptions options, Self self, AtomicLong highestSeen) {
-        this.environment = environment;
+        this(environment, loop, options, self, highestSeen, loop);
+    }
+
+    AsyncClient(
+            ClientEnvironment environment,
+            Loop loop,
+            ClientOptions options,
+            Self self,
+            AtomicLong highestSeen,
+            Executor listenerThread) {
         this.loop = loop;
         this.options = options;
-        this.self = self;
-        originSearch = new OriginSearch(environment, loop, this::followIfRestored);
-        attachment = attach(options.clusterId(), highestSeen);
+        inNode = self != Self.CLIENT;
+        attachments = new Attachments(environment, loop, options, self, highestSeen, listenerThread);
     }
 
     /** Fetches the first routes in the background, so that the first requests need not wait for them. */
     public void prefetchRoutes() {
-        loop.execute(() -> attachment.dispatcher().locator.refresh(Key.EMPTY));
+        loop.execute(() -> attachments.current().dispatcher().locator.refresh(Key.EMPTY));
     }
 
     /** Fetches all routes in key order. For a busy client of many ranges that is far cheaper than finding each in turn. */
     public CompletableFuture<Void> fetchAllRoutes() {
-        return onLoop(() -> attachment.dispatcher().locator.fetchFrom(Key.EMPTY));
+        return onLoop(attachment -> attachment.dispatcher().locator.fetchFrom(Key.EMPTY));
     }
 
     /**
@@ -83,7 +89,7 @@ public final class AsyncClient implements AutoCloseable {
      * nodes then count as overloaded too, so they are refused after a short wait and not after seconds.
      */
     public void shedLargeRequests() {
-        loop.execute(() -> attachment.dispatcher().shedLarge());
+        loop.execute(() -> attachments.current().dispatcher().shedLarge());
     }
 
     /** See {@link StillframeClient#get}. */
@@ -103,8 +109,9 @@ public final class AsyncClient implements AutoCloseable {
 
     /** See {@link StillframeClient#multiGet(List, long)}. */
     public CompletableFuture<List<Version>> multiGet(List<Key> keys, long asOf) {
-        return onLoop(() -> {
+        return onLoop(attachment -> {
             Validation.check(new Request.Get(keys, asOf));
+            attachment.checkIsOwn(asOf);
             return new MultiGet(attachment.dispatcher(), attachment.clock(), keys).read(asOf);
         });
     }
@@ -116,8 +123,9 @@ public final class AsyncClient implements AutoCloseable {
 
     /** See {@link StillframeClient#scan(Span, long, int)}. */
     public CompletableFuture<ScanPage> scan(Span span, long asOf, int limit) {
-        return onLoop(() -> {
+        return onLoop(attachment -> {
             Validation.check(new Request.Scan(span, asOf, limit, Request.NO_JOB));
+            attachment.checkIsOwn(asOf);
             Dispatcher dispatcher = attachment.dispatcher();
             CompletableFuture<Long> snapshot =
                     asOf == Request.LATEST ? attachment.clock().now(span) : CompletableFuture.completedFuture(asOf);
@@ -162,7 +170,7 @@ public final class AsyncClient implements AutoCloseable {
 
     /** A timestamp at or after every write acknowledged so far in the span. A narrow span asks fewer nodes. */
     public CompletableFuture<Long> now(Span span) {
-        return onLoop(() -> {
+        return onLoop(attachment -> {
             Validation.checkSpan(span);
             return attachment.clock().now(span);
         });
@@ -178,38 +186,18 @@ public final class AsyncClient implements AutoCloseable {
 
     /** Makes a control call, once, to the first of the configured nodes that can be reached. */
     public <R> CompletableFuture<R> call(Call<R> call, Duration timeout) {
-        return onLoop(() -> attachment.control().callAny(options.addresses(), call, timeout));
+        return onLoop(attachment -> attachment.control().callAny(options.addresses(), call, timeout));
     }
 
     /** Makes a control call, once, to one node. */
     public <R> CompletableFuture<R> call(String address, Call<R> call, Duration timeout) {
-        return onLoop(() -> attachment.control().call(address, call, timeout));
+        return onLoop(attachment -> attachment.control().call(address, call, timeout));
     }
 
     /** Closes the connections, and fails what is outstanding. The loop is left running. */
     @Override
     public void close() {
-        closed = true;
-        attachment.close(Dispatcher.CLOSED);
-    }
-
-    private Attachment attach(@Nullable String clusterId, AtomicLong highestSeen) {
-        ClusterPin pin = new ClusterPin(clusterId, options.onRestore() == null ? other -> {} : originSearch::ask);
-        return Attachment.open(environment, loop, options, self, highestSeen, pin);
-    }
-
-    private void followIfRestored(Origin origin) {
-        Attachment old = attachment;
-        if (closed || !origin.restoredFrom().equals(old.pin().clusterId())) {
-            return;
-        }
-        Objects.requireNonNull(options.onRestore()).accept(origin);
-        attachment = attach(origin.clusterId(), new AtomicLong());
-        old.close("the client has moved to the restored cluster " + origin.clusterId());
-        if (closed) {
-            // Another thread has closed the old one meanwhile.
-            close();
-        }
+        attachments.close();
     }
 
     private CompletableFuture<OptionalLong> writeIfVersion(Step step, long version) {
@@ -221,26 +209,41 @@ public final class AsyncClient implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> write(Write write, Function<Response, T> toResult) {
-        Dispatcher dispatcher = attachment.dispatcher();
-        return Futures.attempt(() -> dispatcher.submit(new WriteOperation<>(dispatcher, write, toResult)));
+        Attachment attachment = attachments.current();
+        return Futures.attempt(() -> {
+            for (Condition condition : write.conditions()) {
+                if (condition instanceof Condition.UnchangedSince since) {
+                    attachment.checkIsOwn(since.timestamp());
+                }
+            }
+            Dispatcher dispatcher = attachment.dispatcher();
+            return dispatcher.submit(new WriteOperation<>(dispatcher, inNode ? write : WriteCopy.of(write), toResult));
+        });
     }
 
     private <T> CompletableFuture<T> repeatable(Request request, long usersTimestamp, Function<Response, T> toResult) {
-        Dispatcher dispatcher = attachment.dispatcher();
-        return Futures.attempt(
-                () -> dispatcher.submit(new RepeatableOperation<>(dispatcher, request, usersTimestamp, toResult)));
+        Attachment attachment = attachments.current();
+        return Futures.attempt(() -> {
+            attachment.checkIsOwn(usersTimestamp);
+            Dispatcher dispatcher = attachment.dispatcher();
+            return dispatcher.submit(new RepeatableOperation<>(dispatcher, request, usersTimestamp, toResult));
+        });
     }
 
-    private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> action) {
+    private <T> CompletableFuture<T> onLoop(Function<Attachment, CompletableFuture<T>> action) {
+        return onLoop(attachments.current(), action);
+    }
+
+    private <T> CompletableFuture<T> onLoop(Attachment attachment, Function<Attachment, CompletableFuture<T>> action) {
         Dispatcher dispatcher = attachment.dispatcher();
         if (dispatcher.isClosed()) {
             return Futures.failed(ErrorCode.UNAVAILABLE, Dispatcher.CLOSED);
         }
         if (loop.inLoop()) {
-            return Futures.attempt(action);
+            return Futures.attempt(() -> action.apply(attachment));
         }
         CompletableFuture<T> result = new CompletableFuture<>();
-        dispatcher.handOver(() -> onLoop(action).whenComplete(Futures.into(result)), result);
+        dispatcher.handOver(() -> onLoop(attachment, action).whenComplete(Futures.into(result)), result);
         return result;
     }
 

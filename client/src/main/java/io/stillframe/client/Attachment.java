@@ -1,6 +1,9 @@
 package io.stillframe.client;
 
 import io.stillframe.net.ClientEnvironment;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Timestamps;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Loop;
@@ -12,20 +15,43 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * @param data the connections for requests and lookups
  * @param control the connections for the application's own control calls
+ * @param formerTime timestamps up to this may be those of a cluster that the client has left
  */
-record Attachment(ClusterPin pin, RpcCaller data, RpcCaller control, Dispatcher dispatcher, SnapshotClock clock) {
+record Attachment(
+        ClusterPin pin,
+        RpcCaller data,
+        RpcCaller control,
+        Dispatcher dispatcher,
+        SnapshotClock clock,
+        long formerTime) {
     static Attachment open(
             ClientEnvironment environment,
             Loop loop,
             ClientOptions options,
             Self self,
             AtomicLong highestSeen,
-            ClusterPin pin) {
+            ClusterPin pin,
+            long formerTime) {
         RpcCaller data = new RpcCaller(environment, loop, self, pin);
         RpcCaller control = data.withCheck(pin.orUnformed());
         Dispatcher dispatcher =
                 new Dispatcher(loop, data, pin, environment.newRandom().nextLong(), options, highestSeen);
-        return new Attachment(pin, data, control, dispatcher, new SnapshotClock(dispatcher));
+        return new Attachment(pin, data, control, dispatcher, new SnapshotClock(dispatcher), formerTime);
+    }
+
+    /** Refuses a timestamp that may name a moment of a former cluster. This one held other data then, or none. */
+    void checkIsOwn(long timestamp) {
+        if (timestamp > 0 && timestamp <= formerTime) {
+            throw new StillframeException(
+                    ErrorCode.TOOOLD,
+                    "timestamp %s is from before the client moved to the restored cluster %s; read again from the start"
+                            .formatted(Timestamps.format(timestamp), pin.clusterId()));
+        }
+    }
+
+    /** The highest timestamp that the client can have been given so far, here or in a former cluster. */
+    long highestGiven() {
+        return Math.max(formerTime, dispatcher.highestSeen());
     }
 
     /** Fails what is outstanding: with UNKNOWN if it may have been written. Any thread may call this. */

@@ -59,12 +59,13 @@ public record ClientOptions(
     }
 
     /**
-     * Moves to a cluster that was restored from the client's own, once one answers at its addresses and holds the data.
+     * Moves to a cluster that was restored from the client's own, once one answers at its addresses and holds the data,
+     * and no node of its own answers any more.
      * That saves restarting the application after a disaster. It is off by default because the writes after {@link
      * Origin#asOf} are then gone, although they were acknowledged: turn it on if the listener deals with that, such as by
-     * dropping caches and reconciling. Requests that are outstanding fail, and none is retried there. The listener runs
-     * on the client's loop before anything is sent to the new cluster, and must not block. If it throws, the client
-     * stays, and asks again later. See journal/disaster-recovery.md.
+     * dropping caches and reconciling. Requests that are outstanding fail, and none is retried there. The listener of a
+     * {@link StillframeClient} runs on a thread of its own, and until it returns only that thread's requests go to the
+     * new cluster. If it throws, the client logs that, stays, and asks again later. See journal/disaster-recovery.md.
      */
     public ClientOptions withFollowRestore(Consumer<Origin> listener) {
         return new ClientOptions(addresses, timeout, outstandingBytesMax, clusterId, listener);

@@ -20,6 +20,7 @@ final class ClusterPin implements ClusterCheck {
     private final Consumer<String> onStranger;
     private final SortedMap<String, String> strangers = new TreeMap<>();
     private volatile @Nullable String clusterId;
+    private String advice = "to use that cluster, open a new client";
 
     /** The listener hears the address of each node of another cluster, every time that it is dialled. */
     ClusterPin(@Nullable String clusterId, Consumer<String> onStranger) {
@@ -55,8 +56,13 @@ final class ClusterPin implements ClusterCheck {
         Map.Entry<String, String> stranger = strangers.firstEntry();
         return stranger == null
                 ? ""
-                : " (%s belongs to cluster %s, and this client to %s; to use that cluster, open a new client)"
-                        .formatted(stranger.getKey(), stranger.getValue(), clusterId);
+                : " (%s belongs to cluster %s, and this client to %s; %s)"
+                        .formatted(stranger.getKey(), stranger.getValue(), clusterId, advice);
+    }
+
+    /** Says in each {@link #remark} why a client that follows restores has not moved. */
+    void explainStay(String reason) {
+        advice = reason;
     }
 
     /** For control calls, one of which forms a cluster. */

@@ -28,6 +28,7 @@ final class Dispatcher {
     private static final Duration SWEEP_PERIOD = Duration.ofMillis(100);
 
     final Loop loop;
+    final RpcCaller caller;
     final Nodes nodes;
     final RouteCache routes = new RouteCache();
     final Locator locator;
@@ -60,6 +61,7 @@ final class Dispatcher {
             AtomicLong highestSeen) {
         this.highestSeen = highestSeen;
         this.loop = loop;
+        this.caller = caller;
         this.pin = pin;
         nodes = new Nodes(loop, caller, options.addresses(), sessionId);
         standbys = new Standbys(loop, nodes);
@@ -197,6 +199,10 @@ final class Dispatcher {
     private void dispatch(Operation<?> operation) {
         operation.leaveQueue();
         if (closed || operation.isFinished()) {
+            return;
+        }
+        if (operation.isUnwanted()) {
+            operation.giveUp("its caller has stopped waiting");
             return;
         }
         CachedRange range = routes.find(operation.key);

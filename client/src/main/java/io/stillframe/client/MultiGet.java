@@ -11,8 +11,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads keys of any ranges from one snapshot. If two rounds of reads agree, every key had its version in the instant
@@ -21,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 final class MultiGet {
     /**
      * A key that is absent in both rounds could have been written, deleted and collected in between, but not in less
-     * than the shortest retention.
+     * than the shortest retention. It is measured in cluster time, since the client's own clock stops in a suspension.
      */
     private static final long AGREEMENT_NANOS_MAX = Duration.ofSeconds(1).toNanos();
 
@@ -57,18 +60,18 @@ final class MultiGet {
     }
 
     private CompletableFuture<ReadRound> readLatest(int triesLeft) {
-        long startNanos = dispatcher.loop.nanoTime();
+        long startTime = dispatcher.caller.clusterTime();
         return readAll(Request.LATEST, 0)
                 .thenCompose(first -> first.cameFromOneRequest()
                         ? CompletableFuture.completedFuture(first)
-                        : readAll(Request.LATEST, 0).thenCompose(second -> settle(first, second, startNanos)))
+                        : readAll(Request.LATEST, 0).thenCompose(second -> settle(first, second, startTime)))
                 .exceptionallyCompose(failure -> Futures.codeOf(failure) == ErrorCode.TOOOLD && triesLeft > 1
                         ? readLatest(triesLeft - 1)
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private CompletableFuture<ReadRound> settle(ReadRound first, ReadRound second, long startNanos) {
-        if (dispatcher.loop.nanoTime() - startNanos > AGREEMENT_NANOS_MAX) {
+    private CompletableFuture<ReadRound> settle(ReadRound first, ReadRound second, long startTime) {
+        if (dispatcher.caller.clusterTime() - startTime > AGREEMENT_NANOS_MAX) {
             return readAtClockTime();
         }
         if (agree(first.versions, second.versions)) {
@@ -77,9 +80,15 @@ final class MultiGet {
         return readAll(Math.max(newest(first), newest(second)), 0);
     }
 
+    /** Asks only the keys' own ranges for the time, since one that lies between them may be down. */
     private CompletableFuture<ReadRound> readAtClockTime() {
-        Span span = new Span(sorted.getFirst(), sorted.getLast().next());
-        return clock.now(span).thenCompose(timestamp -> readAll(timestamp, 0));
+        Map<@Nullable CachedRange, Span> spans = new LinkedHashMap<>();
+        for (Key key : sorted) {
+            spans.merge(
+                    dispatcher.routes.find(key), new Span(key, key.next()), (sofar, last) -> sofar.withEnd(last.end()));
+        }
+        return Futures.all(spans.values().stream().map(clock::now).toList())
+                .thenCompose(times -> readAll(Collections.max(times), 0));
     }
 
     private static boolean agree(Version[] first, Version[] second) {

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that the client knows of: their connections by id, and one of them to put questions to. */
@@ -87,6 +88,18 @@ final class Nodes {
         return address != null && caller.connection(address).state() == RpcConnection.State.READY
                 ? caller.call(address, call, CALL_TIMEOUT_STEP)
                 : Futures.failed(ErrorCode.UNAVAILABLE, "node " + node + " does not answer");
+    }
+
+    /** Whether any node of the client's own cluster answers, at any address that the client knows of. */
+    CompletableFuture<Boolean> anyAnswers(Duration timeout) {
+        CompletableFuture<Boolean> answered = new CompletableFuture<>();
+        Futures.all(Stream.concat(seeds.stream(), ids.stream().map(addresses::get))
+                        .distinct()
+                        .map(address -> caller.call(address, new FindNodes(List.of()), timeout)
+                                .thenApply(unused -> answered.complete(true)))
+                        .toList())
+                .whenComplete((unused, unusedFailure) -> answered.complete(false));
+        return answered;
     }
 
     private List<String> candidates() {

@@ -120,6 +120,11 @@ abstract class Operation<T> implements RpcConnection.Listener {
         return unsettled;
     }
 
+    /** Whether its caller has ended the future, and no attempt is left to account for. */
+    final boolean isUnwanted() {
+        return result.isDone() && !isInFlight() && !unsettled;
+    }
+
     /** Whether it has waited so long for its node that the range may have a new leader. */
     final boolean isOverdue(long nowNanos) {
         long waitedNanos = nowNanos - trustedNanos;

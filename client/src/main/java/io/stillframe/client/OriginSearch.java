@@ -7,7 +7,8 @@ import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Asks the nodes of other clusters where theirs came from. It lives on the client's loop. */
 final class OriginSearch {
@@ -18,28 +19,26 @@ final class OriginSearch {
 
     private final ClientEnvironment environment;
     private final Loop loop;
-    private final Consumer<Origin> onFound;
+    private final Function<Origin, CompletableFuture<Void>> onFound;
     private boolean busy;
 
-    OriginSearch(ClientEnvironment environment, Loop loop, Consumer<Origin> onFound) {
+    OriginSearch(ClientEnvironment environment, Loop loop, Function<Origin, CompletableFuture<Void>> onFound) {
         this.environment = environment;
         this.loop = loop;
         this.onFound = onFound;
     }
 
-    /** Does nothing soon after another question. A failure needs no retry, since the node will be dialled again. */
+    /** Does nothing until shortly after the last answer has been acted on. A failure needs no retry, since the node will be dialled again. */
     void ask(String address) {
         if (busy) {
             return;
         }
         busy = true;
         RpcCaller caller = new RpcCaller(environment, loop, Self.CLIENT);
-        caller.call(address, new FindOrigin(), TIMEOUT).whenComplete((reply, failure) -> {
-            caller.close();
-            loop.schedule(PAUSE, () -> busy = false);
-            if (failure == null && reply.origin() != null) {
-                onFound.accept(reply.origin());
-            }
-        });
+        caller.call(address, new FindOrigin(), TIMEOUT)
+                .whenComplete((unused, unusedFailure) -> caller.close())
+                .thenCompose(
+                        reply -> reply.origin() == null ? CompletableFuture.allOf() : onFound.apply(reply.origin()))
+                .whenComplete((unused, unusedFailure) -> loop.schedule(PAUSE, () -> busy = false));
     }
 }

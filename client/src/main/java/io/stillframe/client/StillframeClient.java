@@ -15,9 +15,15 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import io.stillframe.rpc.Self;
+import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Reads are linearizable. A write is applied at most once however often it is retried, and is stamped above every
  * timestamp that this client has seen. Methods block, and throw {@link StillframeException}. Its code is {@link
- * ErrorCode#UNKNOWN} if a write may have happened; every other code means that nothing was written.
+ * ErrorCode#UNKNOWN} if a write may have happened; every other code means that nothing was written. An interrupt ends
+ * the wait for a read, but not for a write.
  */
 public final class StillframeClient implements AutoCloseable {
     private final Threads threads = new Threads(Threads::logFailure);
@@ -44,7 +51,16 @@ public final class StillframeClient implements AutoCloseable {
             Json.prepare(Locate.class);
             Json.prepare(Locate.Reply.class);
         });
-        async = new AsyncClient(new OwnEnvironment(threads, tls), threads.newLoop("stillframe-client"), options);
+        async = new AsyncClient(
+                new OwnEnvironment(threads, tls),
+                threads.newLoop("stillframe-client"),
+                options,
+                Self.CLIENT,
+                new AtomicLong(),
+                task -> Thread.ofPlatform()
+                        .name("stillframe-restore-listener")
+                        .daemon()
+                        .start(task));
         async.prefetchRoutes();
     }
 
@@ -103,12 +119,12 @@ public final class StillframeClient implements AutoCloseable {
 
     /** Sets a value, and returns the new version's timestamp. */
     public long put(Key key, byte[] value) {
-        return await(async.put(key, value));
+        return settle(() -> async.put(key, value));
     }
 
     /** Deletes a key, and returns the delete's timestamp. */
     public long delete(Key key) {
-        return await(async.delete(key));
+        return settle(() -> async.delete(key));
     }
 
     /**
@@ -116,22 +132,22 @@ public final class StillframeClient implements AutoCloseable {
      * version's timestamp, or nothing if the condition failed.
      */
     public OptionalLong putIfVersion(Key key, byte[] value, long version) {
-        return await(async.putIfVersion(key, value, version));
+        return settle(() -> async.putIfVersion(key, value, version));
     }
 
     /** Deletes a key if its live version has this timestamp. Returns the delete's timestamp, or nothing. */
     public OptionalLong deleteIfVersion(Key key, long version) {
-        return await(async.deleteIfVersion(key, version));
+        return settle(() -> async.deleteIfVersion(key, version));
     }
 
     /** Adds to a decimal integer, taking an absent key as 0, and returns the sum. Fails with ERR on any other value. */
     public long increment(Key key, long delta) {
-        return await(async.increment(key, delta));
+        return settle(() -> async.increment(key, delta));
     }
 
     /** Applies all the steps atomically if all the conditions hold. Several keys must start with the same {tag}. */
     public Response.Written write(Write write) {
-        return await(async.write(write));
+        return settle(() -> async.write(write));
     }
 
     /** A timestamp at or after every write that the cluster has acknowledged so far. */
@@ -141,11 +157,13 @@ public final class StillframeClient implements AutoCloseable {
 
     /** Makes a control call, once, to the first of the configured nodes that can be reached. */
     public <R> R call(Call<R> call, Duration timeout) {
+        Futures.requireMayBlock();
         return await(async.call(call, timeout));
     }
 
     /** Makes a control call, once, to one node. */
     public <R> R call(String address, Call<R> call, Duration timeout) {
+        Futures.requireMayBlock();
         return await(async.call(address, call, timeout));
     }
 
@@ -154,5 +172,15 @@ public final class StillframeClient implements AutoCloseable {
     public void close() {
         async.close();
         threads.close();
+    }
+
+    /** An interrupt cannot recall a write, so it is left for the caller to find once the outcome is final. */
+    private static <T> T settle(Supplier<CompletableFuture<T>> write) {
+        Futures.requireMayBlock();
+        try {
+            return write.get().join();
+        } catch (CompletionException e) {
+            throw Futures.unwrap(e) instanceof RuntimeException failure ? failure : e;
+        }
     }
 }

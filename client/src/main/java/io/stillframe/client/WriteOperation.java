@@ -1,6 +1,7 @@
 package io.stillframe.client;
 
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Validation;
@@ -19,10 +20,16 @@ import java.util.function.Function;
  * <p>Writes to one key are all in flight together, each naming the one before it, and the leader refuses a write whose
  * predecessor it has not applied. So one refusal dooms everything behind it. To keep that from becoming a storm, the
  * first in line retries alone, and the rest go again, together, once it has finished.
+ *
+ * <p>An attempt that went unanswered may still be on its way. So every attempt expires by the write's deadline, and the
+ * write is not given up before that: nothing can land after its caller has been told UNKNOWN.
  */
 final class WriteOperation<T> extends Operation<T> {
     private static final long[] NOTHING = {};
     private static final long NOT_ISSUED = -1;
+
+    /** If the client's idea of cluster time may lag by this share of the timeout, a write first asks for the time. */
+    private static final int LAG_SHARE_MAX = 10;
 
     private final Write write;
     private final Session session;
@@ -34,7 +41,9 @@ final class WriteOperation<T> extends Operation<T> {
     private boolean promising;
 
     private boolean retryingAlone;
+    private boolean awaitingTime;
 
+    /** Nobody may change the write's arrays, even after its future has completed. */
     WriteOperation(Dispatcher dispatcher, Write write, Function<Response, T> toResult) {
         super(dispatcher, Validation.check(write), write.routingKey(), toResult);
         this.write = write;
@@ -46,6 +55,9 @@ final class WriteOperation<T> extends Operation<T> {
         sequence = session.begin();
         write.conditions().forEach(condition -> queueFor(condition.key()));
         write.steps().forEach(step -> queueFor(step.key()));
+        if (dispatcher.caller.clockLagNanos() > dispatcher.timeout.toNanos() / LAG_SHARE_MAX) {
+            askForTime();
+        }
     }
 
     @Override
@@ -55,6 +67,9 @@ final class WriteOperation<T> extends Operation<T> {
 
     @Override
     boolean isHeldBack() {
+        if (awaitingTime) {
+            return true;
+        }
         for (Session.Place place : places) {
             if (place.earlier != null && !place.earlier.write.promising) {
                 retryingAlone = false;
@@ -66,10 +81,12 @@ final class WriteOperation<T> extends Operation<T> {
 
     @Override
     Request nextAttempt(RpcConnection connection) {
-        long after = dispatcher.highestSeen();
         if (issuedAt == NOT_ISSUED) {
-            issuedAt = Math.max(connection.clusterTime(), after);
+            long leftNanos = startNanos + dispatcher.timeout.toNanos() - dispatcher.loop.nanoTime();
+            long expiry = connection.clusterTimeIn(Math.min(leftNanos, Limits.RETRY_WINDOW_NANOS)) - 1;
+            issuedAt = Math.max(0, expiry - Limits.RETRY_WINDOW_NANOS);
         }
+        long after = dispatcher.highestSeen();
         return new Request.Attempt(session.id, sequence, session.settledBelow(), issuedAt, after, follows(), write);
     }
 
@@ -104,17 +121,15 @@ final class WriteOperation<T> extends Operation<T> {
                     retry();
                 }
             }
-            case DISK_FULL -> giveUp("the write was refused");
-            // These depend only on the write, or are its recorded outcome, so they hold for every attempt.
-            case ERR, CROSSGROUP, NOPERM -> fail(failure.code(), failure.message());
-            // The watched keys are read before each attempt, and an earlier one may be what made them too large.
-            case TOOLARGE -> {
+            case DISK_FULL -> {
                 if (isUnsettled()) {
-                    giveUp("a retry was refused");
+                    retry();
                 } else {
-                    fail(failure.code(), failure.message());
+                    giveUp("the write was refused");
                 }
             }
+            // These depend only on the write, or are its recorded outcome, so they hold for every attempt.
+            case ERR, CROSSGROUP, NOPERM -> fail(failure.code(), failure.message());
             default -> {
                 if (isUnsettled()) {
                     retry();
@@ -130,6 +145,17 @@ final class WriteOperation<T> extends Operation<T> {
         session.finish(sequence);
         places.forEach(session::leave);
         wakeFollowers();
+    }
+
+    /** After a long silence the write would expire early, and a failover could not be ridden out. */
+    private void askForTime() {
+        awaitingTime = true;
+        dispatcher
+                .submit(new RepeatableOperation<>(dispatcher, new Request.Time(key), 0, Function.identity()))
+                .whenComplete((unused, unusedFailure) -> {
+                    awaitingTime = false;
+                    wake();
+                });
     }
 
     private void queueFor(Key named) {

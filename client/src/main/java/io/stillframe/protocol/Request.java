@@ -49,8 +49,8 @@ public sealed interface Request {
      * write, so that it is applied once however many attempts arrive.
      *
      * @param settledBelow the session will not retry, or wait for, any write with a lower sequence number
-     * @param issuedAt the client's estimate of cluster time at the first attempt; the same in every attempt made
-     *     while an earlier one is unanswered
+     * @param issuedAt the retry window before the attempt's {@linkplain #expiry expiry}, and not in the future; the
+     *     same in every attempt made while an earlier one is unanswered
      * @param after the write is stamped above this: the highest timestamp that the client has seen
      * @param follows the session's unanswered earlier writes to the same keys, which must be applied first
      */
@@ -60,6 +60,11 @@ public sealed interface Request {
         @Override
         public Key routingKey() {
             return write.routingKey();
+        }
+
+        /** If it is stamped later than this, it is refused. */
+        public long expiry() {
+            return issuedAt + Limits.RETRY_WINDOW_NANOS;
         }
     }
 

@@ -9,6 +9,7 @@ final class HeardClock {
     private final Loop loop;
     private long reading;
     private long heardNanos;
+    private long confirmedNanos;
 
     HeardClock(Loop loop) {
         this.loop = loop;
@@ -17,6 +18,7 @@ final class HeardClock {
 
     void hear(long heard) {
         long nowNanos = loop.nanoTime();
+        confirmedNanos = nowNanos;
         if (heard > at(nowNanos)) {
             reading = heard;
             heardNanos = nowNanos;
@@ -25,6 +27,16 @@ final class HeardClock {
 
     long now() {
         return at(loop.nanoTime());
+    }
+
+    /** A time that the cluster will have reached once this long has passed here. */
+    long in(long nanos) {
+        return at(loop.nanoTime() + nanos);
+    }
+
+    /** What it has lost on purpose since it last heard a reading. */
+    long lagNanos() {
+        return reading == 0 ? 0 : (loop.nanoTime() - confirmedNanos) / LOSES_ONE_IN;
     }
 
     private long at(long nanos) {

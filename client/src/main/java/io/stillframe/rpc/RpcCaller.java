@@ -48,6 +48,16 @@ public final class RpcCaller implements AutoCloseable {
         return new RpcCaller(network, loop, self, other, clock);
     }
 
+    /** A time that the cluster has reached, and no earlier than any node's answer so far. Only for use on the loop. */
+    public long clusterTime() {
+        return clock.now();
+    }
+
+    /** About how far {@link #clusterTime} has fallen behind for want of answers. Only for use on the loop. */
+    public long clockLagNanos() {
+        return clock.lagNanos();
+    }
+
     public <R> CompletableFuture<R> call(String address, Call<R> call, Duration timeout) {
         return callAny(List.of(address), call, timeout);
     }

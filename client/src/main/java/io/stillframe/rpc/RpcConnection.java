@@ -85,9 +85,12 @@ public final class RpcConnection {
         return "cannot reach " + address + ": " + problem;
     }
 
-    /** The highest clock heard from any node, plus the time since. One node's alone may date from before it joined. */
-    public long clusterTime() {
-        return Math.max(0, clock.now());
+    /**
+     * A time that the cluster will have reached once this long has passed. It goes by the highest clock heard from any
+     * node, since one node's alone may date from before it joined.
+     */
+    public long clusterTimeIn(long nanos) {
+        return Math.max(0, clock.in(nanos));
     }
 
     /** Runs the action once, when the state next changes. Not for a closed connection. */

@@ -127,11 +127,16 @@ public final class Futures {
         };
     }
 
-    /** Blocks for the result, and throws the failure itself. Never for code that runs on a loop. */
-    public static <T extends @Nullable Object> T await(CompletableFuture<T> future) {
+    /** Throws on an event loop. */
+    public static void requireMayBlock() {
         if (LoopThread.isCurrent()) {
             throw new IllegalStateException("An event loop must not block: use the asynchronous form of this call");
         }
+    }
+
+    /** Blocks for the result, and throws the failure itself. Never for code that runs on a loop. */
+    public static <T extends @Nullable Object> T await(CompletableFuture<T> future) {
+        requireMayBlock();
         try {
             return future.get();
         } catch (InterruptedException e) {

@@ -9,11 +9,16 @@ import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.client.AsyncClient;
+import io.stillframe.client.ClientOptions;
 import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Origin;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +95,79 @@ class DisasterTest extends ClusterFixture {
         assertThat(followed).containsExactly(new Origin(restored.status().clusterId(), lostCluster, full.asOf()));
         assertThatThrownBy(() -> cluster.await(() -> cluster.client.get(key(0))))
                 .hasMessageContaining("and this client to");
+    }
+
+    @Test
+    void aClientDoesNotLeaveItsClusterForADrill() {
+        TestCluster drill = anotherCluster("drill", 1);
+        drill.completed(drill.startRestore(NEWEST, ""));
+        List<String> addresses = List.of(
+                drill.nodes.getFirst().address(), cluster.nodes.getFirst().address());
+        List<AsyncClient> clients = Stream.generate(() -> cluster.newClient(_ ->
+                        ClientOptions.of(addresses).withCluster(lostCluster).withFollowRestore(followed::add)))
+                .limit(8)
+                .toList();
+
+        for (AsyncClient client : clients) {
+            cluster.await(() -> client.get(PAYMENT));
+            pass(5);
+            cluster.await(() -> client.increment(PAYMENT, 1));
+        }
+
+        assertThat(followed).isEmpty();
+        assertThat(cluster.await(() -> cluster.client.get(PAYMENT)).value()).isEqualTo(new byte[] {'8'});
+    }
+
+    @Test
+    void aClientThatHasFollowedRefusesTheTimestampsOfItsFormerCluster() {
+        TestCluster spare = anotherCluster("spare", 1);
+        AsyncClient client = cluster.newClient(options -> ClientOptions.of(Stream.concat(
+                                options.addresses().stream(),
+                                Stream.of(spare.nodes.getFirst().address()))
+                        .toList())
+                .withCluster(lostCluster)
+                .withFollowRestore(followed::add));
+        long old = cluster.await(() -> client.scan(Span.ALL, 10)).timestamp();
+        cluster.nodes.forEach(node -> node.process().kill());
+        spare.completed(spare.startRestore(NEWEST, ""));
+        cluster.await(() -> client.get(key(0)).handle((_, _) -> true));
+        assertThat(followed).hasSize(1);
+
+        Write guarded = new Write(
+                List.of(new Condition.UnchangedSince(PAYMENT, old)), List.of(Step.put(PAYMENT, VALUE)), false);
+        for (CompletableFuture<?> use : List.of(
+                client.scan(Span.ALL, old, 10),
+                client.getAsOf(key(0), old),
+                client.multiGet(List.of(key(0)), old),
+                client.write(guarded))) {
+            assertThatThrownBy(() -> cluster.await(() -> use))
+                    .matches(failure -> Futures.codeOf(failure) == ErrorCode.TOOOLD);
+        }
+        long fresh = cluster.await(() -> client.scan(Span.ALL, 10)).timestamp();
+        assertThat(cluster.await(() -> client.scan(Span.ALL, fresh, 1000)).rows())
+                .hasSize(KEYS);
+    }
+
+    @Test
+    void aListenersRequestsGoToTheRestoredClusterAndItsFailureIsReported() {
+        List<CompletableFuture<Version>> reads = new ArrayList<>();
+        boolean[] broken = {true};
+        AsyncClient[] client = new AsyncClient[1];
+        client[0] = cluster.newClient(options -> options.withFollowRestore(_ -> {
+            if (broken[0]) {
+                throw new IllegalStateException("the ledger is down");
+            }
+            reads.add(client[0].get(key(0)));
+        }));
+        cluster.await(() -> client[0].get(key(0)));
+        TestCluster restored = cluster.replace(new Admin.InitForRestore());
+        restored.completed(restoreCluster(restored));
+
+        assertThatThrownBy(() -> cluster.await(() -> client[0].get(key(0)))).hasMessageContaining("the ledger is down");
+
+        broken[0] = false;
+        cluster.await(() -> client[0].get(key(0)).handle((_, _) -> true));
+        assertThat(cluster.await(reads::getFirst).isLive()).isTrue();
     }
 
     @Test

@@ -104,6 +104,27 @@ class ClientReadTest extends ModelTestBase {
         }
     }
 
+    /** A suspension shows only as a jump of the cluster's clock. A key may have come, gone and been collected in it. */
+    @Test
+    void aSuspendedClientDoesNotTrustTwoRoundsThatAgree() {
+        cluster.split("m", 2);
+        cluster.put("z", "held");
+        await(client.multiGet(keys("a", "z")));
+        cluster.received.clear();
+        cluster.interceptor = (node, request, reply) -> {
+            if (cluster.received.size() == 3) {
+                cluster.clockOffsetNanos += Duration.ofSeconds(29).toNanos();
+            }
+            reply.accept(cluster.answer(node, request));
+        };
+
+        assertThat(await(client.multiGet(keys("a", "z"))))
+                .map(ModelTestBase::text)
+                .containsExactly(null, "held");
+
+        assertThat(((Request.Get) cluster.received.getLast()).asOf()).isGreaterThan(cluster.clockOffsetNanos);
+    }
+
     @Test
     void aMultiGetsAnswerIsLimitedWhetherItsKeysRepeatOrLieInManyRanges() {
         List<Key> five = keys("b", "c", "d", "e", "f");

@@ -40,6 +40,7 @@ class StillframeClientTest {
 
     private final String address = Loopback.freeAddress();
     private Version stored = Version.absent(KEY);
+    private volatile Runnable beforeAnswer = () -> {};
 
     @AutoClose
     private final NettyEnvironment node = NettyEnvironment.forClient(null);
@@ -102,7 +103,29 @@ class StillframeClientTest {
         assertThatThrownBy(() -> client.scan(Span.ALL, 1)).hasMessageContaining("closed");
     }
 
+    @Test
+    void anInterruptDoesNotEndAWriteThatMayStillLand() {
+        Thread.currentThread().interrupt();
+        try {
+            assertThat(client.put(KEY, new byte[1])).isPositive();
+        } finally {
+            assertThat(Thread.interrupted()).isTrue();
+        }
+    }
+
+    @Test
+    void aBlockingWriteThatIsRefusedOnTheLoopIsNotSent() {
+        CompletableFuture<Boolean> chained = new CompletableFuture<>();
+        beforeAnswer = chained::join;
+        CompletableFuture<Long> callback = client.async().get(KEY).thenApply(_ -> client.put(KEY, new byte[1]));
+        chained.complete(true);
+
+        assertThatThrownBy(callback::join).hasMessageContaining("must not block");
+        assertThat(client.putIfVersion(KEY, new byte[2], 0)).isPresent();
+    }
+
     private Response answer(Request request) {
+        beforeAnswer.run();
         return switch (request) {
             case Request.Get _ -> new Response.Values(List.of(stored));
             case Request.Attempt attempt -> apply(attempt.write());

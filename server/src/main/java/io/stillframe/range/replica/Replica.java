@@ -69,6 +69,7 @@ public final class Replica {
     private final Events events;
     private final Waiters waiters;
     private final Proposals proposals = new Proposals();
+    private final Expiries expiries = new Expiries();
     private final Traces traces = new Traces();
     private final LoadSample load = new LoadSample();
     private final CommitProof commitProof = new CommitProof();
@@ -226,6 +227,24 @@ public final class Replica {
         services.catchUp().onProposed(command.length);
     }
 
+    /** Proposes a write that has no effect if it is stamped after its expiry. */
+    public void propose(byte[] command, long expiry, Consumer<Response> reply) {
+        if (services.clock().now() <= expiry) {
+            // Before it is stamped, or a read could pass it in between.
+            expiries.add(log.lastIndex() + 1, expiry);
+        }
+        propose(command, reply);
+    }
+
+    /**
+     * Any thread. Whether a write may yet be applied whose client has given up. That client reads to learn the outcome,
+     * so the newest state is not shown until the write is in it.
+     */
+    public boolean hasOverdueWrite() {
+        long expiry = expiries.earliest();
+        return expiry != Expiries.NONE && services.clock().stamp() > expiry;
+    }
+
     /** Follows the write that was proposed last. */
     public void trace(WriteTrace trace) {
         traces.onLogged(log.lastIndex(), trace);
@@ -233,6 +252,7 @@ public final class Replica {
 
     private void abandonProposalsAfter(long commit) {
         traces.clear();
+        expiries.removeThrough(Long.MAX_VALUE);
         proposals.abandonAfter(commit);
     }
 
@@ -289,6 +309,7 @@ public final class Replica {
         shape = result.shape();
         applied = result.position();
         publish();
+        expiries.removeThrough(applied.index());
         List<Response> outcomes = result.outcomes();
         for (int i = 0; i < outcomes.size(); i++) {
             proposals.onApplied(applied.index() - outcomes.size() + 1 + i, outcomes.get(i));

@@ -75,7 +75,7 @@ public final class Reads {
         long asOf = asOf(request);
         boolean latest = asOf == Request.LATEST;
         if (latest
-                ? !view.serves(key)
+                ? !showsLatest(replica, view, key)
                 : (asOf > view.sealedAt() || !view.shape().span().contains(key))) {
             return false;
         }
@@ -88,6 +88,11 @@ public final class Reads {
         return true;
     }
 
+    static boolean showsLatest(Replica replica, ReplicaView view, Key key) {
+        // In this order, since a leader forgets its writes' expiries only after it has lost its lease.
+        return !replica.hasOverdueWrite() && view.serves(key);
+    }
+
     /** Any thread. See {@link Ranges#latestAtHand}. */
     public @Nullable Version latestAtHand(Key key) {
         Replica replica = replicas.floor(key);
@@ -95,7 +100,7 @@ public final class Reads {
             return null;
         }
         ReplicaView view = replica.view();
-        Version cached = view.serves(key) ? cachedLatest(replica, view, key) : null;
+        Version cached = showsLatest(replica, view, key) ? cachedLatest(replica, view, key) : null;
         if (cached == null || !clock.hasPassed(cached.timestamp())) {
             return null;
         }

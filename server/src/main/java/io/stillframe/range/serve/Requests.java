@@ -177,6 +177,7 @@ public final class Requests {
 
         final byte[] command;
         final long notBefore;
+        final long expiry;
         final Consumer<Response> reply;
         private long stampedAt;
 
@@ -185,6 +186,7 @@ public final class Requests {
             this.read = command == NO_COMMAND ? request : null;
             this.command = command;
             this.notBefore = notBefore;
+            this.expiry = request instanceof Request.Attempt attempt ? attempt.expiry() : Long.MAX_VALUE;
             this.reply = reply;
         }
 
@@ -223,7 +225,7 @@ public final class Requests {
                 return false;
             }
             replica.countRequest(key);
-            replica.propose(command, this::onOutcome);
+            replica.propose(command, expiry, this::onOutcome);
             stampedAt = replica.log.lastTimestamp();
             if (reply instanceof WriteTrace trace) {
                 replica.trace(trace);

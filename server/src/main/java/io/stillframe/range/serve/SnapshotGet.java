@@ -107,7 +107,7 @@ final class SnapshotGet {
             return false;
         }
         ReplicaView view = replica.view();
-        if (!view.serves(key)) {
+        if (!Reads.showsLatest(replica, view, key)) {
             return false;
         }
         replica.countRequest(key);

@@ -1,0 +1,118 @@
+package io.stillframe.client;
+
+import io.stillframe.net.ClientEnvironment;
+import io.stillframe.protocol.Origin;
+import io.stillframe.rpc.Self;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a client's {@link Attachment}, and replaces it if the client follows restores. It moves only once no node of its
+ * own cluster answers, since a drill restores the same backups beside a cluster that is well.
+ */
+final class Attachments {
+    private static final Logger LOG = LoggerFactory.getLogger(Attachments.class);
+    private static final Duration SILENCE = Duration.ofSeconds(3);
+
+    /** While the listener runs, its own thread's requests go to the restored cluster. */
+    private record Listening(Thread thread, Attachment next) {}
+
+    private final ClientEnvironment environment;
+    private final Loop loop;
+    private final ClientOptions options;
+    private final Self self;
+    private final Executor listenerThread;
+    private final OriginSearch originSearch;
+    private volatile Attachment attachment;
+    private volatile @Nullable Listening listening;
+    private volatile boolean closed;
+
+    Attachments(
+            ClientEnvironment environment,
+            Loop loop,
+            ClientOptions options,
+            Self self,
+            AtomicLong highestSeen,
+            Executor listenerThread) {
+        this.environment = environment;
+        this.loop = loop;
+        this.options = options;
+        this.self = self;
+        this.listenerThread = listenerThread;
+        originSearch = new OriginSearch(environment, loop, this::followIfRestored);
+        attachment = attach(options.clusterId(), highestSeen, 0);
+    }
+
+    /** The one for a request that the calling thread makes now. */
+    Attachment current() {
+        Listening now = listening;
+        return now != null && now.thread() == Thread.currentThread() ? now.next() : attachment;
+    }
+
+    /** Any thread may call this. */
+    void close() {
+        closed = true;
+        Listening now = listening;
+        if (now != null) {
+            now.next().close(Dispatcher.CLOSED);
+        }
+        attachment.close(Dispatcher.CLOSED);
+    }
+
+    private Attachment attach(@Nullable String clusterId, AtomicLong highestSeen, long formerTime) {
+        ClusterPin pin = new ClusterPin(clusterId, options.onRestore() == null ? other -> {} : originSearch::ask);
+        return Attachment.open(environment, loop, options, self, highestSeen, pin, formerTime);
+    }
+
+    private CompletableFuture<Void> followIfRestored(Origin origin) {
+        Attachment old = attachment;
+        if (closed || !origin.restoredFrom().equals(old.pin().clusterId())) {
+            return CompletableFuture.allOf();
+        }
+        return old.dispatcher().nodes.anyAnswers(SILENCE).thenCompose(answers -> {
+            if (answers) {
+                old.pin().explainStay("it follows a restore only once no node of its own cluster answers");
+                return CompletableFuture.allOf();
+            }
+            return move(old, origin);
+        });
+    }
+
+    private CompletableFuture<Void> move(Attachment old, Origin origin) {
+        Attachment next = attach(origin.clusterId(), new AtomicLong(), old.highestGiven());
+        CompletableFuture<Void> told = CompletableFuture.runAsync(() -> tellListener(origin, next), listenerThread);
+        return Futures.on(loop, told).whenComplete((unused, failure) -> {
+            if (failure != null) {
+                LOG.error("The restore listener failed, so the client stays with its cluster for now", failure);
+                old.pin().explainStay("the restore listener failed: " + Futures.messageOf(failure));
+                next.close("the restore listener failed");
+            }
+        });
+    }
+
+    private void tellListener(Origin origin, Attachment next) {
+        Attachment old = attachment;
+        listening = new Listening(Thread.currentThread(), next);
+        try {
+            if (!closed) {
+                Objects.requireNonNull(options.onRestore()).accept(origin);
+            }
+            attachment = next;
+        } finally {
+            listening = null;
+        }
+        old.close("the client has moved to the restored cluster " + origin.clusterId());
+        if (closed) {
+            // Another thread has closed the old one meanwhile.
+            close();
+        }
+    }
+}

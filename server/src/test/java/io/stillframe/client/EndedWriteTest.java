@@ -1,0 +1,116 @@
+package io.stillframe.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a write may still do once its caller has stopped waiting for it. */
+class EndedWriteTest extends ModelTestBase {
+    @ParameterizedTest
+    @ValueSource(ints = {300, 2_000, 20_000, 45_000})
+    void noAttemptLandsAfterUnknown(int timeoutMillis) {
+        useTimeout(Duration.ofMillis(timeoutMillis));
+        cluster.interceptor = (_, _, _) -> {};
+
+        assertThat(refusalOf(client.increment(KEY, 1))).isEqualTo(ErrorCode.UNKNOWN);
+
+        deliverDelayedAttempts();
+        assertThat(cluster.history).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DISK_FULL", "TOOLARGE"})
+    void aRefusedRetryDoesNotEndAWriteThatMayStillLand(ErrorCode refusal) {
+        cluster.interceptor = (node, request, reply) -> reply.accept(
+                request instanceof Request.Attempt
+                        ? new Response.Failure(
+                                cluster.count(Request.Attempt.class) == 1 ? ErrorCode.UNKNOWN : refusal, "")
+                        : cluster.answer(node, request));
+
+        assertThat(refusalOf(client.increment(KEY, 1))).isEqualTo(ErrorCode.UNKNOWN);
+
+        deliverDelayedAttempts();
+        assertThat(cluster.history).isEmpty();
+    }
+
+    @Test
+    void aClientThatWasIdleForHoursStillRidesOutALostAnswer() {
+        useTimeout(Duration.ofSeconds(2));
+        simulator.runFor(Duration.ofHours(5));
+        cluster.interceptor = (node, request, reply) -> {
+            Response response = cluster.answer(node, request);
+            boolean lost = request instanceof Request.Attempt && cluster.count(Request.Attempt.class) == 1;
+            reply.accept(lost ? new Response.Failure(ErrorCode.UNKNOWN, "") : response);
+        };
+
+        assertThat(await(client.increment(KEY, 1))).isEqualTo(1);
+    }
+
+    @Test
+    void aCancelledWriteIsRetriedWithItsOwnBytes() {
+        cluster.interceptor = (_, _, reply) -> reply.accept(new Response.Failure(ErrorCode.UNKNOWN, ""));
+        byte[] value = bytes("ada");
+        CompletableFuture<Long> put = client.put(KEY, value);
+        simulator.runFor(Duration.ofMillis(100));
+
+        put.cancel(false);
+        System.arraycopy(bytes("bob"), 0, value, 0, value.length);
+        cluster.interceptor = (node, request, reply) -> reply.accept(cluster.answer(node, request));
+        simulator.runFor(Duration.ofSeconds(2));
+
+        assertThat(cluster.history).map(ModelTestBase::text).containsExactly("ada");
+    }
+
+    @Test
+    void aWriteThatIsCancelledBeforeAnyLeaderTookItIsDropped() {
+        cluster.lead("key", 0);
+        CompletableFuture<Long> put = client.put(KEY, bytes("v"));
+        simulator.runFor(Duration.ofMillis(100));
+
+        put.cancel(false);
+        cluster.lead("key", 2);
+        await(client.put(KEY, bytes("next")));
+
+        assertThat(cluster.history).map(ModelTestBase::text).containsExactly("next");
+    }
+
+    @Test
+    void reusingTheKeyOfAFinishedWriteDoesNotReorderLaterOnes() {
+        cluster.interceptor = (node, request, reply) -> simulator.after(
+                request instanceof Request.Attempt attempt && attempt.sequence() == 2 ? 100_000_000 : 0,
+                () -> reply.accept(cluster.answer(node, request)));
+        byte[] array = bytes("key");
+        CompletableFuture<Long> first = client.put(Key.of(array), bytes("first"));
+        CompletableFuture<Long> second = client.put(KEY, bytes("second"));
+
+        await(first);
+        array[0]++;
+        await(client.put(KEY, bytes("third")));
+        await(second);
+
+        assertThat(cluster.history).map(ModelTestBase::text).containsExactly("first", "second", "third");
+    }
+
+    private void useTimeout(Duration timeout) {
+        client = new AsyncClient(process, process.newLoop("timed"), OPTIONS.withTimeout(timeout));
+        await(client.get(KEY));
+    }
+
+    private void deliverDelayedAttempts() {
+        List<Request> attempts = cluster.received.stream()
+                .filter(Request.Attempt.class::isInstance)
+                .toList();
+        assertThat(attempts).isNotEmpty();
+        attempts.forEach(attempt -> cluster.answer(1, attempt));
+    }
+}
