@@ -44,6 +44,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -150,9 +151,9 @@ public final class Archive implements AutoCloseable {
         return parents().beforeFirstGap(clusterId, oldestRetained);
     }
 
-    /** Where the cluster's plain cover ends within the retained history, if this key is about to start encrypting. Otherwise 0. */
-    public long endOfPlainCover(String clusterId, long oldestRetained) {
-        return parents().endOfPlainCover(clusterId, oldestRetained);
+    /** What is left for the cluster's schedule to save with this key. */
+    public Cover cover(String clusterId, long oldestRetained) {
+        return parents().cover(clusterId, oldestRetained);
     }
 
     public DataFileWriter newFile(String backupId, RandomGenerator random) {
@@ -256,7 +257,7 @@ public final class Archive implements AutoCloseable {
      * could, one must be named.
      */
     public Chain chain(@Nullable Long asOf, @Nullable String clusterId) {
-        return readable(contents().chain(asOf, clusterId));
+        return readable(contents().chain(asOf, clusterId, keys));
     }
 
     /**
@@ -276,7 +277,7 @@ public final class Archive implements AutoCloseable {
 
     /** Opens a chain that was chosen earlier, whatever has been added to the collection since. */
     public Chain chain(List<String> ids, long asOf) {
-        return readable(new RestorableTimes(manifests.reopen(ids)).at(asOf));
+        return readable(new RestorableTimes(manifests.reopen(ids)).at(asOf, keys));
     }
 
     /** Opens incrementals that {@link #following} chose earlier. */
@@ -369,7 +370,7 @@ public final class Archive implements AutoCloseable {
 
     /** Deletes the cluster's backups that nothing needs, and returns their ids. The newest state always stays. */
     public List<String> prune(Retention retention, Evidence evidence) {
-        return new Pruner(manifests, holds, intents, eraser()).prune(retention, evidence);
+        return new Pruner(manifests, keys, ownership(), holds, intents, eraser()).prune(retention, evidence);
     }
 
     /** Deletes backups, unless another needs one of them or a reader holds one. */
@@ -390,25 +391,37 @@ public final class Archive implements AutoCloseable {
             if (evidence.wanted().isEmpty()) {
                 return deleted;
             }
-            evidence.wanted()
-                    .forEach(id -> ReadBack.require(id, () -> readBack(id).checkAll(executor)));
+            for (String id : evidence.wanted()) {
+                ReadBack reading = readBack(id);
+                ReadBack.require(id, () -> reading.checkAll(executor));
+            }
             read.addAll(evidence.wanted());
         }
     }
 
     public ReadBack readBack(String id) {
-        // Not this archive's own files, whose remembered indexes would hide later damage.
-        return new ReadBack(new DataFiles(destination, keys), manifests.get(id));
+        Manifest backup = manifests.get(id);
+        return new ReadBack(files.forChecking(backup), backup);
     }
 
     /** Deletes the rounds of continuous backup that wider backups, which end by the time, have replaced. */
     public List<String> deleteFoldedRounds(String clusterId, long endedBy, Evidence evidence) {
-        return new FoldedRounds(destination, manifests, keys, intents, eraser()).delete(clusterId, endedBy, evidence);
+        return ownership().wasTakenFrom(clusterId)
+                ? List.of()
+                : new FoldedRounds(destination, manifests, keys, intents, eraser())
+                        .delete(clusterId, endedBy, evidence);
     }
 
-    /** Whether the cluster's backups have a chain to the time. It is cheap to ask again. */
+    /** Whether the cluster has a chain to the time that this key can extend. Asking again reads only its manifests anew. */
     public boolean covers(String clusterId, long timestamp) {
-        return new RestorableTimes(manifests.readNew()).chainTo(clusterId, timestamp) != null;
+        Supplier<@Nullable Chain> search =
+                () -> new RestorableTimes(manifests.readNew()).chainTo(clusterId, keys.encrypts(), timestamp);
+        Chain remembered = search.get();
+        if (remembered == null) {
+            return false;
+        }
+        manifests.forget(remembered.ids());
+        return search.get() != null;
     }
 
     /** Deletes the files of backups whose deletion was cut short. */
@@ -479,7 +492,7 @@ public final class Archive implements AutoCloseable {
         Set<String> going = intents.beingDeleted();
         if (!new RestorableTimes(manifests.readNew())
                 .without(going)
-                .coversPartOf(spec.clusterId(), spec.from(), spec.asOf())) {
+                .coversPartOf(spec.clusterId(), manifest.encrypted(), spec.from(), spec.asOf())) {
             intents.withdraw(intent);
             throw new ChainBroken();
         }
@@ -541,8 +554,12 @@ public final class Archive implements AutoCloseable {
         if (backups.stream().noneMatch(keys::opens)) {
             return Set.of();
         }
-        return backups.stream()
-                .takeWhile(backup -> backup.keyId() == null)
+        List<Manifest> encrypted = backups.stream().filter(Manifest::encrypted).toList();
+        // An encrypted backup may have been taken as of an earlier time than plain ones that were made before it.
+        return backups.subList(0, backups.indexOf(encrypted.getLast())).stream()
+                .filter(backup -> !backup.encrypted())
+                .filter(plain -> plain.asOf() <= encrypted.getFirst().asOf()
+                        || encrypted.stream().noneMatch(other -> Layout.startedBefore(other.id(), plain.id())))
                 .map(Manifest::id)
                 .collect(Collectors.toSet());
     }

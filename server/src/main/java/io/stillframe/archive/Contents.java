@@ -2,6 +2,7 @@ package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import java.util.List;
 import java.util.NavigableMap;
@@ -43,12 +44,12 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
     }
 
     /** The backups that give the state at a time or, given none, the newest state; of any cluster, given none. */
-    Chain chain(@Nullable Long asOf, @Nullable String clusterId) {
+    Chain chain(@Nullable Long asOf, @Nullable String clusterId, Keyring keys) {
         RestorableTimes timeline = new RestorableTimes(backups);
         Chain chain;
         try {
             RestorableTimes chosen = clusterId == null ? timeline : timeline.of(clusterId.strip());
-            chain = asOf == null ? chosen.newest() : chosen.at(asOf);
+            chain = asOf == null ? chosen.newest(keys) : chosen.at(asOf, keys);
         } catch (ArchiveException refusal) {
             throw damaged.isEmpty() ? refusal : besides(refusal.getMessage() + ". ", damaged.lastKey());
         }

@@ -178,7 +178,7 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
     }
 
     private void forEachSectionOf(Manifest backup, Consumer<Section> action) {
-        PieceIndex catalog = new PieceIndex(files, backup, Span.ALL);
+        PieceIndex catalog = new PieceIndex(files.forChecking(backup), backup, Span.ALL);
         for (Section section = catalog.nextSection(); section != null; section = catalog.nextSection()) {
             action.accept(section);
         }

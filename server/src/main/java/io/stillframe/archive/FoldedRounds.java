@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Deletes the rounds that wider incrementals have replaced, once those have been read back. A reader needs no hold against this: every chain to a time
@@ -20,16 +21,19 @@ record FoldedRounds(Destination destination, Manifests manifests, Keyring keys, 
     List<String> delete(String clusterId, long endedBy, Evidence evidence) {
         Set<String> going = intents.beingDeleted();
         RestorableTimes timeline = new RestorableTimes(manifests.readNew()).without(going);
-        RestorableTimes ended = new RestorableTimes(timeline.backupsOf(clusterId).stream()
-                .filter(backup -> backup.asOf() <= endedBy)
-                .toList());
+        RestorableTimes ended = timeline.encrypted(keys.encrypts())
+                .only(backup -> backup.clusterId().equals(clusterId) && backup.asOf() <= endedBy);
+        Set<String> ofOtherLine = timeline.encrypted(!keys.encrypts()).backupsOf(clusterId).stream()
+                .map(Manifest::id)
+                .collect(Collectors.toSet());
         List<String> folded = new ArrayList<>();
         Set<Manifest> replacements = new LinkedHashSet<>();
         for (String id : destination.list(Layout.DATA)) {
             RoundId round = RoundId.parse(id);
             List<Manifest> wider = round == null ? List.of() : ended.replacing(round);
-            // The key cannot check plain backups from before it, so their rounds wait for pruning.
+            // Later plain backups may need a plain round, and nothing encrypted stands in for it. It waits for pruning.
             if (!wider.isEmpty()
+                    && !ofOtherLine.contains(id)
                     && wider.stream().allMatch(keys::opens)
                     && timeline.chainTo(wider.getFirst()) != null
                     && evidence.askFor(wider)) {

@@ -20,6 +20,7 @@ import io.stillframe.archive.format.RunningRestore;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -78,10 +79,20 @@ final class Manifests {
     Contents readNewContents() {
         List<String> ids = ids();
         remembered.keySet().retainAll(Set.copyOf(ids));
+        // A copy, since another thread may forget some meanwhile.
+        Map<String, Manifest> known = new HashMap<>(remembered);
         Contents added =
-                read(ids.stream().filter(id -> !remembered.containsKey(id)).toList(), DamagedRecord.class::isInstance);
-        added.backups().forEach(backup -> remembered.put(backup.id(), backup));
-        return new Contents(remembered.values().stream().sorted(OLDEST_FIRST).toList(), added.damaged());
+                read(ids.stream().filter(id -> !known.containsKey(id)).toList(), DamagedRecord.class::isInstance);
+        for (Manifest backup : added.backups()) {
+            known.put(backup.id(), backup);
+            remembered.put(backup.id(), backup);
+        }
+        return new Contents(known.values().stream().sorted(OLDEST_FIRST).toList(), added.damaged());
+    }
+
+    /** Has {@link #readNew} read these again, so that it sees damage that came later. */
+    void forget(List<String> ids) {
+        ids.forEach(remembered::remove);
     }
 
     /** The backups with these ids and, in place of each round that has been deleted since, those that replaced it. Oldest first. */

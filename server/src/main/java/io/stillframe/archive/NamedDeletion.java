@@ -6,13 +6,14 @@ import io.stillframe.archive.format.Manifest;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Deletes the backups that an operator names, unless another backup or a reader needs one. A damaged one may always go. */
 record NamedDeletion(Manifests manifests, Holds holds, Intents intents, Eraser eraser, Set<String> ids, long now) {
-    /** Does nothing if the evidence lacks a backup that others would newly depend on. */
+    /** Does nothing if the evidence lacks a backup that takes the place of one that goes. */
     void run(Evidence evidence) {
         Contents contents = manifests.readAll();
         List<Manifest> going = ids.stream()
@@ -30,7 +31,7 @@ record NamedDeletion(Manifests manifests, Holds holds, Intents intents, Eraser e
         }
     }
 
-    /** The backups that the remaining ones would newly depend on. Refuses if anything would be cut off. */
+    /** The backups that take the place of those that go. Refuses if anything would be cut off. */
     private Set<Manifest> replacements(List<Manifest> going, Set<String> goingToo) {
         List<Intents.Publication> publications = intents.publications();
         List<Manifest> backups = manifests.readNew();
@@ -38,9 +39,10 @@ record NamedDeletion(Manifests manifests, Holds holds, Intents intents, Eraser e
         RestorableTimes after = before.without(ids).without(goingToo);
         for (Manifest backup : going) {
             requireNotHeld(backup, before);
-            publications.forEach(next -> requireParentStays(next, backup.clusterId(), before, after));
+            publications.forEach(next -> requireParentStays(next, backup, before, after));
         }
         Set<Manifest> replacements = new LinkedHashSet<>();
+        going.forEach(backup -> fullLeftAloneBy(backup, after).ifPresent(replacements::add));
         for (Manifest backup : backups) {
             Chain was = ids.contains(backup.id()) ? null : before.chainTo(backup);
             if (was == null || Collections.disjoint(was.ids(), ids)) {
@@ -57,11 +59,23 @@ record NamedDeletion(Manifests manifests, Holds holds, Intents intents, Eraser e
         return replacements;
     }
 
+    /**
+     * The next full, unless earlier backups still lead to its time. A restore prefers that full anyway, but if it is
+     * damaged, the way back is through the backup that goes.
+     */
+    private static Optional<Manifest> fullLeftAloneBy(Manifest going, RestorableTimes after) {
+        return after.backupsOf(going.clusterId()).stream()
+                .filter(Manifest::startsChain)
+                .filter(full -> full.asOf() >= going.asOf() || full.asOf() > going.firstRestorable())
+                .findFirst()
+                .filter(full -> after.without(Set.of(full.id())).chainTo(full) == null);
+    }
+
     private void requireParentStays(
-            Intents.Publication next, String clusterId, RestorableTimes before, RestorableTimes after) {
+            Intents.Publication next, Manifest going, RestorableTimes before, RestorableTimes after) {
         if (!ids.contains(next.id())
-                && before.coversPartOf(clusterId, next.from(), next.asOf())
-                && !after.coversPartOf(clusterId, next.from(), next.asOf())) {
+                && before.coversPartOf(going.clusterId(), going.encrypted(), next.from(), next.asOf())
+                && !after.coversPartOf(going.clusterId(), going.encrypted(), next.from(), next.asOf())) {
             throw ArchiveException.refused("nothing was deleted, because backup " + next.id()
                     + " is being completed and could not be restored. Pause its schedule and try again or, if its"
                     + " cluster is gone, first delete that one with --without-manifest");
@@ -70,7 +84,7 @@ record NamedDeletion(Manifests manifests, Holds holds, Intents intents, Eraser e
 
     private void requireNotHeld(Manifest backup, RestorableTimes timeline) {
         holds.oldest(backup.clusterId(), now).ifPresent(hold -> {
-            Chain read = timeline.chainTo(backup.clusterId(), hold.from());
+            Chain read = timeline.chainTo(backup.clusterId(), backup.encrypted(), hold.from());
             if (backup.asOf() >= hold.from() || (read != null && read.backups().contains(backup))) {
                 throw ArchiveException.refused("backup " + backup.id() + " is held by a restore, " + hold.reader()
                         + ". Wait for it to end, or cancel it. Unless renewed, the hold expires at "

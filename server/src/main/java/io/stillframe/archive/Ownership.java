@@ -43,6 +43,21 @@ public final class Ownership {
         return identity == null ? null : identity.id();
     }
 
+    /** Whether another cluster owns it now. This one then deletes nothing there by itself. */
+    boolean wasTakenFrom(String clusterId) {
+        Identity identity = identities.newest().identity();
+        return identity != null && !identity.owner().equals(clusterId);
+    }
+
+    /** Refuses unless the cluster could start a backup with this key. It writes nothing. */
+    public void requireMayWrite(String clusterId) {
+        Identity identity = identities.newest().identity();
+        if (identity != null) {
+            requireOwner(identity, clusterId);
+            requireKey(identity);
+        }
+    }
+
     /**
      * Makes sure that the cluster may start a backup, and returns the collection's id. After a take-over the former
      * owner's backups stay, and it can complete no more.

@@ -1,6 +1,8 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Holds;
+import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import java.util.List;
 import java.util.Set;
@@ -9,15 +11,19 @@ import java.util.Set;
  * Deletes the backups that have aged out. They are the only way back if the full that replaces them is damaged, so they
  * go only once all of that has been read back. See journal/safe-deletion.md.
  */
-record Pruner(Manifests manifests, Holds holds, Intents intents, Eraser eraser) {
+record Pruner(Manifests manifests, Keyring keys, Ownership ownership, Holds holds, Intents intents, Eraser eraser) {
     /** Everything from the newest usable full backup at or before the oldest time that anybody needs stays. */
     List<String> prune(Retention retention, Evidence evidence) {
+        if (ownership.wasTakenFrom(retention.clusterId())) {
+            return List.of();
+        }
         Set<String> going = intents.beingDeleted();
         List<Manifest> ofCluster = new RestorableTimes(manifests.readAll().backups()).backupsOf(retention.clusterId());
         long keepFrom = oldestNeeded(ofCluster, retention);
         List<Manifest> bases = ofCluster.reversed().stream()
                 .filter(backup -> backup.startsChain() && backup.asOf() <= keepFrom && !going.contains(backup.id()))
                 .filter(backup -> backup.restoreOfAllKeysAt(backup.asOf()).isEmpty())
+                .filter(backup -> !Configuration.mayLackKeys(backup, keys))
                 .filter(backup -> !replacedBy(backup, ofCluster, retention).isEmpty())
                 .toList();
         evidence.askFor(bases.stream().limit(1).toList());
@@ -31,14 +37,21 @@ record Pruner(Manifests manifests, Holds holds, Intents intents, Eraser eraser) 
                 List.of(base),
                 expired,
                 "prune-" + retention.now(),
-                // A reader may have come meanwhile.
-                () -> oldestNeeded(ofCluster, retention) >= base.asOf());
+                // A reader, or a new owner, may have come meanwhile.
+                () -> oldestNeeded(ofCluster, retention) >= base.asOf()
+                        && !ownership.wasTakenFrom(retention.clusterId()));
         return erased ? expired : List.of();
     }
 
-    /** Newest first, so that no remaining incremental is ever without the backups it follows. */
+    /**
+     * Newest first, so that no remaining incremental is ever without the backups it follows. No plain one can follow an
+     * encrypted base, so that replaces the plain backups only once it is past them all.
+     */
     private static List<String> replacedBy(Manifest base, List<Manifest> ofCluster, Retention retention) {
+        boolean outlivesPlain = base.encrypted()
+                && ofCluster.stream().allMatch(backup -> backup.encrypted() || backup.asOf() <= base.asOf());
         return ofCluster.reversed().stream()
+                .filter(backup -> backup.encrypted() == base.encrypted() || outlivesPlain)
                 .filter(backup -> backup.asOf() <= base.asOf() && !backup.equals(base))
                 .map(Manifest::id)
                 .filter(id -> !retention.inUse().contains(id))

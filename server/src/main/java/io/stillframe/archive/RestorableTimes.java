@@ -1,6 +1,7 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.RestoreNote;
 import io.stillframe.archive.format.RoundId;
@@ -13,10 +14,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Which times a set of backups can restore, and with which of them. Backups of two clusters never combine. */
+/**
+ * Which times a set of backups can restore, and with which of them. Everything that lists, checks, restores, extends or
+ * deletes backups asks here.
+ *
+ * <p>A chain lies within one <i>line</i>: the plain backups of one cluster, or its encrypted ones. No key opens both
+ * kinds, so a moment can be restored if either line covers it alone.
+ */
 final class RestorableTimes {
     private static final int WINDOWS_SHOWN_MAX = 5;
 
@@ -41,25 +50,34 @@ final class RestorableTimes {
         return new RestorableTimes(backupsOf(clusterId));
     }
 
+    /** The encrypted backups alone, or the plain ones. */
+    RestorableTimes encrypted(boolean encrypted) {
+        return only(backup -> backup.encrypted() == encrypted);
+    }
+
+    RestorableTimes only(Predicate<Manifest> wanted) {
+        return new RestorableTimes(backups.stream().filter(wanted).toList());
+    }
+
     RestorableTimes without(Set<String> ids) {
-        return new RestorableTimes(
-                backups.stream().filter(backup -> !ids.contains(backup.id())).toList());
+        return only(backup -> !ids.contains(backup.id()));
     }
 
     /** The chain to the newest backup. If that is cut off, an older state is not offered in its place. */
-    Chain newest() {
+    Chain newest(Keyring keys) {
         Manifest newest = newestBackup();
         if (byCluster.size() > 1) {
             throw ArchiveException.refused(
                     "the collection has backups of several clusters: " + clusters() + ". Choose one with --cluster");
         }
-        return require(chainTo(newest), newest.asOf());
+        return at(newest.asOf(), keys);
     }
 
-    Chain at(long asOf) {
+    /** Of two chains that would do, it takes the one that the keys open. */
+    Chain at(long asOf, Keyring keys) {
         newestBackup();
-        List<Chain> chains = byCluster.values().stream()
-                .map(ofCluster -> chainIn(ofCluster, asOf))
+        List<Chain> chains = byCluster.keySet().stream()
+                .map(clusterId -> chainTo(clusterId, asOf, keys))
                 .filter(Objects::nonNull)
                 .toList();
         if (chains.size() > 1) {
@@ -72,43 +90,60 @@ final class RestorableTimes {
     /** The incrementals that lead on from a time, as far as they go without a gap. Null if there is none. */
     @Nullable
     Chain following(String clusterId, long reached) {
+        return linesOf(clusterId)
+                .map(line -> followingIn(line, reached))
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingLong(Chain::asOf))
+                .orElse(null);
+    }
+
+    private static @Nullable Chain followingIn(List<Manifest> line, long reached) {
         List<Manifest> chain = new ArrayList<>();
-        Manifest next = furthestIncrementalFrom(reached, backupsOf(clusterId));
+        Manifest next = furthestIncrementalFrom(reached, line);
         while (next != null) {
             chain.add(next);
-            next = furthestIncrementalFrom(next.asOf(), backupsOf(clusterId));
+            next = furthestIncrementalFrom(next.asOf(), line);
         }
         return chain.isEmpty() ? null : new Chain(chain, chain.getLast().asOf());
     }
 
     /** Wider backups that together hold all of the round's window. Empty if there are none. */
     List<Manifest> replacing(RoundId round) {
-        Chain chain = new RestorableTimes(
-                        backups.stream().filter(round::mayBeReplacedBy).toList())
-                .following(round.clusterId(), round.from());
+        Chain chain = only(round::mayBeReplacedBy).following(round.clusterId(), round.from());
         return chain != null && chain.asOf() >= round.asOf() ? chain.backups() : List.of();
     }
 
-    /** Whether the cluster's backups cover any moment of the window, so that an incremental of it extends a chain. */
-    boolean coversPartOf(String clusterId, long from, long asOf) {
-        return covered(backupsOf(clusterId)).stream()
+    /** Whether the line covers any moment of the window, so that an incremental of it extends a chain. */
+    boolean coversPartOf(String clusterId, boolean encrypted, long from, long asOf) {
+        return coveredIn(line(clusterId, encrypted)).stream()
                 .anyMatch(window -> window.first() <= asOf && from <= window.last());
     }
 
-    /** The backups after which the cluster's unbroken cover stops, oldest first. */
-    List<Manifest> endsOfCover(String clusterId) {
-        List<Manifest> ofCluster = backupsOf(clusterId);
-        return covered(ofCluster).stream()
-                .map(window -> Objects.requireNonNull(chainIn(ofCluster, window.last())))
+    /** The backups after which the cluster's unbroken cover stops, oldest first. The keys choose between equals. */
+    List<Manifest> endsOfCover(String clusterId, Keyring keys) {
+        return covered(clusterId).stream()
+                .map(window -> Objects.requireNonNull(chainTo(clusterId, window.last(), keys)))
                 .map(chain -> chain.backups().getLast())
+                .toList();
+    }
+
+    /** The cluster's backups that do not follow a gap, oldest first. */
+    List<Manifest> reachable(String clusterId) {
+        List<Window> plain = coveredIn(line(clusterId, false));
+        List<Window> encrypted = coveredIn(line(clusterId, true));
+        return backupsOf(clusterId).stream()
+                .filter(backup -> (backup.encrypted() ? encrypted : plain)
+                        .stream().anyMatch(cover -> cover.contains(backup.asOf())))
                 .toList();
     }
 
     /** The periods, with both ends, in which every moment can be restored. */
     List<Period> restorable() {
         List<Period> periods = new ArrayList<>();
-        byCluster.forEach((clusterId, ofCluster) -> restorableIn(ofCluster)
-                .forEach(window -> periods.add(new Period(window.first(), window.last(), clusterId))));
+        byCluster
+                .keySet()
+                .forEach(clusterId -> restorableOf(clusterId)
+                        .forEach(window -> periods.add(new Period(window.first(), window.last(), clusterId))));
         periods.sort(Comparator.comparingLong(Period::to));
         return periods;
     }
@@ -116,8 +151,8 @@ final class RestorableTimes {
     /** The periods, without their ends, that lie between one cluster's restorable ones. */
     List<Period> gaps() {
         List<Period> gaps = new ArrayList<>();
-        byCluster.forEach((clusterId, ofCluster) -> {
-            List<Window> windows = restorableIn(ofCluster);
+        byCluster.keySet().forEach(clusterId -> {
+            List<Window> windows = restorableOf(clusterId);
             for (int i = 1; i < windows.size(); i++) {
                 gaps.add(new Period(windows.get(i - 1).last(), windows.get(i).first(), clusterId));
             }
@@ -143,17 +178,33 @@ final class RestorableTimes {
     /** The backups that give the state at this one's time, or null if it follows a gap. */
     @Nullable
     Chain chainTo(Manifest backup) {
-        return chainTo(backup.clusterId(), backup.asOf());
+        return chainTo(backup.clusterId(), backup.encrypted(), backup.asOf());
     }
 
     @Nullable
-    Chain chainTo(String clusterId, long asOf) {
-        return chainIn(backupsOf(clusterId), asOf);
+    Chain chainTo(String clusterId, boolean encrypted, long asOf) {
+        return chainIn(line(clusterId, encrypted), asOf);
+    }
+
+    /** Of the line that the keys are for, if that has one. Otherwise of the other, which they will refuse. */
+    private @Nullable Chain chainTo(String clusterId, long asOf, Keyring keys) {
+        Chain opened = chainTo(clusterId, keys.encrypts(), asOf);
+        return opened != null ? opened : chainTo(clusterId, !keys.encrypts(), asOf);
+    }
+
+    private List<Manifest> line(String clusterId, boolean encrypted) {
+        return backupsOf(clusterId).stream()
+                .filter(backup -> backup.encrypted() == encrypted)
+                .toList();
+    }
+
+    private Stream<List<Manifest>> linesOf(String clusterId) {
+        return Stream.of(line(clusterId, false), line(clusterId, true));
     }
 
     /** The newest full backup that can serve is enough to try: an older one would have to pass through its time. */
-    private static @Nullable Chain chainIn(List<Manifest> ofCluster, long asOf) {
-        Manifest last = ofCluster.reversed().stream()
+    private static @Nullable Chain chainIn(List<Manifest> line, long asOf) {
+        Manifest last = line.reversed().stream()
                 .filter(backup -> backup.startsChain() && backup.firstRestorable() <= asOf)
                 .findFirst()
                 .orElse(null);
@@ -163,13 +214,13 @@ final class RestorableTimes {
             if (last.asOf() >= asOf) {
                 return new Chain(chain, asOf);
             }
-            last = furthestIncrementalFrom(last.asOf(), ofCluster);
+            last = furthestIncrementalFrom(last.asOf(), line);
         }
         return null;
     }
 
-    private static @Nullable Manifest furthestIncrementalFrom(long reached, List<Manifest> ofCluster) {
-        for (Manifest backup : ofCluster.reversed()) {
+    private static @Nullable Manifest furthestIncrementalFrom(long reached, List<Manifest> line) {
+        for (Manifest backup : line.reversed()) {
             if (!backup.startsChain() && backup.from() <= reached && reached < backup.asOf()) {
                 return backup;
             }
@@ -200,9 +251,9 @@ final class RestorableTimes {
                 .collect(Collectors.joining(" and "));
     }
 
-    private static List<Window> restorableIn(List<Manifest> ofCluster) {
-        List<Window> windows = covered(ofCluster);
-        for (Manifest backup : ofCluster) {
+    private List<Window> restorableOf(String clusterId) {
+        List<Window> windows = covered(clusterId);
+        for (Manifest backup : backupsOf(clusterId)) {
             for (RestoreNote restore : backup.restoresRunning()) {
                 if (restore.leavesNoState()) {
                     windows = windows.stream()
@@ -215,8 +266,8 @@ final class RestorableTimes {
     }
 
     private String coverage() {
-        List<String> windows = byCluster.values().stream()
-                .flatMap(ofCluster -> restorableIn(ofCluster).stream())
+        List<String> windows = byCluster.keySet().stream()
+                .flatMap(clusterId -> restorableOf(clusterId).stream())
                 .sorted(Comparator.comparingLong(Window::last))
                 .map(window -> window.first() == window.last()
                         ? "exactly " + describe(window.last())
@@ -230,20 +281,34 @@ final class RestorableTimes {
                 + String.join("; ", windows.subList(hidden, windows.size()));
     }
 
-    private static List<Window> covered(List<Manifest> ofCluster) {
+    private List<Window> covered(String clusterId) {
         List<Window> windows = new ArrayList<>();
-        List<Manifest> fulls = ofCluster.stream()
+        linesOf(clusterId)
+                .flatMap(line -> coveredIn(line).stream())
+                .sorted(Comparator.comparingLong(Window::first))
+                .forEach(window -> windows.add(joinedToLast(windows, window)));
+        return windows;
+    }
+
+    /** Takes the last window out of the list if this one, which starts no earlier, continues it. */
+    private static Window joinedToLast(List<Window> windows, Window window) {
+        if (windows.isEmpty() || !windows.getLast().contains(window.first())) {
+            return window;
+        }
+        Window earlier = windows.removeLast();
+        return new Window(earlier.first(), Math.max(earlier.last(), window.last()));
+    }
+
+    private static List<Window> coveredIn(List<Manifest> line) {
+        List<Window> windows = new ArrayList<>();
+        List<Manifest> fulls = line.stream()
                 .filter(Manifest::startsChain)
                 .sorted(Comparator.comparingLong(Manifest::firstRestorable))
                 .toList();
         for (Manifest full : fulls) {
-            Window window = new Window(full.firstRestorable(), full.asOf());
-            if (!windows.isEmpty() && windows.getLast().contains(window.first())) {
-                Window earlier = windows.removeLast();
-                window = new Window(earlier.first(), Math.max(earlier.last(), window.last()));
-            }
+            Window window = joinedToLast(windows, new Window(full.firstRestorable(), full.asOf()));
             Manifest next;
-            while ((next = furthestIncrementalFrom(window.last(), ofCluster)) != null) {
+            while ((next = furthestIncrementalFrom(window.last(), line)) != null) {
                 window = new Window(window.first(), next.asOf());
             }
             windows.add(window);

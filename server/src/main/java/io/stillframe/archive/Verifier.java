@@ -85,7 +85,7 @@ final class Verifier {
     Verification verifyOne(Manifest backup) {
         Chain chain = backup.startsChain()
                 ? null
-                : timelineOf(manifests.readAllLeniently(), isPlain(backup)).chainTo(backup);
+                : new RestorableTimes(manifests.readAllLeniently().backups()).chainTo(backup);
         Set<Manifest> backups = new LinkedHashSet<>(chain == null ? List.of() : chain.backups());
         backups.add(backup);
         read(backups);
@@ -128,11 +128,8 @@ final class Verifier {
 
     private Verification result(
             Collection<Manifest> read, Contents atEnd, List<Period> gaps, List<String> withoutManifest) {
-        RestorableTimes plain = timelineOf(atEnd, true);
-        RestorableTimes encrypted = timelineOf(atEnd, false);
-        read.stream()
-                .filter(backup -> (isPlain(backup) ? plain : encrypted).chainTo(backup) == null)
-                .forEach(this::reportCutOff);
+        RestorableTimes timeline = new RestorableTimes(atEnd.backups());
+        read.stream().filter(backup -> timeline.chainTo(backup) == null).forEach(this::reportCutOff);
         Set<String> listed = new HashSet<>(manifests.ids());
         problems.values().retainAll(listed);
         return new Verification(
@@ -144,17 +141,6 @@ final class Verifier {
                 proofs,
                 gaps,
                 withoutManifest);
-    }
-
-    /** Plain and encrypted backups never combine. */
-    private static RestorableTimes timelineOf(Contents contents, boolean plain) {
-        return new RestorableTimes(contents.backups().stream()
-                .filter(backup -> isPlain(backup) == plain)
-                .toList());
-    }
-
-    private static boolean isPlain(Manifest backup) {
-        return backup.keyId() == null;
     }
 
     private void reportCutOff(Manifest backup) {

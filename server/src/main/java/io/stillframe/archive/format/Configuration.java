@@ -51,6 +51,16 @@ public record Configuration(
         return packed == null ? RangeStarts.NONE : RangeStarts.unpack(packed);
     }
 
+    /**
+     * Whether this is a full of version 0.4.0, which may lack the end of a range. That version alone saved a
+     * configuration without ranges. False if the keys cannot tell.
+     */
+    public static boolean mayLackKeys(Manifest backup, Keyring keys) {
+        Keyring opening = keys.forChecking(backup);
+        Configuration saved = backup.startsChain() && opening.opens(backup) ? in(backup, opening.keyOf(backup)) : null;
+        return saved != null && saved.ranges == null;
+    }
+
     /** Null for a backup that has none, such as one of version 0.3.0. */
     public static @Nullable Configuration in(Manifest backup, @Nullable EncryptionKey key) {
         Key stored = backup.configuration();

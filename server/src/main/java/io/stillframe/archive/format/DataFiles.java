@@ -50,6 +50,11 @@ public final class DataFiles {
         return new DataFiles(this, keys.keyOf(backup), access);
     }
 
+    /** For checking that the backup is whole. They remember no index, which would hide later damage. */
+    public DataFiles forChecking(Manifest backup) {
+        return new DataFiles(destination, keys.forChecking(backup));
+    }
+
     /** The same files, with every read of a section going through what the function makes of its file. */
     public DataFiles through(BiFunction<Section, FileBytes, FileBytes> wrap) {
         return new DataFiles(this, key, wrap);

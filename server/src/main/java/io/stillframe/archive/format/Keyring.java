@@ -20,6 +20,11 @@ public final class Keyring {
         return given;
     }
 
+    /** Whether new backups are encrypted. */
+    public boolean encrypts() {
+        return given != null;
+    }
+
     @Nullable
     public String givenId() {
         return given == null ? null : given.id();
@@ -39,6 +44,11 @@ public final class Keyring {
             earlier = keys;
         }
         return keys.stream().filter(key -> key.id().equals(keyId)).findFirst().orElse(null);
+    }
+
+    /** The keys with which to check that a backup is whole. A plain one needs none, even if one is given. */
+    public Keyring forChecking(Manifest backup) {
+        return backup.encrypted() ? this : new Keyring(null, identities);
     }
 
     /** A plain backup is refused when a key is given, or anyone could put one in the place of an encrypted one. */

@@ -36,6 +36,10 @@ public record Manifest(
         return kind == Kind.FULL ? asOf : from;
     }
 
+    public boolean encrypted() {
+        return keyId != null;
+    }
+
     public boolean startsChain() {
         return kind != Kind.INCREMENTAL;
     }

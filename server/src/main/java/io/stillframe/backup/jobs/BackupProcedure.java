@@ -1,6 +1,7 @@
 package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.Archive;
+import io.stillframe.archive.Cover;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Kind;
@@ -91,7 +92,11 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
 
     /** No encrypted incremental can follow a plain one, so a schedule's first encrypted full holds the time between. */
     private long startOfFull(Archive archive, long oldestRetained, boolean leavesNoGap) {
-        return leavesNoGap ? archive.endOfPlainCover(term.cluster().clusterId(), oldestRetained) : 0;
+        if (!leavesNoGap) {
+            return 0;
+        }
+        Cover cover = archive.cover(term.cluster().clusterId(), oldestRetained);
+        return cover.followable() ? 0 : cover.unsavedAfter();
     }
 
     private Manifest parent(Archive archive, Job job, long oldestRetained) {

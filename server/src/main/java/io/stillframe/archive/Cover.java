@@ -1,0 +1,12 @@
+package io.stillframe.archive;
+
+/**
+ * Where a collection stands for the schedule that writes to it.
+ *
+ * @param unsavedAfter the start of the first retained history that its next backups must save; 0 if all that can be
+ *     restored is older than that history
+ * @param followable whether an incremental can start there. If not, a full must
+ * @param newest the newest moment that can be restored, or 0
+ * @param restsOnDoubtfulFull whether that moment needs a full that may lack keys
+ */
+public record Cover(long unsavedAfter, boolean followable, long newest, boolean restsOnDoubtfulFull) {}
