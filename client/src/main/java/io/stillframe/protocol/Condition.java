@@ -7,6 +7,10 @@ public sealed interface Condition {
     /** The key's live version has this timestamp; 0 means absent or deleted. */
     record HasVersion(Key key, long timestamp) implements Condition {}
 
-    /** The key has no version, not even a delete, after this timestamp. */
+    /**
+     * The key has no version, not even a delete, after this timestamp. For a key that has no version, pass a time as of
+     * which it was read: the condition then also fails once the history since then has expired. With 0 it sees only the
+     * history that is retained.
+     */
     record UnchangedSince(Key key, long timestamp) implements Condition {}
 }

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What one write made of one key. A null value is a delete. */
 public record Version(Key key, long timestamp, byte @Nullable [] value) {
+    private static final byte[] NO_BYTES = {};
+
     /** Stands for a key with no retained version: a delete at timestamp 0. */
     public static Version absent(Key key) {
         return new Version(key, 0, null);
@@ -13,6 +15,11 @@ public record Version(Key key, long timestamp, byte @Nullable [] value) {
 
     public boolean isLive() {
         return value != null;
+    }
+
+    /** The same with an empty value, for those who ask only whether and when a key was written. */
+    public Version outline() {
+        return value == null ? this : new Version(key, timestamp, NO_BYTES);
     }
 
     /** Key and value bytes together. */

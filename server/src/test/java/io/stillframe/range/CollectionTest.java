@@ -1,8 +1,13 @@
 package io.stillframe.range;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.stillframe.mvcc.Cursor;
+import io.stillframe.mvcc.PageLimits;
+import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
@@ -28,10 +33,13 @@ class CollectionTest {
         cluster.startChange("k", new RangeChange.AddReplica(4));
         while (!knowsItselfAsVoter(cluster.node(4))) {
             assertThat(cluster.await(cluster.send(cluster.node(4), past))).isNotInstanceOf(Response.Values.class);
+            assertThatExceptionOfType(StillframeException.class).isThrownBy(() -> cluster.node(4).ranges.sealedData()
+                    .read(Cursor.at(Key.of("k")), Key.EMPTY, Selection.stateAt(overwritten), new PageLimits(1 << 20, 1)));
             cluster.run(1);
         }
 
         assertThat(cluster.node(4).store.gcThreshold()).isGreaterThan(overwritten);
+        cluster.moveLease("k", 4);
         assertThat(((Response.Failure) cluster.await(cluster.send(cluster.node(4), past))).code())
                 .isEqualTo(ErrorCode.TOOOLD);
     }

@@ -11,6 +11,8 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.peer.PeerMessage;
 import java.time.Duration;
@@ -136,13 +138,34 @@ class SealTest {
         long timestamp = cluster.put("k", "v");
         cluster.put("k", "a later version, so that the read cannot be answered at once");
         cluster.run(100);
-        cluster.cutOff(2);
-        TestNode node = cluster.node(2);
-        node.process.stall("read", Duration.ofSeconds(1).toNanos());
+        TestNode node = cluster.node(1);
+        node.process.stall("read", Duration.ofSeconds(5).toNanos());
         CompletableFuture<Response> read = cluster.send(node, new Request.Get(List.of(Key.of("k")), timestamp));
+        cluster.moveLease("k", 2);
+        cluster.cutOff(1);
         node.ranges.discardData(2);
+        assertThat(read).isNotDone();
 
         assertThat(cluster.await(read)).isInstanceOf(Response.Redirect.class);
+    }
+
+    @Test
+    void noReadOfThePastShowsAWriteThatALaterGetLacks() {
+        cluster.put("k", "old");
+        TestNode leader = cluster.node(1);
+        TestNode follower = cluster.node(2);
+        leader.holdWriter();
+        cluster.send(leader, cluster.attempt(Step.put(Key.of("k"), new byte[0])));
+        cluster.run(200);
+        Version applied = follower.store.latest(Key.of("k"));
+        assertThat(applied.value()).isEmpty();
+
+        for (Request past : List.of(
+                new Request.Get(List.of(Key.of("k")), applied.timestamp()),
+                new Request.Scan(Span.ALL, applied.timestamp(), 1, Request.NO_JOB))) {
+            assertThat(cluster.await(cluster.send(follower, past))).isInstanceOf(Response.Redirect.class);
+        }
+        assertThat(cluster.get("k")).isEqualTo("old");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.stillframe.range.serve;
 
+import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
@@ -30,6 +31,11 @@ final class CommitWait {
     private static final Response WRITE_UNSETTLED = new Response.Failure(ErrorCode.UNKNOWN, NO_TIME);
     private static final Response READ_REFUSED = new Response.Failure(ErrorCode.UNAVAILABLE, NO_TIME);
 
+    private static final Response NO_ROOM = new Response.Failure(ErrorCode.OVERLOADED, SnapshotGet.NO_ROOM);
+
+    /** A read's own charge is about this much. */
+    private static final int UNCHARGED_BYTES_MAX = 1 << 10;
+
     /** Stands in for the answer of a held step, and is sent to nobody. */
     private static final Response DUE = new Response.Values(List.of());
 
@@ -37,10 +43,12 @@ final class CommitWait {
 
     private final Loop loop;
     private final ClusterClock clock;
+    private final MemoryBudget replies;
     private final Queue<Held> held = new PriorityQueue<>(Comparator.comparingLong(Held::timestamp));
     private Loop.@Nullable Timer timer;
 
-    CommitWait(Loop loop, ClusterClock clock) {
+    CommitWait(Loop loop, ClusterClock clock, MemoryBudget replies) {
+        this.replies = replies;
         this.loop = loop;
         this.clock = clock;
     }
@@ -58,14 +66,25 @@ final class CommitWait {
     void answerRead(Request request, Response response, Consumer<Response> reply) {
         // A scan leaves deleted keys out, and so reveals writes that are not among its rows.
         long revealed = response instanceof Response.Rows ? Reads.asOf(request) : 0;
+        long bytes = 0;
         for (Version version : versionsIn(response)) {
+            bytes += version.logicalBytes();
             revealed = Math.max(revealed, version.timestamp());
         }
         if (clock.mayReveal(revealed)) {
             reply.accept(response);
             return;
         }
-        Held read = new Held(revealed, false, loop.nanoTime(), response, reply);
+        if (bytes > UNCHARGED_BYTES_MAX && replies.isFull()) {
+            reply.accept(NO_ROOM);
+            return;
+        }
+        long chargedBytes = bytes > UNCHARGED_BYTES_MAX ? bytes : 0;
+        replies.take(chargedBytes);
+        Held read = new Held(revealed, false, loop.nanoTime(), response, due -> {
+            replies.release(chargedBytes);
+            reply.accept(due);
+        });
         loop.execute(() -> hold(read));
     }
 

@@ -24,12 +24,13 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers reads from a {@link ReplicaView}, without the range loop. A read of the newest state needs the lease, which
- * is checked before the store is: the store can only be newer by then. A read of the past needs only a seal. See
- * {@code journal/scans-and-multi-gets.md}.
+ * is checked before the store is: the store can only be newer by then. A read of the past needs a seal, and the lease too:
+ * a follower may have applied a write that the leaseholder's next answer would still lack. See {@code journal/scans-and-multi-gets.md}.
  */
 public final class Reads {
     /** Each reader of scans and multi-gets may hold a page of the largest values, and their blocks. */
@@ -74,18 +75,21 @@ public final class Reads {
         Key key = request.routingKey();
         long asOf = asOf(request);
         boolean latest = asOf == Request.LATEST;
-        if (latest
-                ? !showsLatest(replica, view, key)
-                : (asOf > view.sealedAt() || !view.shape().span().contains(key))) {
+        if (latest ? !showsLatest(replica, view, key) : (asOf > view.sealedAt() || !view.serves(key))) {
             return false;
         }
-        Span span = latest ? view.served() : view.shape().span();
+        Span span = view.served();
         switch (request) {
-            case Request.Get get -> get(replica, view, span, get, reply);
+            case Request.Get get -> get(replica, view, get, UnaryOperator.identity(), reply);
             case Request.Scan scan -> scan(replica, view, span, scan, reply);
             default -> reply.accept(new Response.Done(Math.max(clock.now(), view.sealedAt()), span));
         }
         return true;
+    }
+
+    /** Any thread. A get from a view that serves its keys. It may leave the values out, so their size does not matter. */
+    void outlines(Replica replica, ReplicaView view, Request.Get get, Consumer<Response> reply) {
+        get(replica, view, get, Version::outline, reply);
     }
 
     static boolean showsLatest(Replica replica, ReplicaView view, Key key) {
@@ -118,13 +122,13 @@ public final class Reads {
         return view.shape().fences().hide(key, Request.LATEST);
     }
 
-    private void get(Replica replica, ReplicaView view, Span span, Request.Get get, Consumer<Response> reply) {
+    private void get(Replica replica, ReplicaView view, Request.Get get, UnaryOperator<Version> kept, Consumer<Response> reply) {
         replica.countRequest(get.routingKey());
         if (get.keys().size() == 1 && get.asOf() == Request.LATEST) {
             getLatest(replica, view, get.routingKey(), reply);
             return;
         }
-        SnapshotGet read = new SnapshotGet(store, replicas, replyBudget, get, replica, view, span);
+        SnapshotGet read = new SnapshotGet(store, replicas, replyBudget, get, kept, replica, view);
         if (get.keys().size() > Limits.ORDINARY_KEYS_MAX) {
             read(largeReaders, replica, view, read::pastTheCache, read.releasingAfter(reply));
             return;

@@ -1,7 +1,7 @@
 package io.stillframe.range.serve;
 
 import io.stillframe.environment.Knob;
-import io.stillframe.protocol.Condition;
+import io.stillframe.environment.NodeMemory;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
@@ -18,6 +18,7 @@ import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaScheduler;
 import io.stillframe.range.replica.ReplicaServices;
 import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.replica.Waiter;
 import io.stillframe.range.state.LogCommand;
 import io.stillframe.storage.Store;
@@ -44,6 +45,7 @@ public final class Requests {
     private final EarlyReads earlyReads;
     private final Intake intake;
     private final CommitWait commitWait;
+    private final WritesInFlight inFlight = new WritesInFlight();
 
     public Requests(ReplicaServices services, ReplicaTable replicas, Store store, Reads reads, EarlyReads earlyReads) {
         this.node = services.node();
@@ -54,7 +56,7 @@ public final class Requests {
         this.clock = services.clock();
         this.reads = reads;
         this.earlyReads = earlyReads;
-        this.commitWait = new CommitWait(node.loop(), clock);
+        this.commitWait = new CommitWait(node.loop(), clock, node.environment().memory().budget(NodeMemory.Share.REPLIES));
         this.intake = new Intake(node.loop());
     }
 
@@ -79,31 +81,41 @@ public final class Requests {
         Consumer<Response> reply = response -> commitWait.answerRead(request, response, caller);
         Replica replica = replicas.floor(request.routingKey());
         if (replica == null || !reads.tryServe(replica, request, reply)) {
-            submit(new Pending(request, NO_COMMAND, Reads.asOf(request), reply));
+            submit(new Pending(request, NO_COMMAND, Reads.asOf(request), null, reply));
         }
     }
 
     private void attempt(Request.Attempt attempt, Consumer<Response> reply) {
-        for (Condition condition : attempt.write().conditions()) {
-            if (condition instanceof Condition.UnchangedSince) {
-                read(Watches.lookUp(attempt), found -> onWatchedKeys(attempt, found, reply));
-                return;
-            }
-        }
         if (isInFuture(attempt.issuedAt())) {
             reply.accept(inFuture(attempt.issuedAt()));
+        } else if (Watches.areIn(attempt.write())) {
+            readWatchedKeys(attempt, reply);
         } else {
             earlyReads.start(attempt.write());
             write(attempt, attempt.after() + 1, reply);
         }
     }
 
-    private void onWatchedKeys(Request.Attempt attempt, Response found, Consumer<Response> reply) {
-        if (found instanceof Response.Values values) {
-            attempt(Watches.resolve(attempt, values.versions(), store.gcThreshold()), reply);
-        } else {
-            reply.accept(found);
+    private void readWatchedKeys(Request.Attempt attempt, Consumer<Response> reply) {
+        Key key = attempt.routingKey();
+        Replica replica = replicas.floor(key);
+        ReplicaView view = replica == null ? null : replica.view();
+        if (replica == null || view == null || !view.serves(key)) {
+            // Any read waits for an election or a handover, and finds the leader.
+            read(new Request.Time(key), found -> reply.accept(found instanceof Response.Done ? new Response.Redirect(route(key)) : found));
+            return;
         }
+        Watches watches = new Watches(attempt.write(), replica, view, inFlight);
+        reads.outlines(replica, view, watches.lookUp(), found -> {
+            if (found instanceof Response.Values values) {
+                Request.Attempt resolved = watches.resolve(attempt, values.versions(), store.gcThreshold());
+                earlyReads.start(resolved.write());
+                write(resolved, resolved.after() + 1, watches, reply);
+            } else {
+                watches.close();
+                reply.accept(found);
+            }
+        });
     }
 
     /** Lifting reveals the restore, so whatever its readers write next must be stamped above its visible time. */
@@ -116,15 +128,19 @@ public final class Requests {
     }
 
     private void write(Request request, long notBefore, Consumer<Response> reply) {
+        write(request, notBefore, null, reply);
+    }
+
+    private void write(Request request, long notBefore, @Nullable Watches watches, Consumer<Response> reply) {
         byte[] command = new LogCommand.Client(request).encode();
-        submit(new Pending(request, command, notBefore, reply));
+        submit(new Pending(request, command, notBefore, watches, reply));
     }
 
     private void submit(Pending pending) {
         Key key = pending.key;
         if (isInFuture(pending.notBefore)) {
-            pending.reply.accept(inFuture(pending.notBefore));
-        } else if (!tryRedirect(key, pending.reply)) {
+            pending.accept(inFuture(pending.notBefore));
+        } else if (!tryRedirect(key, pending)) {
             intake.add(() -> place(pending, key));
         }
     }
@@ -179,15 +195,19 @@ public final class Requests {
         final long notBefore;
         final long expiry;
         final Consumer<Response> reply;
+        private final WritesInFlight.@Nullable Footprint footprint;
+        private @Nullable Watches watches;
         private long stampedAt;
 
-        Pending(Request request, byte[] command, long notBefore, Consumer<Response> reply) {
+        Pending(Request request, byte[] command, long notBefore, @Nullable Watches watches, Consumer<Response> reply) {
             this.key = request.routingKey();
             this.read = command == NO_COMMAND ? request : null;
             this.command = command;
             this.notBefore = notBefore;
             this.expiry = request instanceof Request.Attempt attempt ? attempt.expiry() : Long.MAX_VALUE;
             this.reply = reply;
+            this.footprint = request instanceof Request.Attempt attempt && (watches == null || !watches.foundAChange()) ? new WritesInFlight.Footprint(attempt.write()) : null;
+            this.watches = watches;
         }
 
         @Override
@@ -224,6 +244,14 @@ public final class Requests {
             if (!clock.mayStampWrites() || clock.stamp() < notBefore) {
                 return false;
             }
+            if (watches != null && !watches.stillHoldIn(replica)) {
+                abandon();
+                return true;
+            }
+            endWatches();
+            if (footprint != null) {
+                inFlight.add(footprint);
+            }
             replica.countRequest(key);
             replica.propose(command, expiry, this::onOutcome);
             stampedAt = replica.log.lastTimestamp();
@@ -233,7 +261,17 @@ public final class Requests {
             return true;
         }
 
+        private void endWatches() {
+            if (watches != null) {
+                watches.close();
+                watches = null;
+            }
+        }
+
         private void onOutcome(Response outcome) {
+            if (footprint != null) {
+                inFlight.remove(footprint);
+            }
             if (reply instanceof WriteTrace trace) {
                 trace.end(WriteTrace.Stage.APPLY);
             }
@@ -252,6 +290,7 @@ public final class Requests {
 
         @Override
         public void accept(Response response) {
+            endWatches();
             boolean needsRoute = response instanceof Response.Redirect;
             reply.accept(needsRoute ? new Response.Redirect(route(key)) : response);
         }

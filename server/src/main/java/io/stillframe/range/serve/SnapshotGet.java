@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * {@code journal/scans-and-multi-gets.md}.
  */
 final class SnapshotGet {
+    static final String NO_ROOM = "too many large replies are waiting on this node; retry after a pause";
+
     /** Copying more would hold up the caller's loop, and be wasted if a later key has changed. */
     private static final int NEWEST_BYTES_MAX = 64 << 10;
 
@@ -40,6 +43,10 @@ final class SnapshotGet {
     private final MemoryBudget replies;
     private final List<Key> keys;
     private final long asOf;
+
+    /** What the answer needs of each version. */
+    private final UnaryOperator<Version> kept;
+
     private final long gcThreshold;
     private final List<Part> parts = new ArrayList<>();
     private long chargedBytes;
@@ -52,16 +59,17 @@ final class SnapshotGet {
             ReplicaTable replicas,
             MemoryBudget replies,
             Request.Get get,
+            UnaryOperator<Version> kept,
             Replica first,
-            ReplicaView view,
-            Span span) {
+            ReplicaView view) {
         this.store = store;
         this.replicas = replicas;
         this.replies = replies;
         this.keys = get.keys();
         this.asOf = get.asOf();
+        this.kept = kept;
         this.gcThreshold = store.gcThreshold();
-        parts.add(new Part(0, first, view, span));
+        parts.add(new Part(0, first, view, view.served()));
     }
 
     /** Never waits. If it gives null, {@link #fromStore} has to go on. */
@@ -143,7 +151,7 @@ final class SnapshotGet {
         long bytes = 0;
         try (Store.Snapshot snapshot = store.snapshot()) {
             for (Key key : keys) {
-                versions.add(snapshot.get(key, asOf == Request.LATEST ? Long.MAX_VALUE : asOf));
+                versions.add(kept.apply(snapshot.get(key, asOf == Request.LATEST ? Long.MAX_VALUE : asOf)));
                 bytes += versions.getLast().logicalBytes();
                 Validation.checkReply(bytes);
                 if (bytes - chargedBytes > UNCHARGED_BYTES_MAX) {
@@ -156,8 +164,7 @@ final class SnapshotGet {
 
     private void charge(long bytes) {
         if (replies.heldBytes() - chargedBytes >= replies.limitBytes()) {
-            throw new StillframeException(
-                    ErrorCode.OVERLOADED, "too many large replies are waiting on this node; retry after a pause");
+            throw new StillframeException(ErrorCode.OVERLOADED, NO_ROOM);
         }
         replies.take(bytes - chargedBytes);
         chargedBytes = bytes;

@@ -4,6 +4,7 @@ import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.meta.Admin;
 import io.stillframe.sim.Partitions;
 import io.stillframe.sim.SimMachine;
+import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.Arrays;
@@ -23,6 +24,7 @@ final class Nemesis {
         SUSPENSION,
         STUCK_DISK,
         STUCK_THREAD,
+        SLOW_WRITER,
         GRACEFUL_RESTART,
         PARTITION,
         BROKEN_CONNECTIONS,
@@ -38,6 +40,7 @@ final class Nemesis {
 
     private static final long USUAL_DELAY_NANOS = 1_000_000;
     private static final long FAR_DELAY_NANOS_MAX = 100_000_000;
+    private static final long WRITER_BURST_NANOS = 10_000_000;
     private static final long CLOCK_STEP_GAP_NANOS = 200_000_000;
     private static final Duration CLOCK_STEP = Duration.ofMillis(100);
 
@@ -145,6 +148,7 @@ final class Nemesis {
             case SUSPENSION -> host.process().suspend(lengthNanos);
             case STUCK_DISK -> host.machine.stallDisk(lengthNanos);
             case STUCK_THREAD -> host.process().stallSomeThread(lengthNanos);
+            case SLOW_WRITER -> slowWriter(host, lengthNanos);
             case GRACEFUL_RESTART -> host.stopGracefully();
             case PARTITION -> {
                 Partitions.impose(simulator, machines, host.machine);
@@ -169,6 +173,19 @@ final class Nemesis {
             case LOST_DISK -> losses.loseDisk(lengthNanos);
             case DISCARDED_REPLICA -> host.discardSomeReplica();
             case DRAIN -> drain(host.nodeId(), lengthNanos);
+        }
+    }
+
+    /** The node applies entries late, in bursts, but keeps its leases. So its followers' stores run ahead of its own. */
+    private void slowWriter(Host host, long lengthNanos) {
+        SimProcess process = host.process();
+        long stallNanos = simulator.between(Duration.ofMillis(20), Duration.ofMillis(400));
+        for (long at = 0; at < lengthNanos; at += stallNanos + WRITER_BURST_NANOS) {
+            simulator.after(at, () -> {
+                if (!stopped) {
+                    process.stall("writer", stallNanos);
+                }
+            });
         }
     }
 

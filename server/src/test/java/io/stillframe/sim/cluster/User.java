@@ -104,7 +104,7 @@ final class User {
     private void makeRequest() {
         Key register = simulator.pick(keys.registers);
         Key counter = simulator.pick(keys.counters);
-        switch (random.nextInt(16)) {
+        switch (random.nextInt(18)) {
             case 0, 1 -> write(List.of(), Step.put(register, newValue()));
             case 2 -> write(List.of(), Step.delete(random.nextBoolean() ? register : counter));
             case 3 -> write(List.of(unchanged(register)), Step.put(register, newValue()));
@@ -117,6 +117,8 @@ final class User {
             case 12 -> read(simulator.pick(keys.groups));
             case 13 -> readAsOf(someKeys(), someTimestamp());
             case 14 -> scan(random.nextBoolean() ? Request.LATEST : someTimestamp());
+            case 15 -> watch(simulator.pick(keys.groups));
+            case 16 -> flicker(simulator.pick(keys.groups).get(2));
             default -> now();
         }
     }
@@ -139,6 +141,24 @@ final class User {
                 newIncrement(group.get(0)),
                 Step.put(group.get(1), newValue()),
                 last);
+    }
+
+    /** As WATCH and EXEC do, on a key that is often deleted. */
+    private void watch(List<Key> group) {
+        Key watched = group.get(2);
+        CompletableFuture<Long> readAt = client.now(new Span(watched, watched.next()))
+                .thenCompose(now -> client.getAsOf(watched, now).thenApply(_ -> now));
+        track("watches", readAt, true, since -> {
+            if (random.nextInt(4) == 0) {
+                flicker(watched);
+            }
+            write(List.of(new Condition.UnchangedSince(watched, since)), newIncrement(group.get(0)));
+        });
+    }
+
+    private void flicker(Key key) {
+        write(List.of(), Step.put(key, newValue()));
+        write(List.of(), Step.delete(key));
     }
 
     private void write(List<Condition> conditions, Step... steps) {
@@ -185,6 +205,7 @@ final class User {
             chosen.accept(page.timestamp());
             Span covered = page.resume() == null ? span : span.withEnd(page.resume());
             history.sawExactly("A scan", page.rows(), covered, Selection.stateAt(page.timestamp()));
+            history.show(page.rows());
             learn(page.rows());
         });
     }

@@ -91,8 +91,7 @@ public final class History {
         List<Long> floors = keys.stream().map(this::newestSeen).toList();
         String what = "A read begun at %.6f s".formatted(simulator.nowNanos() / 1e9);
         return versions -> {
-            reveal(versions);
-            versions.forEach(version -> newestSeen.merge(version.key(), version.timestamp(), Math::max));
+            show(versions);
             checks.add(() -> {
                 require(
                         versions.stream().map(Version::key).toList().equals(keys),
@@ -108,7 +107,7 @@ public final class History {
     }
 
     public void readAsOf(long timestamp, List<Version> versions) {
-        reveal(versions);
+        show(versions);
         checks.add(() -> {
             for (Version version : versions) {
                 Version expected = ledger.at(version.key(), timestamp);
@@ -222,6 +221,12 @@ public final class History {
         ledger.requireNoConflicts();
         authors = new WriteCheck(ledger).run(writes, clientKeys);
         checks.forEach(Runnable::run);
+    }
+
+    /** Records versions that a client has read, and that no later read of the newest state may lack. */
+    public void show(List<Version> versions) {
+        reveal(versions);
+        versions.forEach(version -> newestSeen.merge(version.key(), version.timestamp(), Math::max));
     }
 
     private void reveal(List<Version> versions) {

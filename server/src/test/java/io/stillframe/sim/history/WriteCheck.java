@@ -1,9 +1,11 @@
 package io.stillframe.sim.history;
 
+import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,6 +14,8 @@ import java.util.Map;
 
 /** Gives every version in the ledger the one write that made it. */
 final class WriteCheck {
+    private static final long RETENTION_NANOS_MIN = Duration.ofSeconds(2).toNanos();
+
     private final Ledger ledger;
     private final Map<Version, WriteCall> authors = new HashMap<>();
     private final Map<SessionKey, Long> lastBySession = new HashMap<>();
@@ -48,6 +52,9 @@ final class WriteCheck {
     private void checkAnswered(WriteCall call, Response.Written answer) {
         Effect effect = Effect.of(call.write, answer.timestamp(), ledger);
         require(answer.timestamp() > call.floor, "is stamped below " + call.floor + ", which was seen before", call);
+        if (!answer.applied() && watchesExpiredHistory(call, answer.timestamp())) {
+            return;
+        }
         require(effect.applied() == answer.applied(), "judged its conditions wrongly", call);
         require(effect.hasResults(answer.results()), "has the wrong results", call);
         for (Version version : effect.versions()) {
@@ -56,6 +63,15 @@ final class WriteCheck {
             Long earlier = lastBySession.put(new SessionKey(call.client, version.key()), version.timestamp());
             require(earlier == null || earlier < version.timestamp(), "overtook its client's earlier write", call);
         }
+    }
+
+    /** A key without a value may have had a delete that was collected, so its watch may fail once history expires. */
+    private boolean watchesExpiredHistory(WriteCall call, long timestamp) {
+        return call.write.conditions().stream()
+                .anyMatch(condition -> condition instanceof Condition.UnchangedSince(Key key, long since)
+                        && since > 0
+                        && since < timestamp - RETENTION_NANOS_MIN
+                        && !ledger.at(key, timestamp - 1).isLive());
     }
 
     private void attribute(Version version, List<WriteCall> unsettled) {
