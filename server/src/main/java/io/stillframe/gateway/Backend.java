@@ -22,6 +22,11 @@ interface Backend {
 
     CompletableFuture<Long> now();
 
+    /** A timestamp at or after every write of these keys that has been acknowledged. */
+    default CompletableFuture<Long> now(List<Key> keys) {
+        return now();
+    }
+
     /**
      * Does work that would hold up this loop's other connections on another loop, with that loop's backend. It is not
      * ordered with calls that are under way here.

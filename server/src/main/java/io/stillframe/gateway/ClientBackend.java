@@ -15,6 +15,7 @@ import io.stillframe.protocol.Write;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -78,6 +79,11 @@ record ClientBackend(
     @Override
     public CompletableFuture<Long> now() {
         return client.now();
+    }
+
+    @Override
+    public CompletableFuture<Long> now(List<Key> keys) {
+        return client.now(new Span(Collections.min(keys), Collections.max(keys).next()));
     }
 
     @Override

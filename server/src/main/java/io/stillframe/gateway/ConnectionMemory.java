@@ -3,6 +3,7 @@ package io.stillframe.gateway;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.Account;
 import io.stillframe.flow.MemoryBudget;
+import io.stillframe.net.Connection.Role;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ final class ConnectionMemory {
 
     private final GatewayState gateway;
     private final NodeMemory node;
+    private final GatewayState.CommandBudgets budgets;
     private final Account small;
     private final Account large;
     private final Account replies;
@@ -42,11 +44,12 @@ final class ConnectionMemory {
     /** What a running command holds. */
     record Charge(long bytes, boolean large) {}
 
-    ConnectionMemory(GatewayState gateway) {
+    ConnectionMemory(GatewayState gateway, Role role) {
         this.gateway = gateway;
         node = gateway.limits().memory();
-        small = new Account(gateway.smallCommands());
-        large = new Account(gateway.largeCommands());
+        budgets = gateway.commands(role);
+        small = new Account(budgets.small());
+        large = new Account(budgets.large());
         replies = new Account(node.budget(NodeMemory.Share.REPLIES));
         output = new Account(gateway.output());
     }
@@ -67,12 +70,18 @@ final class ConnectionMemory {
             return tooLarge();
         }
         reportCommands(bytes);
-        MemoryBudget budget = isLarge(bytes) ? gateway.largeCommands() : gateway.smallCommands();
+        MemoryBudget budget = budgetFor(bytes);
         if (budget.heldBytes() - bytes < budget.limitBytes()) {
             return null;
         }
         refusedLarge |= isLarge(bytes);
         return Refusal.outOfMemory();
+    }
+
+    /** Whether the budget that holds a transaction of this size is over half full. */
+    boolean isScarce(long transactionBytes) {
+        MemoryBudget budget = budgetFor(transactionBytes);
+        return budget.heldBytes() > budget.limitBytes() / 2;
     }
 
     /** Charges a command for its words, their copy in a frame, and its keys. Throws {@link Refusal}. */
@@ -128,8 +137,12 @@ final class ConnectionMemory {
 
     private void reportCommands(long gathered) {
         gatheredBytes = gathered;
-        small.setHeldBytes(runningSmallBytes + (isLarge(gathered) ? 0 : gathered));
+        small.setHeldBytes(runningSmallBytes + (isLarge(gathered) || gathered <= TINY_BYTES ? 0 : gathered));
         large.setHeldBytes(runningLargeBytes + (isLarge(gathered) ? gathered : 0));
+    }
+
+    private MemoryBudget budgetFor(long wordBytes) {
+        return isLarge(wordBytes) ? budgets.large() : budgets.small();
     }
 
     private Refusal tooLarge() {

@@ -2,6 +2,7 @@ package io.stillframe.gateway;
 
 import io.stillframe.environment.NodeMemory.Share;
 import io.stillframe.flow.MemoryBudget;
+import io.stillframe.net.Connection.Role;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -11,16 +12,23 @@ final class GatewayState {
     private final ScanCommand scanCommand;
     private final AtomicLong lastConnectionId = new AtomicLong();
     private final AtomicInteger connections = new AtomicInteger();
-    private final MemoryBudget smallCommands;
-    private final MemoryBudget largeCommands;
+    private final CommandBudgets ofWriters;
+
+    /** The read role has its own, so that nothing it does gets a write refused. */
+    private final CommandBudgets ofReaders;
+
+    record CommandBudgets(MemoryBudget small, MemoryBudget large) {}
 
     GatewayState(GatewayLimits limits) {
         this.limits = limits;
         MemoryBudget commands = limits.memory().budget(Share.COMMANDS);
-        long tenth = commands.limitBytes() / 10;
-        scanCommand = new ScanCommand(tenth);
-        smallCommands = commands.branch("small commands", 2 * tenth);
-        largeCommands = commands.branch("large commands", 7 * tenth);
+        long twelfth = commands.limitBytes() / 12;
+        scanCommand = new ScanCommand(twelfth);
+        ofWriters = new CommandBudgets(
+                commands.branch("small commands", 2 * twelfth), commands.branch("large commands", 7 * twelfth));
+        ofReaders = new CommandBudgets(
+                commands.branch("readers' small commands", twelfth),
+                commands.branch("readers' large commands", twelfth));
     }
 
     GatewayLimits limits() {
@@ -48,12 +56,8 @@ final class GatewayState {
         connections.decrementAndGet();
     }
 
-    MemoryBudget smallCommands() {
-        return smallCommands;
-    }
-
-    MemoryBudget largeCommands() {
-        return largeCommands;
+    CommandBudgets commands(Role role) {
+        return role == Role.READ ? ofReaders : ofWriters;
     }
 
     MemoryBudget output() {

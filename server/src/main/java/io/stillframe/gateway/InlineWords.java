@@ -20,12 +20,18 @@ final class InlineWords {
 
     /** Returns null if a quote is left open, or is closed in the middle of a word. */
     static @Nullable List<byte[]> split(byte[] line, int length) {
-        return new InlineWords(line, length).readWords();
+        return new InlineWords(line, length).readWords(Integer.MAX_VALUE);
     }
 
-    private @Nullable List<byte[]> readWords() {
+    /** The first word of a line that may be incomplete, or an empty one. */
+    static byte[] first(byte[] line, int length) {
+        List<byte[]> words = new InlineWords(line, length).readWords(1);
+        return words == null || words.isEmpty() ? new byte[0] : words.getFirst();
+    }
+
+    private @Nullable List<byte[]> readWords(int countMax) {
         List<byte[]> words = new ArrayList<>();
-        while (position < length) {
+        while (position < length && words.size() < countMax) {
             if (atWordEnd()) {
                 position++;
             } else if (readWord()) {

@@ -38,6 +38,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     private boolean inputEnded;
     private int checksWithoutRequest;
     private int checksWithoutSend;
+    private int checksWithTransaction;
 
     /** Serves a connection that is open, and whose peer's role is known. */
     RedisConnection(Channel channel, GatewayState gateway, RedisSession session, Backend backend) {
@@ -75,6 +76,8 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         stallChecks.cancel(false);
+        scheduler.close();
+        session.giveUpTransaction();
         discardInput();
         reportHeldBytes();
     }
@@ -125,7 +128,9 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         if (session.hasEnded()) {
             discardInput();
         }
-        channel.config().setAutoRead(unparsed.isEmpty());
+        if (!inputEnded) {
+            channel.config().setAutoRead(unparsed.isEmpty());
+        }
     }
 
     private boolean hasRoom() {
@@ -139,6 +144,9 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         checksWithoutRequest = 0;
         long transactionBytes = session.heldBytes();
         RedisOperation operation = session.interpret(frame);
+        if (session.heldBytes() <= ConnectionMemory.TINY_BYTES) {
+            checksWithTransaction = 0;
+        }
         // EXEC takes over what its transaction held.
         long heldBytes = Math.max(0, transactionBytes - session.heldBytes())
                 + (frame instanceof Frame.Words words ? words.heldBytes() : 0);
@@ -210,6 +218,11 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         // While input is waiting to be parsed, the delay is ours and not the client's.
         checksWithoutRequest = parser.isInsideRequest() && unparsed.isEmpty() ? checksWithoutRequest + 1 : 0;
         checksWithoutSend = unsentBytes > 0 ? checksWithoutSend + 1 : 0;
+        checksWithTransaction = session.heldBytes() > ConnectionMemory.TINY_BYTES ? checksWithTransaction + 1 : 0;
+        if (checksWithTransaction > CHECKS_PER_STALL_TIMEOUT && memory.isScarce(session.heldBytes())) {
+            session.giveUpTransaction();
+            reportHeldBytes();
+        }
         if (checksWithoutSend > CHECKS_PER_STALL_TIMEOUT) {
             LOG.info("Closing the Redis connection from {}: it reads no replies", channel.remoteAddress());
             channel.close();

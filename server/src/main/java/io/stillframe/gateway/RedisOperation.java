@@ -47,6 +47,23 @@ sealed interface RedisOperation {
         }
     }
 
+    /** Counts the keys that have a value, however large the values are. */
+    record Count(List<Key> keys) implements RedisOperation {
+        /** The same as one read, which is limited by the size of the values. */
+        Read asRead() {
+            return new Read(keys, Request.LATEST, Count::reply);
+        }
+
+        @Override
+        public CompletableFuture<Reply> run(Backend backend) {
+            return Outlines.newest(backend, keys).thenApply(Count::reply);
+        }
+
+        private static Reply reply(List<Version> versions) {
+            return new Reply.Int(versions.stream().filter(Version::isLive).count());
+        }
+    }
+
     /** A write that the backend keeps in order with others on its keys, so that they can be in flight together. */
     sealed interface OrderedWrite extends RedisOperation {
         Write write();

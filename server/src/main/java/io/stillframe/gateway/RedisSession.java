@@ -2,6 +2,7 @@ package io.stillframe.gateway;
 
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Limits;
+import org.jspecify.annotations.Nullable;
 
 /** Turns one connection's requests into operations, in the order in which they arrived. */
 final class RedisSession {
@@ -23,7 +24,7 @@ final class RedisSession {
     RedisSession(GatewayState gateway, Role role, String peerAddress) {
         this.gateway = gateway;
         this.role = role;
-        memory = new ConnectionMemory(gateway);
+        memory = new ConnectionMemory(gateway, role);
         connection = new ConnectionCommands(gateway.nextConnectionId(), peerAddress);
     }
 
@@ -45,23 +46,49 @@ final class RedisSession {
         return transaction.heldBytes();
     }
 
+    /** Frees what WATCH and MULTI have gathered. The next EXEC then runs nothing. */
+    void giveUpTransaction() {
+        transaction.giveUp();
+    }
+
     RedisOperation interpret(Frame frame) {
-        try {
-            return switch (frame) {
-                case Frame.Words request -> interpret(new Arguments(request.words()), request.heldBytes());
-                case Frame.Skipped(Refusal refusal) -> throw refusal;
-                case Frame.Malformed(String problem) -> end(new Reply.Failure("ERR Protocol error: " + problem));
-            };
-        } catch (Refusal refusal) {
-            if (transaction.isOpen()) {
-                transaction.abort();
-            }
-            return new RedisOperation.Answer(refusal.reply());
-        }
+        return switch (frame) {
+            case Frame.Words request -> interpret(new Arguments(request.words()), request.heldBytes());
+            case Frame.Skipped(var command, Refusal refusal) -> refuse(command, refusal);
+            case Frame.Malformed(String problem) -> end(new Reply.Failure("ERR Protocol error: " + problem));
+        };
     }
 
     private RedisOperation interpret(Arguments arguments, long heldBytes) {
-        Command command = identify(arguments);
+        String keyword = arguments.keyword();
+        Command command = Command.find(keyword);
+        if (command == null) {
+            // A web page can make a browser post to this port, and the body's lines would run as inline commands.
+            ended = keyword.equals("POST") || keyword.equals("HOST:");
+            return refuse(
+                    null,
+                    new Refusal("ERR unknown command '" + arguments.previous() + "', with args beginning with: "
+                            + arguments.quoteRest()));
+        }
+        try {
+            return interpret(command, arguments, heldBytes);
+        } catch (Refusal refusal) {
+            return refuse(command, refusal);
+        }
+    }
+
+    /** A pipelining client has sent its EXEC before it sees the refusal, so that must not run without its guard. */
+    private RedisOperation refuse(@Nullable Command command, Refusal refusal) {
+        if (transaction.isOpen() || command == Command.WATCH) {
+            transaction.giveUp();
+        }
+        return new RedisOperation.Answer(refusal.reply());
+    }
+
+    private RedisOperation interpret(Command command, Arguments arguments, long heldBytes) {
+        if (!command.accepts(1 + arguments.remaining())) {
+            throw Refusal.arity(command.label());
+        }
         if (command.access == Command.Access.WRITE && role == Role.READ) {
             throw new Refusal("NOPERM this certificate's role may only read; '" + command.label()
                     + "' needs a certificate with the write role");
@@ -76,27 +103,19 @@ final class RedisSession {
             case RUNS -> parse(command, arguments);
             case REFUSED -> throw new Refusal("ERR Command '" + command.label() + "' not allowed inside a transaction");
             case QUEUED -> {
-                hold(heldBytes + QUEUED_OVERHEAD_BYTES);
-                transaction.add(parse(command, arguments));
+                queue(parse(command, arguments), heldBytes);
                 yield QUEUED;
             }
         };
     }
 
-    private Command identify(Arguments arguments) {
-        int wordCount = arguments.remaining();
-        String keyword = arguments.keyword();
-        Command command = Command.find(keyword);
-        if (command == null) {
-            // A web page can make a browser post to this port, and the body's lines would run as inline commands.
-            ended = keyword.equals("POST") || keyword.equals("HOST:");
-            throw new Refusal("ERR unknown command '" + arguments.previous() + "', with args beginning with: "
-                    + arguments.quoteRest());
+    /** A command that needs nothing from the store is kept as its finished reply, which may be far the larger. */
+    private void queue(RedisOperation operation, long wordBytes) {
+        if (!transaction.isAborted()) {
+            long replyBytes = operation instanceof RedisOperation.Answer(Reply reply) ? Reply.heldBytes(reply) : 0;
+            hold(Math.max(wordBytes, replyBytes) + QUEUED_OVERHEAD_BYTES);
+            transaction.add(operation);
         }
-        if (!command.accepts(wordCount)) {
-            throw Refusal.arity(command.label());
-        }
-        return command;
     }
 
     private void hold(long bytes) {

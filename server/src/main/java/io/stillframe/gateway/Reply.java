@@ -36,13 +36,20 @@ sealed interface Reply {
 
     /** About how much memory the reply takes. */
     static long heldBytes(Reply reply) {
-        long bytes = 32;
-        if (reply instanceof Bulk bulk) {
-            bytes += bulk.bytes().length;
-        } else if (reply instanceof Array array) {
-            for (Reply item : array.items()) {
-                bytes += heldBytes(item);
-            }
+        return 32
+                + switch (reply) {
+                    case Bulk(byte[] bytes) -> bytes.length;
+                    case Verbatim(String text) -> text.length();
+                    case Array(List<Reply> items) -> heldBytes(items);
+                    case Pairs(List<Reply> items) -> heldBytes(items);
+                    case Status _, Failure _, Int _, Nil _ -> 0;
+                };
+    }
+
+    private static long heldBytes(List<Reply> items) {
+        long bytes = 0;
+        for (Reply item : items) {
+            bytes += heldBytes(item);
         }
         return bytes;
     }

@@ -21,6 +21,9 @@ final class RequestParser {
     private static final int LENGTH_DIGITS_MAX = 10;
     private static final byte[] EMPTY = {};
 
+    /** No command has a longer name. A request that is skipped keeps its name, since some refusals leave a trace. */
+    private static final int NAME_BYTES_MAX = 16;
+
     /** Redis's own limit. A longer word is taken for garbage and not worth skipping. */
     private static final long LENGTH_MAX = 512 << 20;
 
@@ -42,6 +45,7 @@ final class RequestParser {
 
     private State state = State.START;
     private List<byte[]> words = new ArrayList<>();
+    private int wordCount;
     private int wordsLeft;
     private long requestBytes;
     private long grantedBytes;
@@ -100,11 +104,20 @@ final class RequestParser {
         if (wordFilled + length > INLINE_BYTES_MAX) {
             return new Frame.Malformed("too big inline request");
         }
-        append(in, length, INLINE_BYTES_MAX);
+        if (refusal == null) {
+            append(in, length, INLINE_BYTES_MAX);
+            askForRoom(heldBytes());
+        } else {
+            skip(in, length);
+        }
         if (newline < 0) {
             return null;
         }
         in.skipBytes(1);
+        if (refusal != null) {
+            clearWord();
+            return finishRequest();
+        }
         List<byte[]> split = InlineWords.split(word, wordFilled);
         if (split == null) {
             return new Frame.Malformed("unbalanced quotes in request");
@@ -112,6 +125,7 @@ final class RequestParser {
         words = split;
         requestBytes = wordFilled;
         clearWord();
+        askForRoom(heldBytes());
         return finishRequest();
     }
 
@@ -126,7 +140,8 @@ final class RequestParser {
         if (count > WORDS_MAX) {
             skipRequest(new Refusal("TOOLARGE a request may have at most " + WORDS_MAX + " arguments"));
         }
-        wordsLeft = (int) Math.max(count, 0);
+        wordCount = (int) Math.max(count, 0);
+        wordsLeft = wordCount;
         return wordsLeft == 0 ? finishRequest() : enter(State.WORD_START);
     }
 
@@ -155,13 +170,16 @@ final class RequestParser {
     private @Nullable Frame readWordBody(ByteBuf in) {
         int length = Math.min(in.readableBytes(), wordLength - wordFilled);
         askForRoom(heldBytes() + length);
-        if (refusal == null) {
+        if (keepsWord()) {
             append(in, length, wordLength);
         } else {
-            in.skipBytes(length);
-            wordFilled += length;
+            skip(in, length);
         }
         return wordFilled == wordLength ? enter(State.WORD_END) : null;
+    }
+
+    private boolean keepsWord() {
+        return refusal == null || (wordsLeft == wordCount && wordLength <= NAME_BYTES_MAX);
     }
 
     private void askForRoom(long bytes) {
@@ -182,7 +200,7 @@ final class RequestParser {
         if (sawCarriageReturn) {
             return null;
         }
-        if (refusal == null) {
+        if (keepsWord()) {
             words.add(word);
             requestBytes += wordLength;
         }
@@ -229,6 +247,11 @@ final class RequestParser {
         wordFilled = needed;
     }
 
+    private void skip(ByteBuf in, int length) {
+        in.skipBytes(length);
+        wordFilled += length;
+    }
+
     private void clearWord() {
         word = EMPTY;
         wordFilled = 0;
@@ -237,16 +260,24 @@ final class RequestParser {
     private void skipRequest(Refusal reason) {
         if (refusal == null) {
             refusal = reason;
+            byte[] name = words.isEmpty() ? nameInLine() : words.getFirst();
             words = new ArrayList<>();
+            if (name.length > 0 && name.length <= NAME_BYTES_MAX) {
+                words.add(name);
+            }
             word = EMPTY;
         }
+    }
+
+    private byte[] nameInLine() {
+        return state == State.INLINE ? InlineWords.first(word, wordFilled) : EMPTY;
     }
 
     /** An empty request gives no frame: Redis does not answer one. */
     private @Nullable Frame finishRequest() {
         Frame frame = null;
         if (refusal != null) {
-            frame = new Frame.Skipped(refusal);
+            frame = new Frame.Skipped(words.isEmpty() ? null : Command.find(new Arguments(words).keyword()), refusal);
         } else if (!words.isEmpty()) {
             frame = new Frame.Words(words, heldBytes());
         }

@@ -24,6 +24,8 @@ final class Sequencer {
     /** Each operation is compared with all of them, and each may bring a large page. */
     private static final int SPANS_MAX = 16;
 
+    private static final Reply CLOSED = new Reply.Failure("UNAVAILABLE the connection has closed");
+
     private final Backend backend;
     private final Map<Key, KeyLane> lanes = new HashMap<>();
 
@@ -39,6 +41,7 @@ final class Sequencer {
     private @Nullable Key blocker;
 
     private boolean starting;
+    private boolean closed;
 
     Sequencer(Backend backend) {
         this.backend = backend;
@@ -49,6 +52,11 @@ final class Sequencer {
         held.add(task.keys.size() > Limits.ORDINARY_KEYS_MAX ? new Task(alone(operation), onReply) : task);
         releaseHeld();
         startReady();
+    }
+
+    /** What has not started by now never does. Its client has gone, and may be writing the same keys anew. */
+    void close() {
+        closed = true;
     }
 
     /** A command of very many keys takes no lanes. It counts as one on every key, and runs on another loop. */
@@ -137,7 +145,12 @@ final class Sequencer {
             lane.runningWrites = task.isOrderedWrite();
             grantNext(lane);
         }
-        task.run(backend, () -> finish(task));
+        if (closed) {
+            task.refuse(CLOSED);
+            finish(task);
+        } else {
+            task.run(backend, () -> finish(task));
+        }
     }
 
     private void finish(Task task) {

@@ -4,7 +4,6 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StepResult;
-import io.stillframe.protocol.Version;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,11 +29,8 @@ final class StringCommands {
     }
 
     static RedisOperation exists(Arguments arguments) {
-        return new RedisOperation.Read(
-                arguments.remainingKeys(),
-                Request.LATEST,
-                versions ->
-                        new Reply.Int(versions.stream().filter(Version::isLive).count()));
+        RedisOperation.Count count = new RedisOperation.Count(arguments.remainingKeys());
+        return count.keys().size() == 1 ? count.asRead() : count;
     }
 
     static RedisOperation set(Arguments arguments) {

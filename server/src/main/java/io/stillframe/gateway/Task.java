@@ -70,6 +70,16 @@ final class Task {
         }
     }
 
+    /** Answers this, and the reads that depend on it, without running any. */
+    void refuse(Reply reply) {
+        for (Task task = this; task != null; task = task.sharer) {
+            task.onReply.accept(reply);
+        }
+        if (passed != null) {
+            passed.refuse(reply);
+        }
+    }
+
     /** The instant before the write is after the read arrived, and after the connection's earlier writes of the key. */
     private void writeAndReadBefore(Backend backend, RedisOperation.OrderedWrite write, Task read, Runnable whenDone) {
         Futures.attempt(() -> backend.write(write.write())).whenComplete((written, failure) -> {
@@ -103,12 +113,10 @@ final class Task {
 
     /** A read of the newest value is always safe to retry, whatever became of a write that it depended on. */
     private void failReads(Throwable failure) {
-        Reply reply = switch (Futures.codeOf(failure)) {
-            case OVERLOADED -> Reply.failure(failure);
-            default -> new Reply.Failure(ErrorCode.UNAVAILABLE + " " + Futures.messageOf(failure));
-        };
-        for (Task read = this; read != null; read = read.sharer) {
-            read.onReply.accept(reply);
-        }
+        refuse(
+                switch (Futures.codeOf(failure)) {
+                    case OVERLOADED -> Reply.failure(failure);
+                    default -> new Reply.Failure(ErrorCode.UNAVAILABLE + " " + Futures.messageOf(failure));
+                });
     }
 }

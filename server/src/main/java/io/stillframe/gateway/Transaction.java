@@ -17,12 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What {@code WATCH} and {@code MULTI} gather, until {@code EXEC} turns it into one atomic write. */
 final class Transaction {
-    private final List<Watch> watches = new ArrayList<>();
-    private final List<Step> steps = new ArrayList<>();
-    private final List<Queued> queued = new ArrayList<>();
+    private List<Watch> watches = new ArrayList<>();
+    private List<Step> steps = new ArrayList<>();
+    private List<Queued> queued = new ArrayList<>();
     private long heldBytes;
     private boolean open;
     private boolean aborted;
+    private boolean lostAWatch;
 
     /** A command that takes its reply from the results of its own steps. */
     private record Queued(int stepCount, Function<List<StepResult>, Reply> reply) {}
@@ -46,11 +47,18 @@ final class Transaction {
         open = true;
     }
 
-    /** A command was refused between MULTI and EXEC, so EXEC must run none of them. */
-    void abort() {
-        aborted = true;
-        steps.clear();
-        queued.clear();
+    /** Drops all that has been gathered. EXEC then runs nothing: it fails if MULTI came first, and else answers nil. */
+    void giveUp() {
+        aborted = open;
+        lostAWatch = true;
+        watches = new ArrayList<>();
+        steps = new ArrayList<>();
+        queued = new ArrayList<>();
+        heldBytes = 0;
+    }
+
+    boolean isAborted() {
+        return aborted;
     }
 
     long heldBytes() {
@@ -64,19 +72,19 @@ final class Transaction {
     RedisOperation watch(List<Key> keys) {
         Watch watch = new Watch(keys);
         watches.add(watch);
-        return new RedisOperation.Read(keys, Request.LATEST, versions -> {
-            watch.timestamps = versions.stream().mapToLong(Version::timestamp).toArray();
-            return Reply.OK;
-        });
+        return new RedisOperation.Deferred(
+                keys,
+                backend -> Outlines.unchangedSince(backend, keys).thenApply(timestamps -> {
+                    watch.timestamps = timestamps;
+                    return Reply.OK;
+                }));
     }
 
     void add(RedisOperation operation) {
-        if (aborted) {
-            return;
-        }
         switch (operation) {
             case RedisOperation.Answer(Reply reply) -> queued.add(new Queued(0, _ -> reply));
             case RedisOperation.Change change -> add(change.steps(), change.reply());
+            case RedisOperation.Count count -> add(count.asRead());
             case RedisOperation.Read read ->
                 add(
                         read.keys().stream().<Step>map(Step.Read::new).toList(),
@@ -90,6 +98,9 @@ final class Transaction {
         if (aborted) {
             return new RedisOperation.Answer(
                     new Reply.Failure("EXECABORT Transaction discarded because of previous errors."));
+        }
+        if (lostAWatch) {
+            return new RedisOperation.Answer(Reply.NIL_ARRAY);
         }
         List<Key> keys = new ArrayList<>(steps.stream().map(Step::key).toList());
         if (!watches.isEmpty()) {

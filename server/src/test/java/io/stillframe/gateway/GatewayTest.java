@@ -301,7 +301,7 @@ class GatewayTest {
         return new GatewayLimits(connectionsMax, memory, stallTimeout);
     }
 
-    private static void await(BooleanSupplier condition) throws InterruptedException {
+    static void await(BooleanSupplier condition) throws InterruptedException {
         while (!condition.getAsBoolean()) {
             Thread.sleep(10);
         }

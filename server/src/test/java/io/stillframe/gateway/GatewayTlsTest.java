@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.stillframe.environment.NodeMemory;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.net.Tls;
 import io.stillframe.security.Certificates;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,7 +29,8 @@ class GatewayTlsTest {
     @BeforeEach
     void start() {
         Certificates.create(certs, List.of("127.0.0.1"));
-        server = new TestGateway(new MemoryBackend(), GatewayLimits.defaults(), Tls.load(certs, Role.NODE));
+        server = new TestGateway(
+                new MemoryBackend(), GatewayLimits.of(new NodeMemory(64 << 20)), Tls.load(certs, Role.NODE));
     }
 
     @AfterEach
@@ -46,6 +49,24 @@ class GatewayTlsTest {
             assertThat(reader.call("DEL", "a")).startsWith("-NOPERM");
             assertThat(reader.call("EXEC")).startsWith("-EXECABORT");
             assertThat(reader.call("GET", "a")).isEqualTo("$1");
+        }
+    }
+
+    @Test
+    void readRoleCannotUseUpTheMemoryOfWriters() throws IOException {
+        String[] watch = ("WATCH" + (" " + "k".repeat(1000)).repeat(200)).split(" ");
+        List<RawClient> readers = new ArrayList<>();
+        try (RawClient writer = connect(withCertificate(certs, "write"))) {
+            do {
+                readers.add(connect(withCertificate(certs, "read")));
+            } while (readers.getLast().call(watch).equals("+OK"));
+
+            assertThat(readers.getLast().call(watch)).startsWith("-OVERLOADED");
+            assertThat(writer.call("SET", "a", "x".repeat(1 << 20))).isEqualTo("+OK");
+        } finally {
+            for (RawClient reader : readers) {
+                reader.close();
+            }
         }
     }
 

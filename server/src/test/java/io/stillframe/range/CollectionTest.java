@@ -7,12 +7,12 @@ import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.PageLimits;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.ErrorCode;
-import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Step;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import java.time.Duration;
 import java.util.List;
@@ -33,8 +33,15 @@ class CollectionTest {
         cluster.startChange("k", new RangeChange.AddReplica(4));
         while (!knowsItselfAsVoter(cluster.node(4))) {
             assertThat(cluster.await(cluster.send(cluster.node(4), past))).isNotInstanceOf(Response.Values.class);
-            assertThatExceptionOfType(StillframeException.class).isThrownBy(() -> cluster.node(4).ranges.sealedData()
-                    .read(Cursor.at(Key.of("k")), Key.EMPTY, Selection.stateAt(overwritten), new PageLimits(1 << 20, 1)));
+            assertThatExceptionOfType(StillframeException.class)
+                    .isThrownBy(() -> cluster.node(4)
+                            .ranges
+                            .sealedData()
+                            .read(
+                                    Cursor.at(Key.of("k")),
+                                    Key.EMPTY,
+                                    Selection.stateAt(overwritten),
+                                    new PageLimits(1 << 20, 1)));
             cluster.run(1);
         }
 

@@ -89,7 +89,10 @@ class WatchTest {
 
         Response outcome = cluster.ask(with(new Write(conditions, List.of(GUARDED), false), 0));
 
-        assertThat(outcome).isInstanceOfSatisfying(Response.Written.class, written -> assertThat(written.applied()).isTrue());
+        assertThat(outcome)
+                .isInstanceOfSatisfying(
+                        Response.Written.class,
+                        written -> assertThat(written.applied()).isTrue());
     }
 
     /** Sends the write again, as a client does, until it has an outcome. */

@@ -122,7 +122,8 @@ public final class Reads {
         return view.shape().fences().hide(key, Request.LATEST);
     }
 
-    private void get(Replica replica, ReplicaView view, Request.Get get, UnaryOperator<Version> kept, Consumer<Response> reply) {
+    private void get(
+            Replica replica, ReplicaView view, Request.Get get, UnaryOperator<Version> kept, Consumer<Response> reply) {
         replica.countRequest(get.routingKey());
         if (get.keys().size() == 1 && get.asOf() == Request.LATEST) {
             getLatest(replica, view, get.routingKey(), reply);

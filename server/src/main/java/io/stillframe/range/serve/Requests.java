@@ -56,7 +56,8 @@ public final class Requests {
         this.clock = services.clock();
         this.reads = reads;
         this.earlyReads = earlyReads;
-        this.commitWait = new CommitWait(node.loop(), clock, node.environment().memory().budget(NodeMemory.Share.REPLIES));
+        this.commitWait =
+                new CommitWait(node.loop(), clock, node.environment().memory().budget(NodeMemory.Share.REPLIES));
         this.intake = new Intake(node.loop());
     }
 
@@ -102,7 +103,9 @@ public final class Requests {
         ReplicaView view = replica == null ? null : replica.view();
         if (replica == null || view == null || !view.serves(key)) {
             // Any read waits for an election or a handover, and finds the leader.
-            read(new Request.Time(key), found -> reply.accept(found instanceof Response.Done ? new Response.Redirect(route(key)) : found));
+            read(
+                    new Request.Time(key),
+                    found -> reply.accept(found instanceof Response.Done ? new Response.Redirect(route(key)) : found));
             return;
         }
         Watches watches = new Watches(attempt.write(), replica, view, inFlight);
@@ -206,7 +209,9 @@ public final class Requests {
             this.notBefore = notBefore;
             this.expiry = request instanceof Request.Attempt attempt ? attempt.expiry() : Long.MAX_VALUE;
             this.reply = reply;
-            this.footprint = request instanceof Request.Attempt attempt && (watches == null || !watches.foundAChange()) ? new WritesInFlight.Footprint(attempt.write()) : null;
+            this.footprint = request instanceof Request.Attempt attempt && (watches == null || !watches.foundAChange())
+                    ? new WritesInFlight.Footprint(attempt.write())
+                    : null;
             this.watches = watches;
         }
 

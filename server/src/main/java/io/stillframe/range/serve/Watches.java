@@ -56,7 +56,9 @@ final class Watches {
 
     /** For the range loop, just before the write is logged. Other leaders' entries and restores pass no lookout. */
     boolean stillHoldIn(Replica proposer) {
-        return changed || absent.isEmpty() || (proposer == replica && replica.view().continues(view) && !lookout.sawAnyOf(absent));
+        return changed
+                || absent.isEmpty()
+                || (proposer == replica && replica.view().continues(view) && !lookout.sawAnyOf(absent));
     }
 
     /** Whether the write is bound to fail. It is logged all the same, since an earlier attempt may have been applied. */

@@ -1,0 +1,98 @@
+package io.stillframe.gateway;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Version;
+import io.stillframe.runtime.Futures;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads for commands that return no values, and so must work however large those are. Keys whose values do not fit in
+ * one reply are read in pieces, one after another and all as of one timestamp. Only their outlines are kept.
+ */
+final class Outlines {
+    /** So many of the largest keys and values fit in one reply. */
+    private static final int KEYS_THAT_FIT = Limits.REQUEST_BYTES_MAX / (Limits.KEY_BYTES_MAX + Limits.VALUE_BYTES_MAX);
+
+    private static final int SHRINK_DIVISOR = 4;
+
+    private final Backend backend;
+    private final List<Key> keys;
+    private final long asOf;
+    private final List<Version> found = new ArrayList<>();
+
+    private Outlines(Backend backend, List<Key> keys, long asOf) {
+        this.backend = backend;
+        this.keys = keys;
+        this.asOf = asOf;
+    }
+
+    /** The newest version of each key, from one snapshot. The values may have been left out. */
+    static CompletableFuture<List<Version>> newest(Backend backend, List<Key> keys) {
+        return backend.get(keys, Request.LATEST)
+                .exceptionallyCompose(failure -> fewerMayFit(failure, keys.size())
+                        ? backend.now(keys)
+                                .thenCompose(now -> new Outlines(backend, keys, now).readRest(fewer(keys.size())))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /**
+     * For each key, a timestamp after which it has no version yet. A key without any gets a time as of which it was
+     * read, since only that tells whether a later delete could have been collected.
+     */
+    static CompletableFuture<long[]> unchangedSince(Backend backend, List<Key> keys) {
+        return newest(backend, keys).thenCompose(versions -> {
+            long[] timestamps = versions.stream().mapToLong(Version::timestamp).toArray();
+            List<Key> unwritten = versions.stream()
+                    .filter(version -> version.timestamp() == 0)
+                    .map(Version::key)
+                    .toList();
+            if (unwritten.isEmpty()) {
+                return CompletableFuture.completedFuture(timestamps);
+            }
+            // The read keeps a write that is still on its way from landing, unseen, below that time.
+            return backend.now(unwritten)
+                    .thenCompose(now -> new Outlines(backend, unwritten, now)
+                            .readRest(unwritten.size())
+                            .thenApply(_ -> Arrays.stream(timestamps)
+                                    .map(timestamp -> timestamp == 0 ? now : timestamp)
+                                    .toArray()));
+        });
+    }
+
+    private CompletableFuture<List<Version>> readRest(int keysAtOnce) {
+        List<Key> piece = keys.subList(found.size(), Math.min(found.size() + keysAtOnce, keys.size()));
+        if (piece.isEmpty()) {
+            return CompletableFuture.completedFuture(found);
+        }
+        return backend.get(piece, asOf)
+                .thenApply(versions -> keep(versions, keysAtOnce))
+                .exceptionallyCompose(failure -> fewerMayFit(failure, piece.size())
+                        ? CompletableFuture.completedFuture(fewer(piece.size()))
+                        : CompletableFuture.failedFuture(failure))
+                .thenCompose(this::readRest);
+    }
+
+    /** Returns how many keys to read next. */
+    private int keep(List<Version> versions, int keysAtOnce) {
+        long bytes = 0;
+        for (Version version : versions) {
+            bytes += version.logicalBytes();
+            found.add(version.outline());
+        }
+        return bytes < Limits.VALUE_BYTES_MAX ? Math.min(2 * keysAtOnce, keys.size()) : keysAtOnce;
+    }
+
+    private static boolean fewerMayFit(Throwable failure, int keyCount) {
+        return Futures.codeOf(failure) == ErrorCode.TOOLARGE && keyCount > KEYS_THAT_FIT;
+    }
+
+    private static int fewer(int keyCount) {
+        return Math.max(KEYS_THAT_FIT, keyCount / SHRINK_DIVISOR);
+    }
+}

@@ -1,0 +1,83 @@
+package io.stillframe.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.util.internal.ThreadExecutorMap;
+import io.stillframe.environment.NodeMemory;
+import io.stillframe.environment.NodeMemory.Share;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What becomes of a connection's commands when its client closes it, or its sending half. */
+@Timeout(120)
+class ClosingTest {
+    private final NodeMemory memory = new NodeMemory(1L << 30);
+    private final GatewayLimits limits = new GatewayLimits(10, memory, Duration.ofMinutes(1));
+    private final SlowBackend backend = new SlowBackend();
+
+    /** Answers nothing until it is let go, and then on a later turn of the loop, as a cluster does. */
+    private static final class SlowBackend extends MemoryBackend {
+        final CompletableFuture<Void> letGo = new CompletableFuture<>();
+        final AtomicInteger calls = new AtomicInteger();
+
+        @Override
+        public synchronized CompletableFuture<List<Version>> get(List<Key> keys, long asOf) {
+            return later(super.get(keys, asOf));
+        }
+
+        @Override
+        public synchronized CompletableFuture<Response.Written> write(Write write) {
+            return later(super.write(write));
+        }
+
+        private <T> CompletableFuture<T> later(CompletableFuture<T> answer) {
+            calls.incrementAndGet();
+            return letGo.thenApplyAsync(_ -> answer.join(), ThreadExecutorMap.currentExecutor());
+        }
+    }
+
+    @Test
+    void aConnectionThatIsResetStartsNoMoreCommands() throws Exception {
+        try (TestGateway server = new TestGateway(backend, limits, null)) {
+            try (RawClient client = server.connect()) {
+                client.send("GET a\r\nGET a\r\nSET a 1\r\nSCAN 0\r\nWATCH a\r\nMULTI\r\nSET a 2\r\nEXEC\r\n");
+                GatewayTest.await(() -> memory.budget(Share.COMMANDS).heldBytes() > 0);
+                client.reset();
+            }
+            GatewayTest.await(() -> server.gateway.connections() == 0);
+            backend.letGo.complete(null);
+            GatewayTest.await(() -> memory.budget(Share.COMMANDS).heldBytes() == 0);
+
+            assertThat(backend.calls).as("only the first read").hasValue(1);
+        }
+    }
+
+    @Test
+    void aHalfClosedConnectionGetsAllItsRepliesEvenIfTheyOutgrowItsSocket() throws Exception {
+        String value = "x".repeat(Limits.VALUE_BYTES_MAX);
+        int rounds = 4;
+        try (TestGateway server = new TestGateway(backend, limits, null);
+                RawClient client = server.connect()) {
+            client.send(RawClient.encode("SET", "large", value) + "INCR n\r\nGET large\r\n".repeat(rounds));
+            client.endInput();
+            GatewayTest.await(() -> backend.calls.get() > 0);
+            backend.letGo.complete(null);
+
+            assertThat(client.reply()).isEqualTo("+OK");
+            for (int i = 1; i <= rounds; i++) {
+                assertThat(client.reply()).isEqualTo(":" + i);
+                assertThat(client.reply()).hasSize(1 + value.length());
+            }
+            assertThat(client.isClosedByServer()).isTrue();
+        }
+    }
+}

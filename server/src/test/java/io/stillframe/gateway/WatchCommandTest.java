@@ -1,0 +1,107 @@
+package io.stillframe.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Validation;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class WatchCommandTest {
+    @Test
+    void execAnswersNilAfterAnyRefusedWatch() throws IOException {
+        String tooLong = "k".repeat(Limits.VALUE_BYTES_MAX + 1);
+        int tooMany = (1 << 20) + 1;
+        List<String> refused = List.of(
+                RawClient.encode("WATCH"),
+                RawClient.encode("WATCH", "a", ""),
+                RawClient.encode("WATCH", "a", "k".repeat(Limits.KEY_BYTES_MAX + 1)),
+                RawClient.encode("watch", "a", tooLong),
+                "*" + (tooMany + 1) + "\r\n$5\r\nWATCH\r\n" + "$1\r\na\r\n".repeat(tooMany));
+        try (TestGateway server = new TestGateway();
+                RawClient client = server.connect()) {
+            for (String watch : refused) {
+                client.send(watch);
+                assertThat(client.reply()).startsWith("-");
+                assertThat(client.call("WATCH", "a")).isEqualTo("+OK");
+                assertThat(transact(client)).isEqualTo("*-1");
+                assertThat(transact(client)).as("the one after").isEqualTo("*[+OK]");
+            }
+            assertThat(client.call("SET", "a", tooLong)).startsWith("-TOOLARGE");
+            assertThat(transact(client)).as("after another refusal").isEqualTo("*[+OK]");
+            client.call("WATCH", "");
+            client.call("UNWATCH");
+            assertThat(transact(client)).as("after UNWATCH").isEqualTo("*[+OK]");
+        }
+    }
+
+    @Test
+    void aKeyWithoutVersionsIsWatchedFromTheTimeOfItsRead() throws IOException {
+        List<Condition> sent = new CopyOnWriteArrayList<>();
+        Backend recording = new MemoryBackend() {
+            @Override
+            public synchronized CompletableFuture<Response.Written> write(Write write) {
+                sent.addAll(write.conditions());
+                return super.write(write);
+            }
+        };
+        try (TestGateway server = new TestGateway(recording, GatewayLimits.defaults(), null);
+                RawClient client = server.connect()) {
+            client.call("SET", "other", "1");
+            long now = recording.now().join();
+            client.call("WATCH", "a");
+
+            assertThat(transact(client)).isEqualTo("*[+OK]");
+            assertThat(sent).containsExactly(new Condition.UnchangedSince(Key.of("a"), now));
+        }
+    }
+
+    @Test
+    void existsAndWatchWorkOnValuesThatFitInNoReply() throws IOException {
+        Backend limited = new MemoryBackend() {
+            @Override
+            public synchronized CompletableFuture<List<Version>> get(List<Key> keys, long asOf) {
+                return super.get(keys, asOf).thenApply(versions -> {
+                    Validation.checkReply(
+                            versions.stream().mapToLong(Version::logicalBytes).sum());
+                    return versions;
+                });
+            }
+        };
+        try (TestGateway server = new TestGateway(limited, GatewayLimits.defaults(), null);
+                RawClient client = server.connect()) {
+            client.call("SET", "{t}large", "x".repeat(Limits.VALUE_BYTES_MAX));
+            String keys = " {t}large".repeat(30) + " {t}absent".repeat(50) + " {t}large\r\n";
+            client.send("EXISTS" + keys + "WATCH" + keys + "MULTI\r\nSET {t}absent 1\r\nEXEC\r\n");
+            assertThat(replies(client, 5)).containsExactly(":31", "+OK", "+OK", "+QUEUED", "*[+OK]");
+
+            client.send("WATCH" + keys + "DEL {t}absent\r\nMULTI\r\nEXEC\r\n");
+            assertThat(replies(client, 4)).containsExactly("+OK", ":1", "+OK", "*-1");
+        }
+    }
+
+    static String transact(RawClient client) throws IOException {
+        client.call("MULTI");
+        client.call("SET", "a", "1");
+        return client.call("EXEC");
+    }
+
+    private static List<String> replies(RawClient client, int count) throws IOException {
+        List<String> replies = new ArrayList<>();
+        while (replies.size() < count) {
+            replies.add(client.reply());
+        }
+        return replies;
+    }
+}
