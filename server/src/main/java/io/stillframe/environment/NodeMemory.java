@@ -26,7 +26,7 @@ public final class NodeMemory {
         /** Requests to this node's ranges, until they are answered. */
         REQUESTS(9),
         /** Redis commands, from their first byte until they are answered. */
-        COMMANDS(13),
+        COMMANDS(11),
         /** Answers that have not reached a socket's buffer yet. */
         REPLIES(4),
         /** Stored values that conditional writes are about to be tested against. */

@@ -22,13 +22,13 @@ final class GatewayState {
     GatewayState(GatewayLimits limits) {
         this.limits = limits;
         MemoryBudget commands = limits.memory().budget(Share.COMMANDS);
-        long twelfth = commands.limitBytes() / 12;
-        scanCommand = new ScanCommand(twelfth);
+        long percent = commands.limitBytes() / 100;
+        scanCommand = new ScanCommand(5 * percent);
         ofWriters = new CommandBudgets(
-                commands.branch("small commands", 2 * twelfth), commands.branch("large commands", 7 * twelfth));
+                commands.branch("small commands", 17 * percent), commands.branch("large commands", 65 * percent));
         ofReaders = new CommandBudgets(
-                commands.branch("readers' small commands", twelfth),
-                commands.branch("readers' large commands", twelfth));
+                commands.branch("readers' small commands", 5 * percent),
+                commands.branch("readers' large commands", 8 * percent));
     }
 
     GatewayLimits limits() {
