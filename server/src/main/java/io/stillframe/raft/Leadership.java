@@ -124,13 +124,13 @@ public final class Leadership {
         return entry;
     }
 
-    /** Whether a member is alive, has data, and is close behind. */
+    /** Whether a member could serve: it is in touch both ways, has data, is close behind, and is not in doubt. */
     public boolean isCaughtUp(int node) {
         Progress member = progress(node);
         if (member == null) {
             return node == host.self();
         }
-        return replicator.isStreamingTo(member) && member.match >= firstIndex && replicator.isClose(member);
+        return replicator.takesEntries(member) && replicator.isClose(member);
     }
 
     /** A learner that is ready to be made a voter, or {@code NO_NODE}. */
@@ -222,6 +222,7 @@ public final class Leadership {
         }
         if (reply.epoch() != member.epoch && reply.epoch() != Promises.NO_EPOCH) {
             member.epoch = reply.epoch();
+            member.sure = false;
             publishLease();
         }
         switch (reply) {
@@ -234,12 +235,18 @@ public final class Leadership {
 
     private void onAppended(Progress member, Appended reply) {
         member.onAppended(reply, host.nanoTime());
+        member.sure |= reply.epoch() == member.epoch && showsEndOfDoubt(reply);
         // The member may have heard more from an earlier leader, and may need that much before it can take any entry.
         // The lease shows that it was not a later leader, whose log could differ from this one.
         if (reply.commit() > raft.commit() && lease.isValid()) {
             raft.commitThrough(Math.min(reply.commit(), log.lastIndex()));
         }
         advanceCommit();
+    }
+
+    /** Whether the member has all that the answered append called committed, in this term. See {@link Raft#doubtLog}. */
+    private boolean showsEndOfDoubt(Appended reply) {
+        return reply.commit() >= firstIndex && (reply.match() > reply.commit() || reply.commit() >= raft.commit());
     }
 
     /** Sends what is due, and starts this node's own disk write, which so overlaps the followers'. */

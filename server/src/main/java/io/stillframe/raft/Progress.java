@@ -2,9 +2,12 @@ package io.stillframe.raft;
 
 import io.stillframe.raft.RaftMessage.Appended;
 import io.stillframe.raft.RaftMessage.Rejected;
+import java.time.Duration;
 
 /** What a leader knows of one other member. */
 final class Progress {
+    private static final long LATE_NANOS = Duration.ofSeconds(2).toNanos();
+
     enum Mode {
         /** Looking for the place where the logs agree, one empty append at a time. */
         PROBING,
@@ -36,6 +39,12 @@ final class Progress {
     /** What was paid for its next run of old entries, while that is being read. */
     long prepaidBytes;
 
+    /** Whether it has caught up once in this epoch. Until then its vote may be in doubt, as after a reboot. */
+    boolean sure;
+
+    private long awaitedIndex;
+    private long awaitedSinceNanos;
+    private boolean late;
     private long windowEndIndex;
     private long windowBytes;
 
@@ -75,6 +84,23 @@ final class Progress {
         if (current) {
             probeAfter(reply.hint());
         }
+    }
+
+    /** Times how long the member takes to log what is committed. */
+    void watch(long leadersCommit, long nowNanos) {
+        boolean overdue = nowNanos - awaitedSinceNanos > LATE_NANOS;
+        if (match >= awaitedIndex) {
+            late &= overdue && match < leadersCommit;
+            awaitedIndex = leadersCommit;
+            awaitedSinceNanos = nowNanos;
+        } else {
+            late |= overdue;
+        }
+    }
+
+    /** Counting entries cannot tell: a member whose disk is full may lack only one. */
+    boolean isLate(long leadersCommit) {
+        return late && match < leadersCommit;
     }
 
     boolean hasWindow(long bytesMax) {

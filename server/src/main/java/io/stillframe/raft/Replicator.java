@@ -41,12 +41,22 @@ final class Replicator {
         return member.mode == Mode.STREAMING && isAlive(member);
     }
 
+    /** A member that cannot be called gives no promise, and one whose disk is stuck asks for none. */
+    boolean takesEntries(Progress member) {
+        return isStreamingTo(member)
+                && member.sure
+                && member.epoch == promises.heldFrom(member.node)
+                && promises.givenTo(member.node) != Promises.NO_EPOCH
+                && !member.isLate(raft.commit());
+    }
+
     boolean isClose(Progress member) {
         return member.applied + host.valueOf(CAUGHT_UP_ENTRIES) >= raft.commit();
     }
 
     /** Returns whether the member still needs watching. */
     boolean tick(Progress member, long nowNanos) {
+        member.watch(raft.commit(), nowNanos);
         if (!isAlive(member) || isSettled(member)) {
             return false;
         }
@@ -139,6 +149,7 @@ final class Replicator {
     private boolean isSettled(Progress member) {
         return member.mode == Mode.STREAMING
                 && member.commit == log.lastIndex()
+                && member.sure
                 && isClose(member)
                 && member.epoch == promises.heldFrom(member.node)
                 && raft.members().isVoter(member.node);

@@ -5,7 +5,7 @@ public interface RangeListener {
     /** This node now leads the metadata group. */
     void onMetaLease(MetaLease lease);
 
-    /** A range's bounds, members or leader changed, as this node sees it. */
+    /** A range's bounds, members or leader changed, or a member came or went, as this node sees it. */
     void onRangeChanged(long rangeId);
 
     /** The disk is not older than peers remember, and the replicas have begun to vote and answer. */

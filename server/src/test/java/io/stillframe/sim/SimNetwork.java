@@ -24,6 +24,7 @@ public final class SimNetwork {
     private final Set<Link> blocked = new HashSet<>();
     private final Set<SimConnection> open = new LinkedHashSet<>();
     private final Map<Link, Long> extraDelayNanos = new HashMap<>();
+    private final Set<String> deaf = new LinkedHashSet<>();
     private long delayNanosMax = 1_000_000;
 
     private record Link(String from, String to) {}
@@ -53,7 +54,14 @@ public final class SimNetwork {
         blocked.add(new Link(from.name(), to.name()));
     }
 
+    /** Keeps everybody from calling the machine, while its own calls go out and are answered. */
+    public void refuseCallsTo(SimMachine machine) {
+        deaf.add(machine.name());
+        breakConnections(1);
+    }
+
     public void heal() {
+        deaf.clear();
         blocked.clear();
         List.copyOf(open).forEach(SimConnection::resume);
     }
@@ -113,7 +121,7 @@ public final class SimNetwork {
     private void reach(SimConnection caller, String address) {
         String host = address.substring(0, address.lastIndexOf(':'));
         Listener listener = listeners.get(address);
-        if (isBlocked(caller.host(), host) || isBlocked(host, caller.host())) {
+        if (deaf.contains(host) || isBlocked(caller.host(), host) || isBlocked(host, caller.host())) {
             simulator.after(CONNECT_TIMEOUT_NANOS, () -> caller.end("connecting timed out"));
         } else if (listener == null) {
             caller.end("connection refused");

@@ -67,6 +67,7 @@ public final class Agent implements Cluster, AutoCloseable {
     private @Nullable Leader leader;
     private boolean stopping;
     private boolean refusingLeases;
+    private volatile boolean outOfStep;
 
     /** Call it on the control loop. */
     public Agent(AgentConfig config) {
@@ -75,7 +76,7 @@ public final class Agent implements Cluster, AutoCloseable {
         ranges = config.ranges();
         jobs = new JobCluster(this, config.jobsLoop(), config.server(), config.jobsCaller());
         link = new LeaderLink(this, roster, () -> leader, config.random());
-        reporter = new Reporter(config, this, link, this::figures, this::hear);
+        reporter = new Reporter(config, this, link, this::figures, () -> stopping, this::hear);
         time = new ClusterTime(this, roster::nodes);
         timekeeper = new Timekeeper(this, roster, ranges.timelines(), config.host(), config.random());
         answerPeers();
@@ -153,6 +154,11 @@ public final class Agent implements Cluster, AutoCloseable {
     /** Any thread may call this. */
     public void onRangeChanged() {
         reporter.hurry();
+    }
+
+    /** What keeps all of this node's replicas from serving, if anything does. Any thread may call this. */
+    public @Nullable String hindrance() {
+        return outOfStep ? "its replicas to catch up with their leaders" : null;
     }
 
     /** Gives this node's leases away, before a stop. */
@@ -345,6 +351,9 @@ public final class Agent implements Cluster, AutoCloseable {
             reporter.hurry();
         }
         link.tick();
+        if (!link.hasLeader()) {
+            outOfStep = false;
+        }
         reporter.tick();
         timekeeper.tick();
     }
@@ -369,6 +378,7 @@ public final class Agent implements Cluster, AutoCloseable {
 
     private void hear(Internal.News news) {
         ranges.observe(news.clock());
+        outOfStep = Boolean.TRUE.equals(news.outOfStep());
         config.store().raiseGcThreshold(news.gcThreshold());
         Settings before = settings();
         roster.update(news.view());

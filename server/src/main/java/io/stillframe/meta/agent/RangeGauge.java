@@ -8,6 +8,7 @@ import io.stillframe.protocol.Span;
 import io.stillframe.range.ReplicaStatus;
 import io.stillframe.storage.Store;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,11 @@ final class RangeGauge {
     private static final long RESIZE_WRITTEN_NANOS = Duration.ofSeconds(30).toNanos();
     private static final long RESIZE_IDLE_NANOS = Duration.ofMinutes(5).toNanos();
 
+    /** A new leader's followers get this long to answer before it calls them lagging. */
+    private static final long SETTLING_NANOS = Duration.ofMillis(300).toNanos();
+
+    private final long startNanos;
+    private boolean settling;
     private final LoadSplitter splitter = new LoadSplitter();
     private ReplicaStatus status;
     private long windowStartNanos;
@@ -54,6 +60,7 @@ final class RangeGauge {
 
     RangeGauge(ReplicaStatus status, long nowNanos) {
         this.status = status;
+        startNanos = nowNanos;
         windowStartNanos = nowNanos;
         windowStartWork = work();
     }
@@ -66,8 +73,17 @@ final class RangeGauge {
         return load;
     }
 
+    boolean hasLagging() {
+        return !status.lagging().isEmpty();
+    }
+
+    boolean isSettling() {
+        return settling;
+    }
+
     void update(ReplicaStatus next, long nowNanos, long loadMax, long bytesMax) {
         status = next;
+        settling = hasLagging() && nowNanos - startNanos < SETTLING_NANOS;
         long elapsedNanos = nowNanos - windowStartNanos;
         if (elapsedNanos < WINDOW_NANOS) {
             return;
@@ -108,8 +124,12 @@ final class RangeGauge {
                 ? null
                 : new RangeFigures(
                         status.lagging(), size.bytes(), load, size.splitKey() != null ? size.splitKey() : loadSplitKey);
-        boolean known = sent != null && sent.route().equals(status.route()) && isClose(sent.figures(), figures);
-        return known ? null : new Internal.RangeReport(status.route(), figures);
+        List<Integer> lagging = settling ? null : status.lagging();
+        boolean known = sent != null
+                && sent.route().equals(status.route())
+                && Objects.equals(sent.lagging(), lagging)
+                && isClose(sent.figures(), figures);
+        return known ? null : new Internal.RangeReport(status.route(), figures, lagging);
     }
 
     void setSent(Internal.@Nullable RangeReport report) {

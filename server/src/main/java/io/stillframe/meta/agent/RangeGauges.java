@@ -12,10 +12,13 @@ import io.stillframe.storage.Store;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Measures the ranges that this node leads, and knows which of them the metadata leader has yet to hear about. */
 final class RangeGauges {
@@ -27,6 +30,7 @@ final class RangeGauges {
     private final Executor worker;
     private final Runnable onNews;
     private Map<Long, RangeGauge> gauges = new LinkedHashMap<>();
+    private final Set<Long> unled = new TreeSet<>();
     private boolean sizing;
 
     RangeGauges(Loop loop, Store store, DamageWatch damage, Executor worker, Runnable onNews) {
@@ -52,7 +56,12 @@ final class RangeGauges {
                 next.put(range.id(), gauge);
             }
         }
+        unled.addAll(gauges.keySet());
+        unled.removeIf(next::containsKey);
         gauges = next;
+        if (gauges.values().stream().anyMatch(RangeGauge::isSettling)) {
+            onNews.run();
+        }
         if (!sizing) {
             size(bytesMax);
         }
@@ -62,19 +71,34 @@ final class RangeGauges {
         return gauges.values().stream().mapToLong(RangeGauge::load).sum();
     }
 
-    List<Internal.RangeReport> news(int limit) {
-        return gauges.values().stream()
+    boolean hasLagging() {
+        return gauges.values().stream().anyMatch(RangeGauge::hasLagging);
+    }
+
+    /** The ranges that this node has stopped serving, until the metadata leader has heard of that. */
+    List<Long> unled() {
+        return List.copyOf(unled);
+    }
+
+    /** Until they are {@link #delivered}, the leader may have these reports or the ones before. */
+    List<Internal.RangeReport> takeNews(int limit) {
+        List<Internal.RangeReport> reports = gauges.values().stream()
                 .flatMap(gauge -> Stream.ofNullable(gauge.news()))
                 .limit(limit)
                 .toList();
+        reports.forEach(report -> setSent(report.route().range().id(), null));
+        return reports;
     }
 
-    void delivered(List<Internal.RangeReport> reports) {
-        for (Internal.RangeReport report : reports) {
-            RangeGauge gauge = gauges.get(report.route().range().id());
-            if (gauge != null) {
-                gauge.setSent(report);
-            }
+    void delivered(List<Internal.RangeReport> reports, List<Long> noLongerLed) {
+        reports.forEach(report -> setSent(report.route().range().id(), report));
+        noLongerLed.forEach(unled::remove);
+    }
+
+    private void setSent(long rangeId, Internal.@Nullable RangeReport report) {
+        RangeGauge gauge = gauges.get(rangeId);
+        if (gauge != null) {
+            gauge.setSent(report);
         }
     }
 

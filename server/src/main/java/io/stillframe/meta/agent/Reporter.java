@@ -10,6 +10,7 @@ import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
@@ -40,7 +41,11 @@ final class Reporter {
     private final RangeGauges gauges;
     private final Retirer retirer;
     private final LongFunction<Internal.NodeFigures> figures;
+    private final BooleanSupplier halting;
     private final Consumer<Internal.News> onNews;
+    private final long run;
+    private long reports;
+    private boolean undelivered;
     private CompletableFuture<Void> nextReport = new CompletableFuture<>();
     private volatile boolean urgent = true;
     private boolean reporting;
@@ -56,7 +61,10 @@ final class Reporter {
             Cluster cluster,
             LeaderLink link,
             LongFunction<Internal.NodeFigures> figures,
+            BooleanSupplier halting,
             Consumer<Internal.News> onNews) {
+        this.halting = halting;
+        run = config.random().nextLong();
         this.config = config;
         this.link = link;
         this.figures = figures;
@@ -93,7 +101,12 @@ final class Reporter {
             return;
         }
         long requests = config.ranges().requestCount();
-        boolean list = urgent || requests != reportedRequests || gauges.load() > 0 || nowNanos - nextListNanos >= 0;
+        boolean list = urgent
+                || undelivered
+                || requests != reportedRequests
+                || gauges.load() > 0
+                || gauges.hasLagging()
+                || nowNanos - nextListNanos >= 0;
         reportedRequests = requests;
         reporting = true;
         urgent = false;
@@ -105,6 +118,7 @@ final class Reporter {
                 : send(List.of());
         sent.whenComplete((_, failure) -> {
             reporting = false;
+            undelivered = failure != null;
             if (failure != null) {
                 failed(failure);
             }
@@ -121,11 +135,12 @@ final class Reporter {
         gauges.update(replicas, config.roster().settings());
         nextListNanos = lastReportNanos + Math.min(IDLE_LIST_NANOS_MAX, replicas.size() * IDLE_LIST_NANOS_PER_REPLICA);
         digest = Retirer.digest(replicas);
-        return send(gauges.news((int) config.tuning().valueOf(RANGES_PER_REPORT)))
+        return send(gauges.takeNews((int) config.tuning().valueOf(RANGES_PER_REPORT)))
                 .thenAccept(news -> retirer.check(replicas, news.expectedReplicas()));
     }
 
     private CompletableFuture<Internal.News> send(List<Internal.RangeReport> changed) {
+        List<Long> unled = gauges.unled();
         Internal.Report report = new Internal.Report(
                 config.self().id(),
                 config.self().address(),
@@ -134,7 +149,8 @@ final class Reporter {
                 config.roster().membersVersion(),
                 figures.apply(gauges.load()),
                 digest,
-                changed);
+                changed,
+                new Internal.Condition(run, ++reports, halting.getAsBoolean(), unled));
         Duration timeout = Duration.ofNanos(
                 TIMEOUT_PERIODS * ReportPeriod.nanos(config.roster().size()));
         return link.call(report, timeout).thenApply(news -> {
@@ -143,7 +159,7 @@ final class Reporter {
                 gauges.reportAllAgain();
                 hurry();
             }
-            gauges.delivered(changed);
+            gauges.delivered(changed, unled);
             if (changed.size() == config.tuning().valueOf(RANGES_PER_REPORT)) {
                 hurry();
             }

@@ -68,8 +68,19 @@ public final class Internal {
             long membersVersion,
             NodeFigures figures,
             long replicaDigest,
-            List<RangeReport> changed)
+            List<RangeReport> changed,
+            @Nullable Condition condition)
             implements Call<News> {}
+
+    /**
+     * What bears on whether replicas count. A node of release 0.5.0 sends none.
+     *
+     * @param run tells this start of the node from its others
+     * @param number rises with each report of a run
+     * @param halting whether the node is stopping, or its disk is stuck
+     * @param unled the ranges that it no longer serves
+     */
+    public record Condition(long run, long number, boolean halting, List<Long> unled) {}
 
     public record NodeFigures(
             long requestsPerSecond,
@@ -91,21 +102,31 @@ public final class Internal {
         }
     }
 
-    /** There are no figures until the range has been measured. */
-    public record RangeReport(Route route, @Nullable RangeFigures figures) {}
+    /**
+     * A leaseholder's news of one range.
+     *
+     * @param figures null until the range has been measured
+     * @param lagging the members that could not serve; null while a new leader has yet to hear from them
+     */
+    public record RangeReport(
+            Route route,
+            @Nullable RangeFigures figures,
+            @Nullable List<Integer> lagging) {}
 
     /**
      * The answer to a report.
      *
      * @param view has only the members that changed
      * @param expectedReplicas the ranges that the directory has on the node, if the digests differ
+     * @param outOfStep whether none of the node's replicas has kept up with its leader for some seconds
      */
     public record News(
             long term,
             long clock,
             long gcThreshold,
             ClusterView view,
-            @Nullable List<Long> expectedReplicas) {}
+            @Nullable List<Long> expectedReplicas,
+            @Nullable Boolean outOfStep) {}
 
     /** Asks whether the directory has something newer than these replicas. */
     public record CheckReplicas(List<Route> replicas) implements Call<NewerRanges> {}

@@ -51,6 +51,7 @@ public final class Leader {
     final Rows rows;
     final JobReports jobReports;
     final Members members;
+    final Fitness fitness;
     final Upgrade upgrade;
     final DirectoryStore catalog;
     final NodeCommands nodeCommands;
@@ -73,9 +74,11 @@ public final class Leader {
             catalog.found(founding, first);
             first.commit();
         }
-        Operations operations = new Operations(cluster, catalog, members, () -> !ended.isDone());
-        Placer placer = new Placer(loop, catalog, members, operations, this::settings, this::isLeading);
-        nodeCommands = new NodeCommands(catalog.directory(), members, this::settings);
+        fitness = new Fitness(cluster, catalog.directory(), members);
+        repeat(Fitness.REVIEW_PERIOD, fitness::review);
+        Operations operations = new Operations(cluster, catalog, members, fitness, () -> !ended.isDone());
+        Placer placer = new Placer(loop, catalog, members, fitness, operations, this::settings, this::isLeading);
+        nodeCommands = new NodeCommands(catalog.directory(), members, fitness, this::settings);
         rangeCommands = new RangeCommands(loop, catalog.directory(), members, operations, placer);
         repeat(Placer.IDLE_PAUSE, placer::tick);
         publishedNodes = new Nodes(nodes(), members.live());

@@ -88,8 +88,8 @@ public final class LeaderCalls {
         answer(Admin.ListNodes.class, _ -> new Admin.Nodes(leader.nodes()));
         answer(Admin.ListRanges.class, call -> leader.rangeCommands.list(call.from()));
         answer(Admin.ListSettings.class, _ -> listSettings());
-        answer(Admin.DrainNode.class, call -> leader.nodeCommands.drain(call.id(), call.undo()));
-        answer(Admin.RemoveNode.class, call -> {
+        answerOnFreshReports(Admin.DrainNode.class, call -> leader.nodeCommands.drain(call.id(), call.undo()));
+        answerOnFreshReports(Admin.RemoveNode.class, call -> {
             leader.nodeCommands.remove(call.id());
             return new Call.Ok();
         });
@@ -115,6 +115,10 @@ public final class LeaderCalls {
         leader.handle(type, call -> CompletableFuture.completedFuture(handler.apply(call)));
     }
 
+    private <R, C extends Call<R>> void answerOnFreshReports(Class<C> type, Function<C, R> handler) {
+        leader.handle(type, call -> nudgeAll().thenApply(_ -> handler.apply(call)));
+    }
+
     private Internal.News hear(Internal.Report report) {
         leader.members.hear(report);
         if (leader.upgrade.isDue()) {
@@ -122,13 +126,15 @@ public final class LeaderCalls {
         }
         ranges.observe(report.clock());
         leader.catalog.hear(report.changed());
+        leader.fitness.hear(report);
         Holdings expected = directory.holdings(report.node());
         return new Internal.News(
                 leader.term(),
                 ranges.now(),
                 leader.durableGcThreshold(),
                 view(report.membersVersion()),
-                expected.digest() == report.replicaDigest() ? null : List.copyOf(expected.rangeIds()));
+                expected.digest() == report.replicaDigest() ? null : List.copyOf(expected.rangeIds()),
+                leader.fitness.isOutOfStep(report.node()));
     }
 
     private ClusterView view(long membersVersion) {
@@ -158,7 +164,7 @@ public final class LeaderCalls {
                 nodes,
                 jobs.protections(),
                 jobs.backupLagSeconds(),
-                Stream.of(NodeCommands.warnings(nodes), leader.warnings(), jobs.warnings())
+                Stream.of(leader.nodeCommands.warnings(nodes), leader.warnings(), jobs.warnings())
                         .flatMap(List::stream)
                         .toList());
     }

@@ -11,7 +11,6 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.StillframeException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
@@ -21,12 +20,14 @@ import java.util.function.Supplier;
 final class NodeCommands {
     private final Directory directory;
     private final Members members;
+    private final Fitness fitness;
     private final Supplier<Settings> settings;
 
-    /** How many ranges are short of live voters, and how many of those have no majority. */
+    /** How many ranges are short of voters that count, and how many of those have no majority. */
     record Shortfall(int underReplicated, int unavailable) {}
 
-    NodeCommands(Directory directory, Members members, Supplier<Settings> settings) {
+    NodeCommands(Directory directory, Members members, Fitness fitness, Supplier<Settings> settings) {
+        this.fitness = fitness;
         this.directory = directory;
         this.members = members;
         this.settings = settings;
@@ -49,10 +50,12 @@ final class NodeCommands {
         int factor = settings.get().get(Setting.REPLICATION_FACTOR);
         long others = members.all().stream()
                 .filter(other -> other.id() != id && other.state() == NodeStatus.State.ACTIVE)
+                .filter(other -> fitness.isFit(other.id()))
                 .count();
-        if (!undo && others < factor) {
-            throw refusal("only %d other nodes would be left for %d replicas of each range; add a node first"
-                    .formatted(others, factor));
+        if (!undo && member.state() == NodeStatus.State.ACTIVE && others < factor) {
+            throw refusal(
+                    "only %d other nodes would be left for %d replicas of each range; add a node first, or mend those that `stillframe status` warns of"
+                            .formatted(others, factor));
         }
         members.setState(id, undo ? NodeStatus.State.ACTIVE : NodeStatus.State.DRAINING);
         return describe(members.get(id));
@@ -67,31 +70,35 @@ final class NodeCommands {
             throw refusal("node %d is live and holds %d replicas; run `stillframe node drain %d` first"
                     .formatted(id, held.size(), id));
         }
-        BitSet liveNodes = members.live();
         for (long rangeId : held) {
             DirectoryEntry state = Objects.requireNonNull(directory.get(rangeId));
-            if (2 * countIn(liveNodes, state.voters()) <= state.voters().size()) {
-                throw refusal("range %d has no majority without node %d; bring back its nodes %s first"
-                        .formatted(rangeId, id, state.voters()));
+            List<Integer> counted = fitness.counted(state);
+            if (2 * counted.size() <= state.voters().size()) {
+                throw refusal(
+                        "range %d has no majority without node %d: of its nodes %s, only %s are known to keep up; bring back the others first"
+                                .formatted(rangeId, id, state.voters(), counted));
             }
         }
         members.setState(id, NodeStatus.State.REMOVED);
     }
 
-    /** Only a range with a voter that is down can be unavailable, but any can have too few voters. */
+    /** The metadata group counts as a range here, though never as one more than there are. */
     Shortfall shortfall() {
         int factor = settings.get().get(Setting.REPLICATION_FACTOR);
-        BitSet liveNodes = members.live();
-        int underReplicated = 0;
+        int underReplicated = isShort(directory.metaGroup(), factor) ? 1 : 0;
         int unavailable = 0;
         for (DirectoryEntry state : directory.from(Key.EMPTY)) {
-            int live = countIn(liveNodes, state.voters());
-            // A dead voter that has a successor still raises the majority, until it is removed.
-            int spare = live - (state.voters().size() / 2 + 1);
-            underReplicated += live < factor || spare < factor / 2 ? 1 : 0;
-            unavailable += 2 * live <= state.voters().size() ? 1 : 0;
+            underReplicated += isShort(state, factor) ? 1 : 0;
+            unavailable += fitness.isUnavailable(state) ? 1 : 0;
         }
-        return new Shortfall(underReplicated, unavailable);
+        return new Shortfall(Math.min(underReplicated, directory.size()), unavailable);
+    }
+
+    private boolean isShort(DirectoryEntry state, int factor) {
+        int counted = fitness.counted(state).size();
+        // A dead voter that has a successor still raises the majority, until it is removed.
+        int spare = counted - (state.voters().size() / 2 + 1);
+        return counted < factor || spare < factor / 2;
     }
 
     /** What the live nodes say of themselves, such as that a certificate is about to expire. */
@@ -103,7 +110,7 @@ final class NodeCommands {
                 .toList();
     }
 
-    static List<String> warnings(List<NodeStatus> nodes) {
+    List<String> warnings(List<NodeStatus> nodes) {
         List<String> warnings = new ArrayList<>();
         for (NodeStatus node : nodes) {
             if (!node.live()) {
@@ -112,17 +119,13 @@ final class NodeCommands {
             } else if (node.disk().nearlyFull()) {
                 warnings.add("node %d has only %d MiB of disk left"
                         .formatted(node.id(), node.disk().freeBytes() >> 20));
+            } else if (fitness.isOutOfStep(node.id())) {
+                warnings.add(
+                        "node %d at %s runs, but none of its %d replicas keeps up; unless it is catching up, check its disk, and that its peers can call it"
+                                .formatted(node.id(), node.addr(), node.replicas()));
             }
         }
         return warnings;
-    }
-
-    private static int countIn(BitSet nodes, List<Integer> voters) {
-        int count = 0;
-        for (int voter : voters) {
-            count += nodes.get(voter) ? 1 : 0;
-        }
-        return count;
     }
 
     private NodeStatus describe(Member member) {

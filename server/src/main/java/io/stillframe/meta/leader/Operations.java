@@ -1,11 +1,11 @@
 package io.stillframe.meta.leader;
 
 import io.stillframe.meta.Cluster;
-import io.stillframe.meta.Setting;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.placement.Directory;
 import io.stillframe.meta.placement.DirectoryEntry;
 import io.stillframe.meta.placement.Move;
+import io.stillframe.meta.placement.Repairs;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
@@ -46,10 +46,12 @@ final class Operations {
     private final DirectoryStore catalog;
     private final Directory directory;
     private final Members members;
+    private final Fitness fitness;
     private final BooleanSupplier leading;
     private final Set<Long> movingLeases = new HashSet<>();
 
-    Operations(Cluster cluster, DirectoryStore catalog, Members members, BooleanSupplier leading) {
+    Operations(Cluster cluster, DirectoryStore catalog, Members members, Fitness fitness, BooleanSupplier leading) {
+        this.fitness = fitness;
         this.cluster = cluster;
         this.catalog = catalog;
         this.directory = catalog.directory();
@@ -171,6 +173,11 @@ final class Operations {
         if (!allLive(left.range().members())) {
             return notYet("a merge needs every replica of range " + left.id() + " to be up");
         }
+        if (left.voters().size() < Math.min(right.voters().size(), Repairs.VOTERS_MIN)) {
+            // Waiting would keep placement from giving it more.
+            return Futures.failed(
+                    ErrorCode.ERR, "range " + left.id() + " has too few replicas to merge; try again later");
+        }
         return stepRelocate(rightId, left.voters())
                 .thenCompose(_ -> change(left, new RangeChange.Merge(boundary)))
                 .thenCompose(_ -> stepMerge(rightId, boundary));
@@ -183,7 +190,7 @@ final class Operations {
         List<Integer> missing = without(target, state.range().members());
         List<Integer> surplus = without(state.voters(), target);
         List<Integer> strayLearners = without(learners, target);
-        int votersMin = Math.max(target.size(), cluster.settings().get(Setting.REPLICATION_FACTOR));
+        int votersMin = Math.max(target.size(), Repairs.VOTERS_MIN);
         RangeChange next;
         if (!strayLearners.isEmpty()) {
             // It may have become a voter, and taken another's place, since the directory last heard of it.
@@ -200,10 +207,13 @@ final class Operations {
         return change(state, next).thenCompose(_ -> notYet("range " + rangeId + " is still moving"));
     }
 
-    /** Removes a voter that is down if there is one, and the leader last, once its lease has moved. */
+    /** Removes a voter that does not count if there is one, and the leader last, once its lease has moved. */
     private RangeChange shed(DirectoryEntry state, List<Integer> surplus, List<Integer> target, int votersMin) {
         int leaver = Collections.min(
-                surplus, Comparator.comparing(members::isLive).thenComparing(node -> node == state.leader()));
+                surplus,
+                Comparator.comparing(members::isLive)
+                        .thenComparing(fitness.counted(state)::contains)
+                        .thenComparing(node -> node == state.leader()));
         if (leaver != state.leader()) {
             return new RangeChange.RemoveReplica(leaver, votersMin);
         }

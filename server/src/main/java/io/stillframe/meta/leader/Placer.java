@@ -53,6 +53,7 @@ final class Placer {
     private final Loop loop;
     private final Directory directory;
     private final Members members;
+    private final Fitness fitness;
     private final Operations operations;
     private final Supplier<Settings> settings;
     private final BooleanSupplier leading;
@@ -82,6 +83,7 @@ final class Placer {
             Loop loop,
             DirectoryStore catalog,
             Members members,
+            Fitness fitness,
             Operations operations,
             Supplier<Settings> settings,
             BooleanSupplier leading) {
@@ -89,6 +91,7 @@ final class Placer {
         this.loop = loop;
         this.directory = catalog.directory();
         this.members = members;
+        this.fitness = fitness;
         this.operations = operations;
         this.settings = settings;
         planner = new Planner(directory);
@@ -175,7 +178,7 @@ final class Placer {
                 now.get(Setting.RANGE_MERGE_AFTER),
                 now.get(Setting.BALANCE) && balanceHolds == 0);
         PlanningRound round =
-                planner.round(members.topology(now.get(Setting.DEAD_AFTER), ramp), policy, loop.nanoTime());
+                planner.round(fitness.topology(now.get(Setting.DEAD_AFTER), ramp), policy, loop.nanoTime());
         for (long id : List.copyOf(running.keySet())) {
             review(id, round);
         }

@@ -4,11 +4,15 @@ import io.stillframe.protocol.RangeDescriptor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the voters that a range should have when it has too few, too many, or some in the wrong place. */
-final class Repairs {
+public final class Repairs {
+    /** No range is ever shrunk below this. */
+    public static final int VOTERS_MIN = 3;
+
     /** From this many nodes on, the metadata group can afford to survive two failures. */
     private static final int NODES_FOR_FIVE_META_VOTERS = 7;
 
@@ -31,17 +35,28 @@ final class Repairs {
     List<Integer> votersFor(DirectoryEntry state) {
         RangeDescriptor range = state.range();
         int size = range.holdsKeys() ? dataVoters : metaVoters;
-        if (isSound(range, size)) {
+        if (isSound(range, size) || (range.voters().size() > size && topology.counted(state) == null)) {
             return null;
         }
         List<Integer> target = new ArrayList<>(choose(state, size));
         // A voter that is leaving is better than none: it may be up, or come back.
         NodeTally.without(range.voters(), target).stream()
-                .sorted(Comparator.comparing(id -> !topology.node(id).live()))
+                .sorted(Comparator.<Integer, Boolean>comparing(
+                                id -> !topology.node(id).live())
+                        .thenComparing(topology::isGone))
                 .limit(size - target.size())
                 .forEach(target::add);
+        while (target.size() > VOTERS_MIN && isBurden(target.getLast(), target.size())) {
+            target.removeLast();
+        }
         boolean same = target.size() == range.voters().size() && target.containsAll(range.voters());
         return same && range.learners().isEmpty() ? null : target;
+    }
+
+    /** A voter that is gone only raises the majority. So does a long dead one that makes the number even. */
+    private boolean isBurden(int voter, int voters) {
+        Topology.Node node = topology.node(voter);
+        return topology.isGone(voter) || (node.leaving() && !node.live() && voters % 2 == 0);
     }
 
     private boolean isSound(RangeDescriptor range, int size) {
@@ -54,7 +69,7 @@ final class Repairs {
     }
 
     private List<Integer> choose(DirectoryEntry state, int size) {
-        List<Integer> kept = worthKeeping(state);
+        List<Integer> kept = worthKeeping(state, size);
         boolean inCopyset = state.range().holdsKeys();
         List<Integer> listed = inCopyset ? copysetSharing(kept, Math.min(kept.size(), size)) : null;
         if (listed != null) {
@@ -78,15 +93,18 @@ final class Repairs {
         return fresh;
     }
 
-    /** Members that need no copy, best first. */
-    private List<Integer> worthKeeping(DirectoryEntry state) {
-        return state.range().members().stream()
+    /** Members that need no copy, best first. None that does not count may take the place of a voter that does. */
+    private List<Integer> worthKeeping(DirectoryEntry state, int size) {
+        List<Integer> counted = Objects.requireNonNullElse(topology.counted(state), List.of());
+        List<Integer> kept = state.range().members().stream()
                 .filter(id -> !topology.node(id).leaving())
                 .filter(id -> state.voters().contains(id) || topology.node(id).takesReplicas())
-                .sorted(Comparator.<Integer, Boolean>comparing(
-                                id -> !topology.node(id).live())
+                .sorted(Comparator.<Integer, Boolean>comparing(id -> !counted.contains(id))
+                        .thenComparing(id -> !topology.node(id).live())
                         .thenComparingLong(replicas::count))
                 .toList();
+        boolean shrinks = kept.stream().filter(state.voters()::contains).count() > size;
+        return shrinks ? kept.subList(0, Math.max(size, shared(kept, counted))) : kept;
     }
 
     private @Nullable List<Integer> copysetSharing(List<Integer> kept, int sharedMin) {

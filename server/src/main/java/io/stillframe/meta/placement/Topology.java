@@ -6,11 +6,17 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes at one moment, as far as placement cares. */
 public final class Topology {
     private static final Node UNKNOWN = new Node(0, "", false, true, false, 0, Long.MAX_VALUE);
 
+    private final Function<DirectoryEntry, @Nullable List<Integer>> counted;
+    private final IntPredicate gone;
+    private final List<Node> all;
     private final Node[] byId;
     private final List<Node> staying;
     private final List<Integer> receivers;
@@ -19,7 +25,7 @@ public final class Topology {
     /**
      * One node.
      *
-     * @param leaving whether its replicas belong elsewhere: it is draining, removed, long dead or out of disk space
+     * @param leaving whether its replicas belong elsewhere: it is draining, removed, long dead or useless, or out of disk space
      * @param leasesMax the number of leases up to which balancing may give it more
      * @param leasesKept the number above which it is too slow, so that balancing takes them away
      */
@@ -34,6 +40,14 @@ public final class Topology {
 
     /** Takes every node that was ever a member, since a range may still list one that is long gone. */
     public Topology(List<Node> all) {
+        this(all, DirectoryEntry::voters, _ -> false);
+    }
+
+    /** The same, where not every voter counts, and some nodes have been removed or replaced. */
+    public Topology(List<Node> all, Function<DirectoryEntry, @Nullable List<Integer>> counted, IntPredicate gone) {
+        this.all = all;
+        this.gone = gone;
+        this.counted = counted;
         byId = new Node[all.stream().mapToInt(Node::id).max().orElse(0) + 1];
         Arrays.fill(byId, UNKNOWN);
         all.forEach(node -> byId[node.id()] = node);
@@ -43,6 +57,20 @@ public final class Topology {
 
     public Node node(int id) {
         return byId[id];
+    }
+
+    public List<Node> all() {
+        return all;
+    }
+
+    boolean isGone(int id) {
+        return gone.test(id);
+    }
+
+    /** The voters that could serve, or null if that is unknown. */
+    @Nullable
+    List<Integer> counted(DirectoryEntry range) {
+        return counted.apply(range);
     }
 
     /** Above every node id. */

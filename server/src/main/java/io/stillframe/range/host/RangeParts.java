@@ -178,6 +178,7 @@ final class RangeParts implements Replica.Events {
     @Override
     public void startCopy(Replica replica, int member) {
         copySender.enqueue(replica, member);
+        node.listener().onRangeChanged(replica.id);
     }
 
     private void receiveFromSelf(PeerMessage.ForRange message) {

@@ -52,6 +52,9 @@ public final class NodeHealth implements Liveness.Listener {
             }
             if (replica.raft.leader() == peer || replica.raft.members().contains(peer)) {
                 scheduler.keepTicking(replica);
+                if (replica.raft.leadership() != null) {
+                    node.listener().onRangeChanged(replica.id);
+                }
             }
         }
     }

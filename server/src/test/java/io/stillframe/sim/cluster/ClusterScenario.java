@@ -53,8 +53,10 @@ public final class ClusterScenario {
         Reshaper reshaper = new Reshaper(world, terminal, nemesis);
         Prober prober = new Prober(world, hosts);
         Operator operator = new Operator(world, terminal, nemesis);
+        WholeCheck wholeCheck = new WholeCheck(world, terminal, hosts);
         simulator.after(FAULTY_PERIOD.toNanos(), () -> {
             nemesis.heal();
+            wholeCheck.begin();
             reshaper.stop();
             prober.stopReading();
             users.forEach(User::stop);
@@ -65,6 +67,7 @@ public final class ClusterScenario {
         }
         simulator.await(
                 "every request to end", Terminal.PATIENCE, () -> users.stream().allMatch(User::isIdle));
+        wholeCheck.awaitEnd();
         requireService();
         schedules.ifPresent(Schedules::finish);
         operator.finish();

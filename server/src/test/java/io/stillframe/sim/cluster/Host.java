@@ -31,6 +31,7 @@ final class Host implements NodeConfig.Listener {
     private Loop probeLoop;
     private boolean diskIsOld;
     private boolean mayBeRemoved;
+    private boolean keptDown;
 
     Host(World world, String name) {
         this.world = world;
@@ -87,8 +88,18 @@ final class Host implements NodeConfig.Listener {
         }
     }
 
+    void keepDown() {
+        keptDown = true;
+        process.kill();
+    }
+
+    void letStart() {
+        keptDown = false;
+        startIfDown();
+    }
+
     void startIfDown() {
-        if (!process.isAlive()) {
+        if (!process.isAlive() && !keptDown) {
             start();
         }
     }

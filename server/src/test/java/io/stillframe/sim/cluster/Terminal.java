@@ -43,9 +43,13 @@ final class Terminal {
         return await(call.toString(), _ -> send(call));
     }
 
+    /** Repeats the request through outages, without waiting. */
+    <R> CompletableFuture<R> persist(Function<AsyncClient, CompletableFuture<R>> request) {
+        return Futures.retry(loop, PATIENCE, RETRY_PAUSE, Futures::isTransient, () -> request.apply(client));
+    }
+
     <R> R await(String what, Function<AsyncClient, CompletableFuture<R>> request) {
-        CompletableFuture<R> answer =
-                Futures.retry(loop, PATIENCE, RETRY_PAUSE, Futures::isTransient, () -> request.apply(client));
+        CompletableFuture<R> answer = persist(request);
         simulator.await(what, PATIENCE.multipliedBy(3), answer::isDone);
         if (answer.isCompletedExceptionally() && Futures.isTransient(answer.exceptionNow())) {
             throw new AssertionError("No progress: " + what + " ended in " + Futures.messageOf(answer.exceptionNow()));

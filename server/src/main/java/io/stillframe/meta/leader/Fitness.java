@@ -1,0 +1,198 @@
+package io.stillframe.meta.leader;
+
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.calls.Internal;
+import io.stillframe.meta.placement.Directory;
+import io.stillframe.meta.placement.DirectoryEntry;
+import io.stillframe.meta.placement.RangeFigures;
+import io.stillframe.meta.placement.Topology;
+import io.stillframe.protocol.Route;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one answer to whether a replica counts. It does only if its leaseholder has said in this term that it has data,
+ * keeps up and is not in doubt, and its own node reports that it can go on. Unknown means no.
+ *
+ * <p>A leaseholder reports only changes. So its word holds until it takes that back, restarts or falls silent.
+ * {@link Members#isLive} cannot stand in for this: it takes every node for live when a term begins, and a node reports
+ * on while its disk hangs or nobody can call it.
+ */
+final class Fitness {
+    static final Duration REVIEW_PERIOD = Duration.ofSeconds(1);
+
+    /** A word outlasts its lease by this, so that a lease move leaves no gap. */
+    private static final long HANDOVER_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** By now an election is over, and its winner has reported. */
+    private static final long ELECTION_NANOS = Duration.ofSeconds(3).toNanos();
+
+    private static final Duration OUT_OF_STEP = Duration.ofSeconds(5);
+
+    /** Stands for what a node of release 0.5.0 does not send. */
+    private static final Internal.Condition UNSTATED = new Internal.Condition(0, 0, false, List.of());
+
+    private record Word(Route route, List<Integer> lagging, OptionalLong withdrawnNanos) {
+        boolean vouchesFor(int node) {
+            return route.range().voters().contains(node) && !lagging.contains(node);
+        }
+    }
+
+    private final Cluster cluster;
+    private final Directory directory;
+    private final Members members;
+    private final Map<Long, Word> words = new HashMap<>();
+    private final Map<Integer, Internal.Condition> conditions = new HashMap<>();
+    private final Map<Integer, Long> outOfStepSinceNanos = new HashMap<>();
+
+    Fitness(Cluster cluster, Directory directory, Members members) {
+        this.cluster = cluster;
+        this.directory = directory;
+        this.members = members;
+    }
+
+    void hear(Internal.Report report) {
+        int node = report.node();
+        Internal.Condition condition = Objects.requireNonNullElse(report.condition(), UNSTATED);
+        Internal.Condition before = conditions.get(node);
+        if (before != null && before.run() != condition.run()) {
+            directory.holdings(node).rangeIds().forEach(rangeId -> withdraw(rangeId, node));
+        } else if (before != null && before.number() > condition.number()) {
+            return;
+        }
+        conditions.put(node, condition);
+        condition.unled().forEach(rangeId -> withdraw(rangeId, node));
+        for (Internal.RangeReport range : report.changed()) {
+            RangeFigures figures = range.figures();
+            List<Integer> lagging = report.condition() == null && figures != null ? figures.lagging() : range.lagging();
+            Word known = words.get(range.route().range().id());
+            if (lagging != null
+                    && (known == null || known.route().term() <= range.route().term())) {
+                words.put(range.route().range().id(), new Word(range.route(), lagging, OptionalLong.empty()));
+            }
+        }
+    }
+
+    /** The voters that count, or null if no leaseholder answers for the range. */
+    private @Nullable List<Integer> countedIfKnown(DirectoryEntry range) {
+        Word word = freshWord(range.id());
+        return word == null
+                ? null
+                : range.voters().stream()
+                        .filter(voter -> word.vouchesFor(voter) && isFit(voter))
+                        .toList();
+    }
+
+    List<Integer> counted(DirectoryEntry range) {
+        return Objects.requireNonNullElse(countedIfKnown(range), List.of());
+    }
+
+    /** Whether the range takes no writes. This raises an alarm, so news that is merely on its way does not count. */
+    boolean isUnavailable(DirectoryEntry range) {
+        Word word = freshWord(range.id());
+        if (word == null && nowNanos() - wordlessSinceNanos(range) > ELECTION_NANOS) {
+            return true;
+        }
+        long working = range.voters().stream()
+                .filter(voter ->
+                        members.isLive(voter) && !members.figures(voter).disk().full())
+                .filter(voter -> word == null || !word.lagging().contains(voter))
+                .count();
+        return 2 * working <= range.voters().size();
+    }
+
+    /** Whether the node could hold a replica that counts. */
+    boolean isFit(int node) {
+        Internal.Condition condition = conditions.get(node);
+        return condition != null
+                && !condition.halting()
+                && members.isLive(node)
+                && !members.figures(node).disk().full()
+                && !isOutOfStep(node);
+    }
+
+    /** Whether the node reports, and yet has for some seconds been of no use to any of its ranges. */
+    boolean isOutOfStep(int node) {
+        return isOutOfStepFor(node, OUT_OF_STEP);
+    }
+
+    /** For placement, a node that stays out of step is as good as dead. */
+    Topology topology(Duration deadAfter, LeaseRamp ramp) {
+        List<Topology.Node> nodes = members.topology(deadAfter, ramp).all().stream()
+                .map(node -> isFit(node.id()) ? node : unfit(node, deadAfter))
+                .toList();
+        return new Topology(
+                nodes, this::countedIfKnown, id -> !members.get(id).state().mayReturn());
+    }
+
+    private Topology.Node unfit(Topology.Node node, Duration deadAfter) {
+        boolean leaving = node.leaving() || isOutOfStepFor(node.id(), deadAfter);
+        return new Topology.Node(node.id(), node.zone(), node.live(), leaving, false, 0, node.leasesKept());
+    }
+
+    private boolean isOutOfStepFor(int node, Duration duration) {
+        Long sinceNanos = outOfStepSinceNanos.get(node);
+        return sinceNanos != null && nowNanos() - sinceNanos > duration.toNanos();
+    }
+
+    /** Call it every {@link #REVIEW_PERIOD}. */
+    void review() {
+        words.keySet().removeIf(rangeId -> directory.get(rangeId) == null);
+        outOfStepSinceNanos.keySet().removeIf(node -> !members.isLive(node));
+        conditions.forEach((node, condition) -> {
+            if (members.isLive(node)) {
+                review(node, condition);
+            }
+        });
+    }
+
+    private void review(int node, Internal.Condition condition) {
+        boolean lags = false;
+        for (long rangeId : directory.holdings(node).rangeIds()) {
+            Word word = freshWord(rangeId);
+            if (word != null && word.vouchesFor(node) && !condition.halting()) {
+                outOfStepSinceNanos.remove(node);
+                return;
+            }
+            lags |= word != null && word.route().range().voters().contains(node);
+        }
+        if (lags || condition.halting()) {
+            outOfStepSinceNanos.putIfAbsent(node, nowNanos());
+        } else if (outOfStepSinceNanos.containsKey(node)) {
+            // No range is left to speak of it. It gets replicas again once it can be called.
+            cluster.call(node, new Internal.FindLeader(), REVIEW_PERIOD)
+                    .thenRun(() -> outOfStepSinceNanos.remove(node));
+        }
+    }
+
+    private @Nullable Word freshWord(long rangeId) {
+        Word word = words.get(rangeId);
+        boolean fresh = word != null
+                && members.isLive(word.route().leader())
+                && nowNanos() - word.withdrawnNanos().orElse(nowNanos()) < HANDOVER_NANOS;
+        return fresh ? word : null;
+    }
+
+    private long wordlessSinceNanos(DirectoryEntry range) {
+        Word last = words.get(range.id());
+        return last == null ? range.settledSinceNanos() : last.withdrawnNanos().orElse(nowNanos() - 2 * ELECTION_NANOS);
+    }
+
+    private void withdraw(long rangeId, int leader) {
+        Word word = words.get(rangeId);
+        if (word != null
+                && word.route().leader() == leader
+                && word.withdrawnNanos().isEmpty()) {
+            words.put(rangeId, new Word(word.route(), word.lagging(), OptionalLong.of(nowNanos())));
+        }
+    }
+
+    private long nowNanos() {
+        return cluster.loop().nanoTime();
+    }
+}
