@@ -11,12 +11,17 @@ import io.stillframe.range.olddisk.Vouching;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -97,21 +102,34 @@ final class SilentPeers {
 
     private PeerNews news(Absences absences, Set<Integer> lost) {
         Roster roster = replicas.roster();
-        if (absences.silent().isEmpty()) {
-            return new PeerNews(lost, List.of(), Set.of(), roster.isUpgraded());
-        }
-        int self = replicas.identity().nodeId();
+        Map<Integer, String> zones = new TreeMap<>();
+        roster.nodes().stream()
+                .flatMap(node -> Stream.ofNullable(roster.member(node)))
+                .filter(member -> !member.zone().isEmpty())
+                .forEach(member -> zones.put(member.id(), member.zone()));
         Set<Integer> zoneMates =
                 roster.nodes().stream().filter(this::sharesZone).collect(Collectors.toSet());
-        // Each node turns to those after it, so that none is everybody's helper.
-        List<Integer> helpers = roster.nodes().stream()
-                .filter(node -> node != self
-                        && !zoneMates.contains(node)
-                        && !absences.silent().contains(node))
-                .sorted(Comparator.comparing(node -> node < self))
-                .limit(Vouching.WITNESSES_MIN)
+        List<Integer> helpers = absences.silent().isEmpty() ? List.of() : helpers(absences, zones, zoneMates);
+        return new PeerNews(lost, helpers, zoneMates, zones, roster.isUpgraded());
+    }
+
+    /** Nodes of different zones, and this one's last. Each node turns to those after it, so that none is everybody's helper. */
+    private List<Integer> helpers(Absences absences, Map<Integer, String> zones, Set<Integer> zoneMates) {
+        int self = replicas.identity().nodeId();
+        List<Integer> candidates = replicas.roster().nodes().stream()
+                .filter(node -> node != self && !absences.silent().contains(node))
+                .sorted(Comparator.<Integer, Boolean>comparing(zoneMates::contains)
+                        .thenComparing(node -> node < self))
                 .toList();
-        return new PeerNews(lost, helpers, zoneMates, roster.isUpgraded());
+        Set<String> taken = new HashSet<>();
+        List<Integer> helpers = new ArrayList<>();
+        for (int node : candidates) {
+            String zone = zones.get(node);
+            if (helpers.size() < Vouching.WITNESSES_MIN && (zone == null || taken.add(zone))) {
+                helpers.add(node);
+            }
+        }
+        return helpers;
     }
 
     private boolean sharesZone(int node) {

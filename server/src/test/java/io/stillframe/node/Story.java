@@ -51,6 +51,7 @@ final class Story {
             case "get" -> outcome(client(rest).get(KEY), found -> new String(found.value(), StandardCharsets.UTF_8));
             case "status" -> outcome(cluster.send(anyNode(), new Admin.GetStatus()), Story::waitsIn);
             case "declare-lost" -> outcome(cluster.send(anyNode(), new Admin.DeclareLost(number(rest))), _ -> "ok");
+            case "zone" -> membersOf(rest.getFirst());
             case "waits" -> waits();
             case "count-leases-for" -> leaseCounts(time(rest));
             case "leaseholders" -> leaseholders();
@@ -83,6 +84,7 @@ final class Story {
             case "roll-back" -> each(rest, node -> node.disk = snapshots.get(node));
             case "cut" ->
                 cut(rest.subList(0, rest.indexOf("from")), rest.subList(rest.indexOf("from") + 1, rest.size()));
+            case "retire" -> each(rest, this::retire);
             case "heal" -> cluster.simulator.network().heal();
             default -> throw new IllegalArgumentException("unknown step " + verb);
         }
@@ -106,6 +108,18 @@ final class Story {
                     cluster.simulator.network().block(one.machine, other.machine);
                     cluster.simulator.network().block(other.machine, one.machine);
                 }));
+    }
+
+    /** Drains the node, and removes it. */
+    private void retire(TestNode node) {
+        int id = node.id();
+        cluster.call(new Admin.DrainNode(id, false));
+        cluster.eventually(
+                "the drain of node " + id,
+                () -> cluster.status().nodes().stream().anyMatch(shown -> shown.id() == id && shown.replicas() == 0)
+                        && !cluster.status().metaVoters().contains(id));
+        cluster.runFor(Duration.ofSeconds(2));
+        cluster.call(new Admin.RemoveNode(id));
     }
 
     private void deafen(TestNode node) {
@@ -132,6 +146,15 @@ final class Story {
         return joined(status.warnings().stream()
                 .filter(warning -> warning.contains("waiting"))
                 .toList());
+    }
+
+    /** Nodes get their ids in the order in which they join, so a story says which ones it takes a zone to have. */
+    private String membersOf(String zone) {
+        return cluster.status().nodes().stream()
+                .filter(node -> node.zone().equals(zone))
+                .map(node -> node.id())
+                .toList()
+                .toString();
     }
 
     private String waits() {

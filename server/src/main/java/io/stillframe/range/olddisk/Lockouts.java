@@ -6,7 +6,6 @@ import io.stillframe.wal.Wal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * the disk. Had the lockout ever been lifted, one of them would remember a position that the disk lacks. So whatever the
  * disk may have forgotten was shared only with insiders. That is the node's {@link Alibi}.
  *
- * <p>The price is that a returning peer stays out while all the witnesses are away too. With a single witness, that
- * would only swap one wait for another, so it takes two ({@code journal/reboots.md}).
+ * <p>The price is that a returning peer stays out while all the witnesses are away too. With a single witness, or
+ * all in one zone, that would only swap one wait for another, so it takes two zones ({@code journal/reboots.md}).
  */
 final class Lockouts {
     static final int WITNESSES_MIN = 2;
@@ -97,7 +96,7 @@ final class Lockouts {
         }
         boolean someoneIsAbsent = !present.keySet().containsAll(heartbeats.silentPeers());
         if (current == null && someoneIsAbsent) {
-            impose(news.zoneMates());
+            impose(news);
         } else if (current != null && !(someoneIsAbsent && current.insiders().equals(present))) {
             lift(current);
         }
@@ -149,11 +148,13 @@ final class Lockouts {
         return now - presentSinceNanos > STEADY_NANOS;
     }
 
-    private void impose(Set<Integer> zoneMates) {
-        List<Integer> witnesses = present.keySet().stream()
-                .filter(node -> check.isVouchedBy(node) && !zoneMates.contains(node))
-                .toList();
-        if (witnesses.size() >= WITNESSES_MIN) {
+    /** Zone mates tend to reboot with this node, and then prove nothing, so they are witnesses only if need be. */
+    private void impose(PeerNews news) {
+        List<Integer> all = present.keySet().stream().filter(check::isVouchedBy).toList();
+        List<Integer> elsewhere =
+                all.stream().filter(node -> !news.zoneMates().contains(node)).toList();
+        List<Integer> witnesses = news.outlastAZone(elsewhere) ? elsewhere : all;
+        if (news.outlastAZone(witnesses)) {
             current = new Lockout(present, witnesses, check.doubts.firstSureRangeId(), false);
             wal.saveNote(current.encode());
             wal.sync(() -> {});

@@ -1,6 +1,7 @@
 package io.stillframe.range.olddisk;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -9,8 +10,23 @@ import java.util.Set;
  * @param lost the silent peers whose data is gone for good
  * @param helpers nodes to keep in touch with while a peer is silent, so that there are enough witnesses
  * @param zoneMates the nodes that are likely to reboot together with this one
+ * @param zones the zone of each node that has one
  * @param upgraded whether every node knows the messages of lockouts and of rejoining
  */
-public record PeerNews(Set<Integer> lost, List<Integer> helpers, Set<Integer> zoneMates, boolean upgraded) {
-    static final PeerNews NONE = new PeerNews(Set.of(), List.of(), Set.of(), false);
+public record PeerNews(
+        Set<Integer> lost,
+        List<Integer> helpers,
+        Set<Integer> zoneMates,
+        Map<Integer, String> zones,
+        boolean upgraded) {
+    static final PeerNews NONE = new PeerNews(Set.of(), List.of(), Set.of(), Map.of(), false);
+
+    /** Whether some of these nodes outlast the loss of any one zone. A node without a zone is one by itself. */
+    boolean outlastAZone(List<Integer> nodes) {
+        return nodes.stream()
+                        .map(node -> zones.containsKey(node) ? zones.get(node) : node)
+                        .distinct()
+                        .count()
+                >= Lockouts.WITNESSES_MIN;
+    }
 }

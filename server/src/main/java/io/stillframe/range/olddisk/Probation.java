@@ -90,6 +90,11 @@ public final class Probation {
         return stuck ? needed(raft.members().voters()) : List.of();
     }
 
+    /** The voters that it still needs to hear from, of which its own log may not know. */
+    List<Integer> wantedPeers() {
+        return over ? List.of() : voters();
+    }
+
     private List<Integer> awaited() {
         return needed(voters()).stream()
                 .filter(voter -> !node.check.isFollowedBy(voter))
@@ -113,7 +118,7 @@ public final class Probation {
     }
 
     private boolean isVouchedForByMajority() {
-        return isMajority(raft.members().voters(), voter -> voter == node.self || node.check.isVouchedBy(voter));
+        return isMajority(voters(), voter -> voter == node.self || node.check.isVouchedBy(voter));
     }
 
     private List<Integer> voters() {

@@ -127,6 +127,7 @@ public final class Vouching {
     /** The nodes that need heartbeats even if they share no range with this one. */
     public Set<Integer> wantedPeers() {
         Set<Integer> wanted = new TreeSet<>(absences().awaited());
+        unsettled.values().forEach(probation -> wanted.addAll(probation.wantedPeers()));
         wanted.addAll(lockouts.witnesses());
         wanted.addAll(news.helpers());
         return wanted;
