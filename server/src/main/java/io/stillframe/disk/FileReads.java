@@ -3,13 +3,26 @@ package io.stillframe.disk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 
 /** Reads of whole files that tell a failure to read from a failure to open, which says nothing about the content. */
 public final class FileReads {
     private static final int CHUNK_BYTES = 128 << 10;
 
     private FileReads() {}
+
+    /** Unlike {@link Files#exists}, it does not take a failure to look for an absence. */
+    public static boolean exists(Path file) throws IOException {
+        try {
+            Files.readAttributes(file, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+            return true;
+        } catch (NoSuchFileException _) {
+            return false;
+        }
+    }
 
     public static byte[] readAll(Path file) throws IOException {
         try (InputStream in = Files.newInputStream(file)) {

@@ -120,6 +120,11 @@ public final class Roster {
     /** Notes a member heard of from a peer. It gets version 0, so that the leader still sends all that came before. */
     public void hint(Member member) {
         Member known = members.get(member.id());
+        if (known == null
+                && members.values().stream().anyMatch(other -> other.token().equals(member.token()))) {
+            // A known disk under another id has a damaged identity, and its word would make sound disks look old.
+            return;
+        }
         if (known == null || (known.version() < member.version() && changesWhereItIs(known, member))) {
             putAll(List.of(
                     new Member(member.id(), member.token(), member.address(), member.zone(), member.state(), 0)));

@@ -5,12 +5,18 @@ import io.stillframe.meta.NodeStatus;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
-/** A node that may be waiting for a cluster. */
-record Candidate(String token, String address, String zone) {
+/**
+ * A node that may be waiting for a cluster.
+ *
+ * @param run a random number that tells apart processes on copies of one directory; 0 up to release 0.5.0
+ */
+record Candidate(String token, String address, String zone, long run) {
     private static final int FOUNDERS_MAX = 3;
 
     /** Nodes that were given the same options would form a cluster in which they cannot reach each other. */
@@ -21,6 +27,20 @@ record Candidate(String token, String address, String zone) {
                 throw new StillframeException(
                         ErrorCode.ERR,
                         "several nodes advertise " + candidate.address + "; restart each with its own --advertise");
+            }
+        }
+    }
+
+    /** Each would take the same id. */
+    static void requireOwnTokens(List<Candidate> candidates) {
+        Map<String, String> addresses = new HashMap<>();
+        for (Candidate candidate : candidates.stream().distinct().toList()) {
+            String twin = addresses.put(candidate.token, candidate.address);
+            if (twin != null) {
+                throw new StillframeException(
+                        ErrorCode.ERR,
+                        "%s and %s run on copies of one data directory; restart each with an empty one"
+                                .formatted(twin, candidate.address));
             }
         }
     }

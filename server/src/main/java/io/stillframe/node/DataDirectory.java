@@ -25,13 +25,14 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 
 /** A node's folder on this machine, locked for as long as it is open. */
 final class DataDirectory implements NodeDisk, AutoCloseable {
     private static final String OWNER = "owner";
+    private static final String STORE = "store";
+    private static final String LOG = "log";
     private static final String DAMAGED = "damaged";
     private static final String FAILED_READ = "failed-read";
 
@@ -62,6 +63,7 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
     /** {@code memoFolder} must be in memory, so that a reboot empties it and no disk snapshot includes it. */
     static DataDirectory open(Path path, Path memoFolder, long memoryBytes) throws IOException {
         Path root = Folders.open(path).toRealPath();
+        requireUsableName(root);
         FileChannel lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (!tryLock(lock)) {
             lock.close();
@@ -74,13 +76,26 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
         return directory;
     }
 
+    /** RocksDB and the C library are given a path as text. If that named another place, sound files would seem lost. */
+    private static void requireUsableName(Path root) {
+        String text = root.toString();
+        String asUtf8 = root.toUri().getPath();
+        boolean plain = text.chars().noneMatch(unit -> unit == '\uFFFD' || Character.isSurrogate((char) unit));
+        if (!plain || !(asUtf8.equals(text) || asUtf8.equals(text + "/"))) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "cannot use " + asUtf8 + " as a data directory, since its path is not ASCII; start the node under a"
+                            + " UTF-8 locale, such as LANG=C.UTF-8, or move the directory to a plainer path");
+        }
+    }
+
     @Override
     public byte @Nullable [] read(Item item) throws IOException {
         Path path = pathOf(item);
-        if (Files.exists(path)) {
+        if (FileReads.exists(path)) {
             return FileReads.readAll(path);
         }
-        if (item == Item.IDENTITY && Files.exists(data.resolve("store"))) {
+        if (item == Item.IDENTITY && (FileReads.exists(data.resolve(STORE)) || FileReads.exists(data.resolve(LOG)))) {
             throw new NodeFiles.DamagedIdentityException(new NoSuchFileException(path.toString()));
         }
         return null;
@@ -107,24 +122,30 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
     }
 
     @Override
+    public boolean hasStore() {
+        return Stores.exists(data.resolve(STORE));
+    }
+
+    @Override
     public Store openStore(Environment environment, Loop timers) {
-        Store opened = Stores.open(data.resolve("store"), memoryBytes, environment, timers);
+        Store opened = Stores.open(data.resolve(STORE), memoryBytes, environment, timers);
         store = opened;
         return opened;
     }
 
     @Override
-    public Wal openLog(Environment environment, Loop rangeLoop) throws IOException {
+    public Wal openLog(Environment environment, Loop rangeLoop, boolean mayBeNew) throws IOException {
         return Wal.open(
                 environment,
                 rangeLoop,
-                LogDirectory.at(data.resolve("log")),
+                LogDirectory.at(data.resolve(LOG)),
                 WalOptions.withBudget(
                                 Math.min(WalOptions.DEFAULT.budgetBytes(), disk.getTotalSpace() / DISK_PER_LOG_MIN))
                         .within(environment
                                 .memory()
                                 .budget(NodeMemory.Share.LOG)
-                                .limitBytes()));
+                                .limitBytes()),
+                mayBeNew);
     }
 
     @Override
@@ -163,17 +184,16 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
 
     private @Nullable String readNote(String name) throws IOException {
         Path note = data.resolve(name);
-        return Files.exists(note) ? Files.readString(note) : null;
+        return FileReads.exists(note) ? Files.readString(note) : null;
     }
 
     /** Moves the data to a new folder beside it, and returns that. Nothing is ever deleted. */
     Path setAside() throws IOException {
-        ownership.forgetMemo();
         int number = 1;
-        while (Files.exists(root.resolve("set-aside-" + number))) {
+        while (FileReads.exists(root.resolve("set-aside-" + number))) {
             number++;
         }
-        Path aside = Files.move(data, root.resolve("set-aside-" + number), StandardCopyOption.ATOMIC_MOVE);
+        Path aside = ownership.moveAside(root.resolve("set-aside-" + number));
         Folders.open(data);
         return aside;
     }

@@ -79,7 +79,7 @@ final class Enrolment {
         this.files = files;
         random = config.environment().newRandom();
         identity = saved.identity();
-        self = new Candidate(identity.token(), config.address(), config.zone());
+        self = new Candidate(identity.token(), config.address(), config.zone(), random.nextLong());
         wasMemberBefore = saved.view() != null;
         Stream<String> formerPeers = Optional.ofNullable(saved.view()).stream()
                 .flatMap(view -> view.members().stream())
@@ -178,6 +178,7 @@ final class Enrolment {
                         Stream.of(self), answers.values().stream().map(Standing::node))
                 .toList();
         Candidate.requireOwnAddresses(candidates);
+        Candidate.requireOwnTokens(candidates);
         if (gated) {
             answers.forEach(Enrolment::requireGates);
         }

@@ -1,6 +1,7 @@
 package io.stillframe.node;
 
 import io.stillframe.meta.Founding;
+import io.stillframe.meta.Member;
 import io.stillframe.protocol.RangeDescriptor;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
@@ -10,15 +11,21 @@ import org.jspecify.annotations.Nullable;
  * Who a node is.
  *
  * @param token names the disk, from the moment that it was found empty
+ * @param address where the node was when its token was made; null in the files of releases up to 0.5.0
  * @param founding how its cluster began, or null until it is in one
- * @param replicasToCreate whether it is a founder that has yet to write the cluster's first replicas
+ * @param replicasToCreate whether it has yet to create its store and its log and, if it is a founder, the first replicas
  */
 record Identity(
-        int format, String token, int nodeId, @Nullable Founding founding, boolean replicasToCreate) {
+        int format,
+        String token,
+        @Nullable String address,
+        int nodeId,
+        @Nullable Founding founding,
+        boolean replicasToCreate) {
     static final int FORMAT = 1;
 
-    static Identity blank(RandomGenerator random) {
-        return new Identity(FORMAT, randomName(random), RangeDescriptor.NO_NODE, null, false);
+    static Identity blank(RandomGenerator random, String address) {
+        return new Identity(FORMAT, randomName(random), address, RangeDescriptor.NO_NODE, null, false);
     }
 
     static String randomName(RandomGenerator random) {
@@ -26,11 +33,19 @@ record Identity(
     }
 
     Identity as(int id, Founding cluster) {
-        boolean founder = cluster.founders().stream().anyMatch(member -> member.id() == id);
-        return new Identity(format, token, id, cluster, founder);
+        return new Identity(format, token, address, id, cluster, true);
+    }
+
+    boolean isFounder() {
+        return founding != null && founding.founders().stream().anyMatch(member -> member.id() == nodeId);
+    }
+
+    /** Whether the row gives this node's id to another disk, or its disk another id. */
+    boolean isContradictedBy(Member member) {
+        return (member.id() == nodeId) != member.token().equals(token);
     }
 
     Identity withReplicasCreated() {
-        return new Identity(format, token, nodeId, founding, false);
+        return new Identity(format, token, address, nodeId, founding, false);
     }
 }

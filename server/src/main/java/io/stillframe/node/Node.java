@@ -71,7 +71,7 @@ public final class Node implements Self {
         server = new RpcServer(environment, this);
         loop.repeat(RpcServer.REVIEW_PERIOD, server::reviewBacklogs);
         caller = new RpcCaller(environment, loop, this);
-        enrolment = files.load(Identity.blank(environment.newRandom()))
+        enrolment = files.load(Identity.blank(environment.newRandom(), config.address()))
                 .thenApplyAsync(saved -> new Enrolment(config, loop, caller, files, saved), loop);
     }
 

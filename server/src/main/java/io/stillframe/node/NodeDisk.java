@@ -36,10 +36,13 @@ public interface NodeDisk {
     /** Remembers, apart from these files, how far their log is durable. It alone never blocks. */
     void noteLogPosition(long position);
 
+    /** Whether a store has been opened here, and has left any of its tables. */
+    boolean hasStore() throws IOException;
+
     /** The disk's owner closes the store, once the environment's threads have ended. */
     Store openStore(Environment environment, Loop timers);
 
-    Wal openLog(Environment environment, Loop rangeLoop) throws IOException;
+    Wal openLog(Environment environment, Loop rangeLoop, boolean mayBeNew) throws IOException;
 
     DiskUse use() throws IOException;
 }

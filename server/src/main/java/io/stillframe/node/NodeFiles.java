@@ -1,16 +1,18 @@
 package io.stillframe.node;
 
 import io.stillframe.meta.ClusterView;
+import io.stillframe.meta.Founding;
 import io.stillframe.protocol.ErrorCode;
-import io.stillframe.protocol.Json;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.clock.Charter;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,17 +67,29 @@ final class NodeFiles {
         return Futures.on(loop, result);
     }
 
-    /** Gives an empty disk its token before anyone can hear of it. */
-    CompletableFuture<Saved> load(Identity ifEmpty) {
+    /**
+     * Gives an empty disk its token before anyone can hear of it. A disk that has yet to join gets a new one at a new
+     * address, since it may be one of many made from an image.
+     */
+    CompletableFuture<Saved> load(Identity blank) {
         return run(() -> {
-            byte[] saved = disk.read(NodeDisk.Item.IDENTITY);
-            if (saved == null) {
+            byte[] content = disk.read(NodeDisk.Item.IDENTITY);
+            Identity identity = content == null ? null : parseIdentity(content);
+            SavedView peers = readIfSound(NodeDisk.Item.PEERS, SavedView.class, "peers");
+            ClusterView view = peers == null ? null : peers.view();
+            if (identity == null
+                    || (identity.founding() == null && !Objects.equals(identity.address(), blank.address()))) {
                 disk.claim();
                 disk.noteLogPosition(0);
-                write(ifEmpty);
+                identity = blank;
+                write(identity);
+            } else if (content != null && !CheckedFile.hasChecksum(content)) {
+                requireOwnId(identity, view);
+                write(identity);
             }
-            timelinesAtStart = readTimelines();
-            return new Saved(saved == null ? ifEmpty : parseIdentity(saved), readView());
+            SavedTimelines timelines = readIfSound(NodeDisk.Item.TIMELINES, SavedTimelines.class, "timelines");
+            timelinesAtStart = timelines == null ? List.of() : timelines.timelines();
+            return new Saved(identity, view);
         });
     }
 
@@ -90,7 +104,7 @@ final class NodeFiles {
 
     /** Blocks. */
     void write(Identity identity) throws IOException {
-        disk.write(NodeDisk.Item.IDENTITY, Json.toBytes(identity));
+        disk.write(NodeDisk.Item.IDENTITY, CheckedFile.encode(identity));
     }
 
     /** Saves the view soon. If several come during one write, only the last is saved. */
@@ -119,44 +133,53 @@ final class NodeFiles {
 
     CompletableFuture<Void> saveTimelines(List<Charter> timelines) {
         return run(() -> {
-                    disk.write(NodeDisk.Item.TIMELINES, Json.toBytes(new SavedTimelines(Identity.FORMAT, timelines)));
+                    disk.write(
+                            NodeDisk.Item.TIMELINES,
+                            CheckedFile.encode(new SavedTimelines(Identity.FORMAT, timelines)));
                     return timelines;
                 })
                 .thenAccept(_ -> {});
     }
 
-    private List<Charter> readTimelines() throws IOException {
-        byte[] saved = disk.read(NodeDisk.Item.TIMELINES);
-        try {
-            return saved == null
-                    ? List.of()
-                    : Json.fromBytes(saved, SavedTimelines.class).timelines();
-        } catch (StillframeException damaged) {
-            LOG.warn("The list of timelines is damaged, and will be fetched again: {}", damaged.getMessage());
-            return List.of();
-        }
-    }
-
     private ClusterView write(ClusterView view) throws IOException {
-        disk.write(NodeDisk.Item.PEERS, Json.toBytes(new SavedView(Identity.FORMAT, view)));
+        disk.write(NodeDisk.Item.PEERS, CheckedFile.encode(new SavedView(Identity.FORMAT, view)));
         return view;
     }
 
-    private @Nullable ClusterView readView() throws IOException {
-        byte[] saved = disk.read(NodeDisk.Item.PEERS);
-        try {
-            return saved == null ? null : Json.fromBytes(saved, SavedView.class).view();
-        } catch (StillframeException damaged) {
-            LOG.warn("The list of peers is damaged, and will be fetched again: {}", damaged.getMessage());
+    /** Null if the list is missing or damaged, since the cluster sends it again. */
+    private <T> @Nullable T readIfSound(NodeDisk.Item item, Class<T> type, String what) throws IOException {
+        byte[] content = disk.read(item);
+        if (content == null) {
             return null;
+        }
+        T list;
+        try {
+            list = CheckedFile.decode(content, type);
+        } catch (IOException damaged) {
+            LOG.warn("The list of {} is damaged, and will be fetched again: {}", what, damaged.getMessage());
+            return null;
+        }
+        if (!CheckedFile.hasChecksum(content)) {
+            disk.write(item, CheckedFile.encode(list));
+        }
+        return list;
+    }
+
+    /** What can be checked of a file without a checksum. Under a wrong id, a node would make sound disks look old. */
+    private static void requireOwnId(Identity identity, @Nullable ClusterView view) throws DamagedIdentityException {
+        Founding founding = identity.founding();
+        if (founding != null
+                && Stream.concat(founding.founders().stream(), view == null ? Stream.of() : view.members().stream())
+                        .anyMatch(identity::isContradictedBy)) {
+            throw new DamagedIdentityException(new IOException("its id and its token do not belong together"));
         }
     }
 
     private static Identity parseIdentity(byte[] saved) throws IOException {
         Identity identity;
         try {
-            identity = Json.fromBytes(saved, Identity.class);
-        } catch (StillframeException malformed) {
+            identity = CheckedFile.decode(saved, Identity.class);
+        } catch (IOException malformed) {
             throw new DamagedIdentityException(malformed);
         }
         if (identity.format() != Identity.FORMAT) {

@@ -1,5 +1,6 @@
 package io.stillframe.node;
 
+import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.environment.Environment;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.Roster;
@@ -13,6 +14,7 @@ import io.stillframe.rpc.server.PeerLinks;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import io.stillframe.storage.Store;
+import io.stillframe.wal.DamagedLogException;
 import io.stillframe.wal.Wal;
 import java.io.IOException;
 import java.util.Objects;
@@ -39,14 +41,46 @@ record Replicas(
         Environment environment = config.environment();
         Loop rangeLoop = environment.newServingLoop("ranges");
         Executor writer = environment.newWorkers("writer", 1);
+        boolean isNew = identity.replicasToCreate();
+        if (!isNew && !config.disk().hasStore()) {
+            throw new DamagedStoreException("its files are missing", null);
+        }
         Store store = config.disk().openStore(environment, rangeLoop);
-        if (identity.replicasToCreate()) {
+        if (isNew && identity.isFounder()) {
             Founding founding = Objects.requireNonNull(identity.founding());
             RangeHost.found(store, founding.firstRanges(), founding.gated());
-            files.write(identity.withReplicasCreated());
         }
-        Wal log = config.disk().openLog(environment, rangeLoop);
+        Wal log = config.disk().openLog(environment, rangeLoop, isNew);
+        try {
+            if (isNew) {
+                files.write(identity.withReplicasCreated());
+            }
+            return start(config, identity, roster, self, listener, store, log, rangeLoop, writer);
+        } catch (IOException | RuntimeException failure) {
+            log.close();
+            throw failure;
+        }
+    }
+
+    private static Replicas start(
+            NodeConfig config,
+            Identity identity,
+            Roster roster,
+            Self self,
+            RangeListener listener,
+            Store store,
+            Wal log,
+            Loop rangeLoop,
+            Executor writer)
+            throws IOException {
+        Environment environment = config.environment();
+        if (log.witnessed(identity.nodeId()) > 0) {
+            throw new DamagedLogException("it knows node " + identity.nodeId() + " as a peer, so it is another node's");
+        }
         DiskAge diskAge = config.disk().age(log.durablePosition());
+        if (diskAge == DiskAge.OLD) {
+            throw new DamagedLogException("it has lost its end, or gone back in time, since the node last ran");
+        }
         // On the range loop, so that nothing the control loop does can delay a heartbeat or an entry.
         PeerLinks links = new PeerLinks(environment, rangeLoop, self, roster::addressOf);
         // But not those for copies, whose socket calls would take most of that loop's time. See

@@ -13,6 +13,11 @@ import java.nio.file.Path;
 public final class Stores {
     private Stores() {}
 
+    /** Whether the directory holds any of a store's tables. A store writes its first when it is created. */
+    public static boolean exists(Path directory) {
+        return !RocksEngine.holdsNoData(directory);
+    }
+
     /**
      * Opens the store in the directory, creating it if there is none.
      *

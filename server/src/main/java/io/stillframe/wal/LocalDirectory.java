@@ -8,9 +8,12 @@ import io.stillframe.disk.FailedReadException;
 import io.stillframe.disk.Folders;
 import io.stillframe.disk.PageCache;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -29,17 +32,19 @@ final class LocalDirectory implements LogDirectory {
     private static final int CALL_BYTES_MAX = 1 << 20;
 
     private final Path path;
+    private final URI uri;
     private final Set<FileChannel> channels = ConcurrentHashMap.newKeySet();
     private boolean closed;
 
     LocalDirectory(Path path) throws IOException {
         this.path = Folders.open(path);
+        this.uri = this.path.toUri();
     }
 
     @Override
     public List<String> list() throws IOException {
         try (Stream<Path> files = Files.list(path)) {
-            return files.map(file -> file.getFileName().toString()).toList();
+            return files.map(LocalDirectory::nameOf).toList();
         }
     }
 
@@ -91,7 +96,13 @@ final class LocalDirectory implements LogDirectory {
         if (closed) {
             throw new ClosedChannelException();
         }
-        return path.resolve(name);
+        return Path.of(URI.create(uri + URLEncoder.encode(name, StandardCharsets.UTF_8)));
+    }
+
+    /** Names pass through URIs, which make them UTF-8 whatever the locale. */
+    private static String nameOf(Path file) {
+        String whole = file.toUri().getPath();
+        return whole.substring(whole.lastIndexOf('/') + 1);
     }
 
     private final class LocalFile implements File {

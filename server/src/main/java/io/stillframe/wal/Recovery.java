@@ -20,6 +20,8 @@ final class Recovery {
     private final SegmentFiles files;
     private final ObjLongConsumer<LogRecord> replay;
     private final List<LogSegment> segments = new ArrayList<>();
+    private final List<SegmentFile> unused = new ArrayList<>();
+    private long lastSequence;
     private long lastBatchStart;
     private long end;
     private long changes;
@@ -34,13 +36,19 @@ final class Recovery {
         this.replay = replay;
     }
 
-    Result run() throws IOException {
-        List<SegmentFile> unused = new ArrayList<>();
+    Result run(boolean mayBeNew) throws IOException {
         for (SegmentFile file : files.openAll()) {
-            if (!replaySegment(file)) {
-                requireNoBatchAfter(file, SegmentFile.HEADER_BYTES);
-                unused.add(file);
+            replaySegment(file);
+        }
+        for (String name : files.namesInOtherDigits()) {
+            if (continuesTheLog(name)) {
+                replaySegment(files.adopt(name));
+            } else {
+                files.abandon(name);
             }
+        }
+        if (segments.isEmpty() && !mayBeNew) {
+            throw new DamagedLogException("its files are missing or empty");
         }
         if (!segments.isEmpty()) {
             if (segments.getFirst().start() > keptFrom) {
@@ -52,18 +60,32 @@ final class Recovery {
             // If only the process died, the last batch can be read without being on disk. No earlier one can.
             files.writeAgain(last.source(), last.offsetOf(lastBatchStart), Math.toIntExact(end - lastBatchStart));
         }
-        for (SegmentFile file : unused) {
-            files.delete(file);
-        }
+        files.endAt(segments.isEmpty() ? 0 : segments.getLast().source().sequence(), unused);
         return new Result(segments, end, changes, keptFrom);
     }
 
-    /** Returns whether the file holds a whole batch. */
-    private boolean replaySegment(SegmentFile file) throws IOException {
+    /**
+     * The releases that wrote other digits never found those files again. Each start began a new log at segment 1, so
+     * the files may be of several logs, and the last of these has the lowest numbers or the usual digits.
+     */
+    private boolean continuesTheLog(String name) throws IOException {
+        if (SegmentFile.sequenceOf(name) <= lastSequence) {
+            return false;
+        }
+        SegmentFile file = files.open(name);
+        Batch first = readBatch(file, new FileWindow(file.file(), CHUNK_BYTES), SegmentFile.HEADER_BYTES);
+        file.file().close();
+        return first == null || segments.isEmpty() || first.header().location() == end;
+    }
+
+    private void replaySegment(SegmentFile file) throws IOException {
+        lastSequence = file.sequence();
         FileWindow window = new FileWindow(file.file(), CHUNK_BYTES);
         Batch batch = readBatch(file, window, SegmentFile.HEADER_BYTES);
         if (batch == null) {
-            return false;
+            requireNoBatchAfter(file, SegmentFile.HEADER_BYTES);
+            unused.add(file);
+            return;
         }
         if (segments.isEmpty()) {
             end = batch.header().location();
@@ -77,7 +99,6 @@ final class Recovery {
             }
             replayBatch(batch);
         }
-        return true;
     }
 
     private void replayBatch(Batch batch) throws DamagedLogException {

@@ -2,6 +2,7 @@ package io.stillframe.wal;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Locale;
 
 /**
  * A file that is ready for batches. It gets its name only once its header is on disk, so a bad header is always damage.
@@ -20,8 +21,8 @@ record SegmentFile(long sequence, long salt, long bytes, LogDirectory.File file)
         return Checksums.putTrailer(header).flip();
     }
 
-    static SegmentFile open(LogDirectory directory, long sequence) throws IOException {
-        String name = name(sequence);
+    static SegmentFile open(LogDirectory directory, String name) throws IOException {
+        long sequence = sequenceOf(name);
         LogDirectory.File file = directory.open(name);
         ByteBuffer header = file.read(0, HEADER_BYTES);
         if (!Checksums.trailerMatches(header, HEADER_BYTES) || header.getInt() != MAGIC) {
@@ -39,7 +40,12 @@ record SegmentFile(long sequence, long salt, long bytes, LogDirectory.File file)
     }
 
     static String name(long sequence) {
-        return "%012d.log".formatted(sequence);
+        return String.format(Locale.ROOT, "%012d.log", sequence);
+    }
+
+    /** The digits may be those of any script. */
+    static long sequenceOf(String name) {
+        return Long.parseLong(name.substring(0, name.indexOf('.')));
     }
 
     String name() {

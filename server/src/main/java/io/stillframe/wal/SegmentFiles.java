@@ -3,17 +3,22 @@ package io.stillframe.wal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes, recycles and deletes segment files, on one thread at a time. Files are filled before use, so that syncing a
  * batch changes no file-system metadata.
  */
 final class SegmentFiles {
-    private static final Pattern NAME = Pattern.compile("([0-9]{12})\\.log");
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
+
+    private static final Pattern NAME = Pattern.compile("[0-9]{12}\\.log");
+    private static final Pattern NAME_IN_OTHER_DIGITS = Pattern.compile("[\\p{Nd}&&[^0-9]]{12}\\.log");
     private static final String SPARE = "spare";
 
     /** Zeros are synced a little at a time, or they would queue up in front of a batch. */
@@ -25,6 +30,7 @@ final class SegmentFiles {
     private final LogDirectory directory;
     private final RandomGenerator random;
     private final long recycledBytesMax;
+    private final EndMark endMark;
     private long nextSequence = 1;
     private boolean hasSpare;
 
@@ -32,6 +38,7 @@ final class SegmentFiles {
         this.directory = directory;
         this.random = random;
         this.recycledBytesMax = 2 * options.segmentBytesMax();
+        this.endMark = new EndMark(directory);
     }
 
     /** The segments that exist, oldest first. */
@@ -45,14 +52,59 @@ final class SegmentFiles {
                 directory.delete(SPARE);
                 directory.sync();
             }
-            Matcher matcher = NAME.matcher(name);
-            if (matcher.matches()) {
-                long sequence = Long.parseLong(matcher.group(1));
-                files.add(SegmentFile.open(directory, sequence));
-                nextSequence = sequence + 1;
+            if (NAME.matcher(name).matches()) {
+                files.add(open(name));
             }
+            endMark.find(name);
         }
         return files;
+    }
+
+    SegmentFile open(String name) throws IOException {
+        return SegmentFile.open(directory, name);
+    }
+
+    /** The segments that a release up to 0.5.0 named in the digits of the machine's locale, oldest first. */
+    List<String> namesInOtherDigits() throws IOException {
+        return directory.list().stream()
+                .filter(NAME_IN_OTHER_DIGITS.asMatchPredicate())
+                .sorted(Comparator.comparingLong(SegmentFile::sequenceOf))
+                .toList();
+    }
+
+    /** Gives such a segment its usual name. */
+    SegmentFile adopt(String name) throws IOException {
+        String usual = SegmentFile.name(SegmentFile.sequenceOf(name));
+        directory.rename(name, usual);
+        directory.sync();
+        return open(usual);
+    }
+
+    void abandon(String name) throws IOException {
+        LOG.warn(
+                "{} in {} is left over from an earlier log. It is now *.abandoned, and may be deleted",
+                name,
+                directory);
+        directory.rename(name, name + ".abandoned");
+        directory.sync();
+    }
+
+    /** Checks that the log ends with the segment of this number, or 0, and deletes the unused files. */
+    void endAt(long lastUsed, List<SegmentFile> unused) throws IOException {
+        List<Long> found = unused.stream().map(SegmentFile::sequence).toList();
+        for (long sequence = lastUsed + 1; sequence <= endMark.sequence(); sequence++) {
+            if (!found.contains(sequence)) {
+                throw new DamagedLogException(SegmentFile.name(sequence) + " is missing");
+            }
+        }
+        if (endMark.sequence() > lastUsed) {
+            endMark.moveTo(lastUsed);
+        }
+        for (SegmentFile file : unused) {
+            // A write to it may have failed, so it is not fit to be used again.
+            remove(file, false);
+        }
+        nextSequence = lastUsed + 1;
     }
 
     SegmentFile prepare(long bytesMin) throws IOException {
@@ -68,6 +120,7 @@ final class SegmentFiles {
         directory.rename(SPARE, SegmentFile.name(sequence));
         directory.sync();
         hasSpare = false;
+        endMark.moveTo(sequence);
         return new SegmentFile(sequence, salt, file.size(), file);
     }
 
@@ -90,11 +143,6 @@ final class SegmentFiles {
 
     void retire(SegmentFile segment) throws IOException {
         remove(segment, !hasSpare && segment.file().size() <= recycledBytesMax);
-    }
-
-    /** For a file in which a write may have failed, so that it is not fit to be used again. */
-    void delete(SegmentFile segment) throws IOException {
-        remove(segment, false);
     }
 
     /** Each removal is synced before the next, so that a crash leaves no gap between segments. */

@@ -34,10 +34,12 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     private final OldEntries oldEntries;
     private final Cleaner cleaner;
 
-    SegmentedWal(Environment environment, Loop loop, LogDirectory directory, WalOptions options) throws IOException {
+    SegmentedWal(Environment environment, Loop loop, LogDirectory directory, WalOptions options, boolean mayBeNew)
+            throws IOException {
         SegmentFiles files = new SegmentFiles(directory, environment.newRandom(), options);
         Map<Long, LogIndex> indexes = new HashMap<>();
-        Recovery.Result recovered = new Recovery(files, (record, location) -> replay(record, location, indexes)).run();
+        Recovery.Result recovered =
+                new Recovery(files, (record, location) -> replay(record, location, indexes)).run(mayBeNew);
         for (LogIndex index : indexes.values()) {
             index.requireNoGaps();
         }

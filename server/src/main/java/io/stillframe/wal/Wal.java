@@ -15,8 +15,14 @@ public interface Wal extends AutoCloseable {
      * @throws DamagedLogException if anything that was acknowledged as durable cannot be read
      */
     static Wal open(Environment environment, Loop loop, LogDirectory directory, WalOptions options) throws IOException {
+        return open(environment, loop, directory, options, true);
+    }
+
+    /** The same, but unless the log may be new, a directory without one is damage. */
+    static Wal open(Environment environment, Loop loop, LogDirectory directory, WalOptions options, boolean mayBeNew)
+            throws IOException {
         try {
-            return new SegmentedWal(environment, loop, directory, options);
+            return new SegmentedWal(environment, loop, directory, options, mayBeNew);
         } catch (IOException e) {
             directory.close();
             throw e;

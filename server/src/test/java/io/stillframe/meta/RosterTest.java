@@ -29,6 +29,13 @@ class RosterTest {
     }
 
     @Test
+    void aKnownDiskCannotIntroduceItselfUnderAnotherId() {
+        roster.hint(new Member(6, second.token(), second.address(), "", NodeStatus.State.ACTIVE, 0));
+
+        assertThat(roster.addressOf(6)).isNull();
+    }
+
+    @Test
     void anUpgradeIsSavedAndOutlastsNewsFromAnOlderLeader() {
         List<ClusterView> saved = new ArrayList<>();
         Roster saving = new Roster(view(0), saved::add);

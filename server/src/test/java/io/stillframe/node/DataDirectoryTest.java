@@ -8,12 +8,15 @@ import io.stillframe.disk.BadSector;
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.range.olddisk.DiskAge;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
     private static final byte[] CONTENT = {1, 2, 3};
@@ -60,6 +63,30 @@ class DataDirectoryTest {
         }
     }
 
+    @Test
+    void aFileThatCannotBeLookedAtIsNotTakenForAMissingOne() throws IOException {
+        try (DataDirectory directory = open(folder)) {
+            // Permissions do not stop root, but a loop of links stops anyone.
+            Files.delete(folder.resolve("data"));
+            Files.createSymbolicLink(folder.resolve("data"), folder.resolve("data"));
+
+            assertThatThrownBy(() -> directory.read(NodeDisk.Item.IDENTITY))
+                    .isInstanceOf(IOException.class)
+                    .matches(failure -> !Damage.explains(failure));
+        }
+    }
+
+    /** Neither Latin-1 nor an emoji reaches RocksDB unchanged, under any locale. */
+    @ParameterizedTest
+    @ValueSource(strings = {"donn%E9es", "%F0%9F%92%BE"})
+    void aPathThatCannotBePassedOnIsRefused(String name) throws IOException {
+        Path real = Files.createDirectory(Path.of(URI.create(folder.toUri() + name)));
+        Path link = Files.createSymbolicLink(folder.resolve("link"), real);
+
+        assertThatThrownBy(() -> open(link)).hasMessageContaining("its path is not ASCII");
+        assertThat(real).isEmptyDirectory();
+    }
+
     private void failToReadIdentity(DataDirectory directory) throws IOException {
         BadSector.replace(folder.resolve("data/identity.json"));
         directory.noteFailure(catchThrowable(() -> directory.read(NodeDisk.Item.IDENTITY)));
@@ -82,13 +109,17 @@ class DataDirectoryTest {
     }
 
     @Test
-    void aLogThatWentBackStaysInDoubtHoweverLongItGrows() throws IOException {
+    void aLogThatWentBackStaysOldUntilItIsSetAside() throws IOException {
         try (DataDirectory directory = open(folder)) {
             claimAt(directory, 5);
 
-            assertThat(directory.age(4)).isEqualTo(DiskAge.COPIED);
-            directory.noteLogPosition(9);
-            assertThat(directory.age(9)).isEqualTo(DiskAge.COPIED);
+            assertThat(directory.age(4)).isEqualTo(DiskAge.OLD);
+            directory.noteLogPosition(4);
+            assertThat(directory.age(4)).isEqualTo(DiskAge.OLD);
+
+            Path aside = directory.setAside();
+            Files.move(aside, folder.resolve("data"), StandardCopyOption.REPLACE_EXISTING);
+            assertThat(directory.age(4)).as("once it is put back").isEqualTo(DiskAge.UNKNOWN);
         }
     }
 

@@ -41,11 +41,40 @@ class FormationTest {
 
     @Test
     void nodesThatAdvertiseOneAddressCannotFoundACluster() {
-        Candidate first = new Candidate("one disk", "n1:7400", "a");
-        Candidate.requireOwnAddresses(List.of(first, first, new Candidate("another", "n2:7400", "a")));
+        Candidate first = new Candidate("one disk", "n1:7400", "a", 1);
+        Candidate.requireOwnAddresses(List.of(first, first, new Candidate("another", "n2:7400", "a", 2)));
+
+        assertThatThrownBy(() ->
+                        Candidate.requireOwnAddresses(List.of(first, new Candidate("another", "n1:7400", "b", 2))))
+                .hasMessageContaining("several nodes advertise n1:7400");
+    }
+
+    @Test
+    void machinesFromAnImageOfAStartedNodeGetIdsOfTheirOwn() {
+        TestCluster cluster = waiting(1);
+        TestNode first = cluster.nodes.getFirst();
+        first.kill();
+        cluster.add("");
+        cluster.nodes.forEach(node -> node.disk = first.disk.snapshot());
+        cluster.nodes.forEach(TestNode::start);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        cluster.call(new Admin.Init());
+        cluster.awaitServing();
+
+        assertThat(cluster.nodes).extracting(TestNode::id).containsExactlyInAnyOrder(1, 2, 3, 4);
+    }
+
+    @Test
+    void processesOnCopiesOfOneDirectoryCannotFoundACluster() {
+        Candidate first = new Candidate("one disk", "n1:7400", "", 1);
+        Candidate.requireOwnTokens(List.of(first, first));
 
         assertThatThrownBy(
-                        () -> Candidate.requireOwnAddresses(List.of(first, new Candidate("another", "n1:7400", "b"))))
+                        () -> Candidate.requireOwnTokens(List.of(first, new Candidate("one disk", "n2:7400", "", 2))))
+                .hasMessageContaining("n1:7400 and n2:7400 run on copies");
+        assertThatThrownBy(() ->
+                        Candidate.requireOwnAddresses(List.of(first, new Candidate("one disk", "n1:7400", "", 2))))
                 .hasMessageContaining("several nodes advertise n1:7400");
     }
 

@@ -31,6 +31,7 @@ public final class SimDisk implements NodeDisk {
     private final UnaryOperator<Store> wrapStore;
     private final MemoryDisk data;
     private final Map<Item, byte[]> items = new EnumMap<>(Item.class);
+    private boolean hasStore;
     private boolean copy;
     private boolean keepsMemo;
     private long memo = NO_MEMO;
@@ -62,6 +63,7 @@ public final class SimDisk implements NodeDisk {
     public SimDisk snapshot() {
         SimDisk other = new SimDisk(logOptions, wrapStore, log.copy(), data.copy());
         other.items.putAll(items);
+        other.hasStore = hasStore;
         other.copy = copy;
         return other;
     }
@@ -106,7 +108,9 @@ public final class SimDisk implements NodeDisk {
 
     @Override
     public DiskAge age(long logPosition) {
-        copy |= memo > logPosition;
+        if (!copy && memo > logPosition) {
+            return DiskAge.OLD;
+        }
         keepsMemo = !copy && memo != NO_MEMO;
         if (copy) {
             return DiskAge.COPIED;
@@ -129,14 +133,20 @@ public final class SimDisk implements NodeDisk {
     }
 
     @Override
+    public boolean hasStore() {
+        return hasStore;
+    }
+
+    @Override
     public Store openStore(Environment environment, Loop timers) {
+        hasStore = true;
         store = data.open(environment, timers);
         return wrapStore.apply(store);
     }
 
     @Override
-    public Wal openLog(Environment environment, Loop rangeLoop) throws IOException {
-        return Wal.open(environment, rangeLoop, log.mount(), logOptions);
+    public Wal openLog(Environment environment, Loop rangeLoop, boolean mayBeNew) throws IOException {
+        return Wal.open(environment, rangeLoop, log.mount(), logOptions, mayBeNew);
     }
 
     @Override

@@ -17,13 +17,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Single promises of the log. Crashes at random moments are the business of {@code LogScenario}. */
 class WalTest {
     private static final WalOptions SMALL = new WalOptions(16_384, 1024, 2048, 4096);
     private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final Locale ARABIC = Locale.forLanguageTag("ar-SA-u-nu-arab");
 
     private final Simulator simulator = new Simulator(1);
     private final SimFolder folder = new SimFolder();
@@ -143,6 +147,77 @@ class WalTest {
             copy.files().remove(SegmentFile.name(sequence));
             assertThatThrownBy(() -> open(copy.mount(), SMALL)).isInstanceOf(DamagedLogException.class);
         }
+    }
+
+    @Test
+    void aLogThatHasLostItsNewestFilesIsDamaged() throws IOException {
+        open(folder.mount(), SMALL);
+        for (int i = 0; i < 60; i++) {
+            append(1, 100);
+            List<String> segments = segmentNames(folder);
+            for (int kept = 0; kept < segments.size(); kept++) {
+                SimFolder copy = folder.copy();
+                segments.subList(kept, segments.size()).forEach(copy.files()::remove);
+                assertThatThrownBy(() -> open(copy.mount(), SMALL)).isInstanceOf(DamagedLogException.class);
+
+                SimFolder withGap = folder.copy();
+                withGap.files().remove(segments.get(kept));
+                assertThatThrownBy(() -> open(withGap.mount(), SMALL)).isInstanceOf(DamagedLogException.class);
+            }
+        }
+    }
+
+    @Test
+    void theLogIsFoundAgainUnderALocaleWithOtherDigits() throws IOException {
+        Locale usual = Locale.getDefault(Locale.Category.FORMAT);
+        Locale.setDefault(Locale.Category.FORMAT, ARABIC);
+        try {
+            open(folder.mount(), SMALL);
+            append(1, 100);
+            assertThat(folder.files()).containsKey("000000000001.log");
+            reopen();
+        } finally {
+            Locale.setDefault(Locale.Category.FORMAT, usual);
+        }
+        assertThat(wal.log(1).lastIndex()).isEqualTo(1);
+    }
+
+    /** Each start of release 0.5.0 wrote over the first files of the log before it, and left the rest. */
+    @ParameterizedTest(name = "{0} of the last log's files have the usual digits")
+    @ValueSource(ints = {0, 1, 100})
+    void theLastLogThatWasNamedInOtherDigitsIsRead(int usualNames, @TempDir Path directory) throws IOException {
+        saveAsAnEarlierRelease(90, 0, directory);
+        saveAsAnEarlierRelease(30, usualNames, directory);
+
+        for (int entries = 30; entries < 33; entries++) {
+            open(LogDirectory.at(directory), SMALL);
+            assertThat(wal.log(1).lastIndex()).isEqualTo(entries);
+            assertThat(read(1, 1).payload()).isEqualTo(payload(1, 100));
+            append(1, 100);
+            wal.close();
+        }
+    }
+
+    private void saveAsAnEarlierRelease(int entries, int usualNames, Path directory) throws IOException {
+        SimFolder written = new SimFolder();
+        open(written.mount(), SMALL);
+        for (int i = 0; i < entries; i++) {
+            append(1, 100);
+        }
+        try (LogDirectory target = LogDirectory.at(directory)) {
+            for (String name : segmentNames(written)) {
+                long sequence = SegmentFile.sequenceOf(name);
+                SimFile file = written.files().get(name);
+                target.open(sequence <= usualNames ? name : String.format(ARABIC, "%012d.log", sequence))
+                        .write(0, written.mount().open(name).read(0, file.size()));
+            }
+        }
+    }
+
+    private static List<String> segmentNames(SimFolder log) {
+        return log.files().keySet().stream()
+                .filter(name -> name.endsWith(".log"))
+                .toList();
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -30,6 +31,6 @@ public record Term(
 
     /** A row key that sorts as the number does. */
     public static String rowKey(long id) {
-        return "%012d".formatted(id);
+        return String.format(Locale.ROOT, "%012d", id);
     }
 }

@@ -44,8 +44,7 @@ final class Rows {
         StoredTable<T> table = new StoredTable<>(name);
         initialRows
                 .subMap(table.prefix, table.prefix + Character.MAX_VALUE)
-                .forEach((key, json) ->
-                        table.rows.put(key.substring(table.prefix.length()), Json.fromBytes(json, rowType)));
+                .forEach((key, json) -> table.load(key, Json.fromBytes(json, rowType)));
         return table;
     }
 
@@ -94,14 +93,14 @@ final class Rows {
 
         @Override
         public <T> Batch put(MetaTable<T> table, String key, T row) {
-            encoded.put(StoredTable.of(table).prefix + key, Json.toBytes(row));
+            store(table, key, row);
             inMemory.add(() -> StoredTable.of(table).rows.put(key, row));
             return this;
         }
 
         @Override
         public Batch delete(MetaTable<?> table, String key) {
-            encoded.put(StoredTable.of(table).prefix + key, null);
+            store(table, key, null);
             inMemory.add(() -> StoredTable.of(table).rows.remove(key));
             return this;
         }
@@ -123,6 +122,7 @@ final class Rows {
 
         /** Writes a row that its owner keeps in memory in a form of its own; null deletes it. */
         Batch store(MetaTable<?> table, String key, @Nullable Object row) {
+            StoredTable.of(table).otherSpellingsOf(key).forEach(storedKey -> encoded.put(storedKey, null));
             encoded.put(StoredTable.of(table).prefix + key, row == null ? null : Json.toBytes(row));
             return this;
         }

@@ -1,5 +1,6 @@
 package io.stillframe.range.host;
 
+import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.governor.Governor;
 import io.stillframe.governor.Urgency;
 import io.stillframe.protocol.ErrorCode;
@@ -40,6 +41,7 @@ import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.RangeStore;
 import io.stillframe.runtime.Loop;
 import io.stillframe.storage.Store;
+import io.stillframe.wal.Wal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -92,8 +94,18 @@ public final class RangeHost implements Ranges, AutoCloseable {
         RangeStore stored = new RangeStore(config.store(), config.environment());
         RangeHost host = new RangeHost(new RangeParts(config, stored));
         RangeStore.Recovered recovered = stored.recover(config.wal().rangeIds());
+        recovered.states().forEach(state -> requireLogFrom(state, config.wal()));
         config.loop().execute(() -> host.begin(recovered));
         return host;
+    }
+
+    /** The log drops only what the store has flushed, so a gap between them shows that the store has lost a flush. */
+    private static void requireLogFrom(RangeState state, Wal wal) {
+        long rangeId = state.shape().id();
+        long applied = state.applied().index();
+        if (applied > 0 && applied < wal.log(rangeId).baseIndex()) {
+            throw new DamagedStoreException("it has lost entries of range " + rangeId + " that it had flushed", null);
+        }
     }
 
     private void begin(RangeStore.Recovered recovered) {

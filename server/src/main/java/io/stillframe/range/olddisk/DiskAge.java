@@ -6,6 +6,8 @@ public enum DiskAge {
     CURRENT,
     /** Nothing is known, as after a reboot. The disk may have been rolled back to a snapshot. */
     UNKNOWN,
-    /** The files are a copy, or have gone back in time. */
-    COPIED
+    /** The files are a copy. */
+    COPIED,
+    /** The machine remembers that the log had more on disk than it has now. */
+    OLD
 }

@@ -6,8 +6,11 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,26 +35,23 @@ public final class DiskOwnership {
 
     public DiskAge check(long logPosition) throws IOException {
         memo = null;
-        if (!Files.exists(owner) || !Arrays.equals(FileReads.readAll(owner), fileIdentity(owner))) {
+        if (!FileReads.exists(owner) || !Arrays.equals(FileReads.readAll(owner), fileIdentity(owner))) {
             return DiskAge.COPIED;
         }
-        Path path = memoPath();
-        PositionMemo found = isOurs(path) ? PositionMemo.open(path) : null;
+        Path path = ownMemoPath();
+        PositionMemo found = path == null ? null : PositionMemo.open(path);
         if (found == null || !found.isSet()) {
             return DiskAge.UNKNOWN;
         }
         if (found.position() > logPosition) {
-            // The files must count as a copy until they are claimed again, however long their log grows.
-            forgetMemo();
-            DurableFiles.replace(owner, _ -> new byte[0]);
-            return DiskAge.COPIED;
+            return DiskAge.OLD;
         }
         memo = found;
         return DiskAge.CURRENT;
     }
 
     public void claim() throws IOException {
-        forgetMemo();
+        forget(ownMemoPath());
         DurableFiles.replace(owner, DiskOwnership::fileIdentity);
         try {
             memo = PositionMemo.create(memoPath());
@@ -70,11 +70,23 @@ public final class DiskOwnership {
         }
     }
 
-    public void forgetMemo() throws IOException {
+    /** Moves the owner file's folder away, and only then forgets the memo, which may be the evidence against it. */
+    public Path moveAside(Path target) throws IOException {
+        Path memoFile = ownMemoPath();
+        Path aside = Files.move(Objects.requireNonNull(owner.getParent()), target, StandardCopyOption.ATOMIC_MOVE);
+        forget(memoFile);
+        return aside;
+    }
+
+    private void forget(@Nullable Path memoFile) throws IOException {
         memo = null;
-        if (Files.exists(owner) && isOurs(memoPath())) {
-            Files.delete(memoPath());
+        if (memoFile != null) {
+            Files.delete(memoFile);
         }
+    }
+
+    private @Nullable Path ownMemoPath() throws IOException {
+        return FileReads.exists(owner) && isOurs(memoPath()) ? memoPath() : null;
     }
 
     /** A memo that another user left, before the directory changed hands, can be neither read nor deleted. */
@@ -83,11 +95,12 @@ public final class DiskOwnership {
     }
 
     private Path memoPath() throws IOException {
-        return memoFolder.resolve("stillframe-%s-%s-%d"
-                .formatted(
-                        Files.getAttribute(owner, "unix:dev"),
-                        Files.getAttribute(owner, "unix:ino"),
-                        Files.getLastModifiedTime(owner).to(TimeUnit.NANOSECONDS)));
+        return memoFolder.resolve(String.format(
+                Locale.ROOT,
+                "stillframe-%s-%s-%d",
+                Files.getAttribute(owner, "unix:dev"),
+                Files.getAttribute(owner, "unix:ino"),
+                Files.getLastModifiedTime(owner).to(TimeUnit.NANOSECONDS)));
     }
 
     private static byte[] fileIdentity(Path file) throws IOException {

@@ -11,13 +11,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -25,6 +25,10 @@ import org.rocksdb.WriteOptions;
  * replay whatever was not flushed. All families flush together, so a crash never splits a write.
  */
 public final class RocksEngine implements Engine {
+    /** RocksDB gives the same codes to errors that say nothing about the files, such as a path that it cannot use. */
+    private static final Pattern LOST_INDEX = Pattern.compile("/CURRENT: does not exist|Column family not found"
+            + "|/(?:CURRENT|MANIFEST-\\d+|\\d+\\.sst): No such file");
+
     private final RocksHandle handle;
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     private final CompactRangeOptions compactOptions = new CompactRangeOptions()
@@ -114,7 +118,7 @@ public final class RocksEngine implements Engine {
     }
 
     /** RocksDB would start afresh among table files whose index is lost, and delete them. */
-    private static boolean holdsNoData(Path directory) {
+    public static boolean holdsNoData(Path directory) {
         try (DirectoryStream<Path> tables = Files.newDirectoryStream(Files.createDirectories(directory), "*.sst")) {
             return !tables.iterator().hasNext();
         } catch (IOException e) {
@@ -124,10 +128,7 @@ public final class RocksEngine implements Engine {
 
     /** Whether opening failed because the files that list the tables are missing or incomplete. */
     private static boolean lacksItsIndex(RocksDBException e) {
-        Status status = e.getStatus();
-        return status != null
-                && (status.getCode() == Status.Code.InvalidArgument
-                        || String.valueOf(status.getState()).contains("No such file"));
+        return LOST_INDEX.matcher(String.valueOf(e.getMessage())).find();
     }
 
     private static byte[] familyName(Table table) {

@@ -1,0 +1,77 @@
+package io.stillframe.meta.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.backup.jobs.Term;
+import io.stillframe.meta.MetaTable;
+import io.stillframe.protocol.Json;
+import io.stillframe.range.MetaLease;
+import io.stillframe.runtime.Loop;
+import io.stillframe.sim.Simulator;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class RowsTest {
+    private static final Locale ARABIC = Locale.forLanguageTag("ar-SA-u-nu-arab");
+
+    private final SortedMap<String, byte[]> stored = new TreeMap<>();
+    private final Loop loop = new Simulator(1).newMachine("node").start().newLoop("control");
+
+    @Test
+    void aRowsKeyIsTheSameUnderEveryLocale() {
+        Locale usual = Locale.getDefault(Locale.Category.FORMAT);
+        Locale.setDefault(Locale.Category.FORMAT, ARABIC);
+        try {
+            assertThat(Term.rowKey(7)).isEqualTo("000000000007");
+        } finally {
+            Locale.setDefault(Locale.Category.FORMAT, usual);
+        }
+    }
+
+    @Test
+    void rowsWithKeysInOtherDigitsAreReadChangedAndDeleted() {
+        stored.put(String.format(ARABIC, "jobs/%012d", 1), Json.toBytes("first"));
+        stored.put(String.format(ARABIC, "jobs/%012d.%012d", 2, 3), Json.toBytes("second"));
+        Rows rows = new Rows(new Lease(), loop);
+        MetaTable<String> jobs = rows.table("jobs", String.class);
+        String second = Term.rowKey(2) + "." + Term.rowKey(3);
+        assertThat(jobs.rows()).isEqualTo(Map.of(Term.rowKey(1), "first", second, "second"));
+
+        rows.changes().put(jobs, Term.rowKey(1), "changed").delete(jobs, second).commit();
+
+        assertThat(new Rows(new Lease(), loop).table("jobs", String.class).rows())
+                .isEqualTo(Map.of(Term.rowKey(1), "changed"));
+    }
+
+    private final class Lease implements MetaLease {
+        @Override
+        public long term() {
+            return 1;
+        }
+
+        @Override
+        public SortedMap<String, byte[]> initialRows() {
+            return new TreeMap<>(stored);
+        }
+
+        @Override
+        public CompletableFuture<Void> commit(Map<String, byte[]> rows) {
+            rows.forEach((key, row) -> stored.compute(key, (_, _) -> row));
+            return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
+        public boolean isHeld() {
+            return true;
+        }
+
+        @Override
+        public CompletableFuture<Void> ended() {
+            return new CompletableFuture<>();
+        }
+    }
+}
