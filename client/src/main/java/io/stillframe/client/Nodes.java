@@ -45,16 +45,17 @@ final class Nodes {
         preferred = Math.floorMod(randomNumber, seeds.size());
     }
 
-    /** The node's connection, or null while its address is being looked up. */
+    /** The node's connection, or null while its address is being looked up, as when another node has taken that. */
     @Nullable
     RpcConnection connection(int node) {
         String address = addresses.get(node);
-        if (address == null) {
+        RpcConnection connection = address == null ? null : caller.connection(address);
+        if (connection == null || connection.isToOtherThan(node)) {
             unknown.add(node);
             lookUp();
             return null;
         }
-        return caller.connection(address);
+        return connection;
     }
 
     void learn(Map<Integer, String> found) {

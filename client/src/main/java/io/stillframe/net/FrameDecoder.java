@@ -33,17 +33,28 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
     private static final int TLS_RECORD_MAX = 23;
 
+    private static final long SLOW_FRAME_NANOS = Duration.ofMillis(200).toNanos();
+
     private final MemoryBudget budget;
     private final Duration stallMax;
     private final Consumer<byte[]> receiver;
     private final Predicate<byte[]> refuses;
+    private final Runnable onSlowFrame;
+    private boolean timingFrame;
+    private long frameNotedNanos;
     private int budgetedBytes;
     private int bytesToSkip;
     private boolean sawFrame;
     private boolean progressed;
     private @Nullable Future<?> stallCheck;
 
-    FrameDecoder(MemoryBudget budget, Duration stallMax, Consumer<byte[]> receiver, Predicate<byte[]> refuses) {
+    FrameDecoder(
+            MemoryBudget budget,
+            Duration stallMax,
+            Consumer<byte[]> receiver,
+            Predicate<byte[]> refuses,
+            Runnable onSlowFrame) {
+        this.onSlowFrame = onSlowFrame;
         this.refuses = refuses;
         this.budget = budget;
         this.stallMax = stallMax;
@@ -83,6 +94,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
             byte[] frame = new byte[length];
             in.skipBytes(Integer.BYTES).readBytes(frame);
             sawFrame = true;
+            timingFrame = false;
             receiver.accept(frame);
         }
         progressed = sawFrame;
@@ -94,6 +106,17 @@ final class FrameDecoder extends ByteToMessageDecoder {
         hold(in.readableBytes());
         if (isInsideFrame()) {
             watchForStall(context);
+            noteProgress(context.executor().ticker().nanoTime());
+        }
+    }
+
+    private void noteProgress(long nowNanos) {
+        if (!timingFrame) {
+            timingFrame = true;
+            frameNotedNanos = nowNanos;
+        } else if (nowNanos - frameNotedNanos >= SLOW_FRAME_NANOS) {
+            frameNotedNanos = nowNanos;
+            onSlowFrame.run();
         }
     }
 

@@ -76,7 +76,9 @@ public final class NettyConnection extends ChannelInboundHandlerAdapter implemen
             onFrame.run();
             deliver(frame);
         };
-        opened.pipeline().addLast(new FrameDecoder(halfReceived, READ_STALL_MAX, frames, this::refuses), this);
+        opened.pipeline()
+                .addLast(
+                        new FrameDecoder(halfReceived, READ_STALL_MAX, frames, this::refuses, this::onSlowFrame), this);
     }
 
     @Override
@@ -134,6 +136,12 @@ public final class NettyConnection extends ChannelInboundHandlerAdapter implemen
         } catch (Throwable failure) {
             loop.onFailure().accept(failure);
             fail(failure);
+        }
+    }
+
+    private void onSlowFrame() {
+        if (receiver != null && established && !closing) {
+            receiver.onSlowFrame();
         }
     }
 

@@ -19,6 +19,9 @@ public interface Network {
             return false;
         }
 
+        /** Bytes of a frame are still arriving. It is called a few times a second while that lasts. */
+        default void onSlowFrame() {}
+
         /** Called once, last. */
         void onClosed(String reason);
     }

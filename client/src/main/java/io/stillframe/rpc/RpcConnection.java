@@ -60,6 +60,7 @@ public final class RpcConnection {
     private final Silence silence = new Silence();
     private State state = State.CONNECTING;
     private boolean greeted;
+    private int nodeId = RangeDescriptor.NO_NODE;
     private boolean ticking;
     private long lastId;
     private HeardClock clock;
@@ -78,6 +79,11 @@ public final class RpcConnection {
 
     public State state() {
         return state;
+    }
+
+    /** Whether the node that answers here has said that it is not this one. */
+    public boolean isToOtherThan(int node) {
+        return nodeId != RangeDescriptor.NO_NODE && nodeId != node;
     }
 
     /** Why the connection is not ready, for an error message. */
@@ -194,6 +200,7 @@ public final class RpcConnection {
             return;
         }
         clock.hear(node.clock());
+        nodeId = node.nodeId();
         greeted = true;
     }
 
@@ -241,6 +248,11 @@ public final class RpcConnection {
             if (state == State.CONNECTING || state == State.SILENT) {
                 changeTo(State.READY);
             }
+        }
+
+        @Override
+        public void onSlowFrame() {
+            silence.onHeard();
         }
 
         @Override

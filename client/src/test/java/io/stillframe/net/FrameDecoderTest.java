@@ -24,6 +24,20 @@ class FrameDecoderTest {
     private final MemoryBudget budget = new MemoryBudget("input", 1 << 20);
     private final List<byte[]> frames = new ArrayList<>();
     private final List<byte[]> refused = new ArrayList<>();
+    private int slowFrameCalls;
+
+    @Example
+    void aFrameThatTakesLongIsReportedWhileItsBytesArrive() {
+        EmbeddedChannel channel = open();
+        channel.freezeTime();
+        channel.writeInbound(Unpooled.buffer().writeInt(100));
+        for (int i = 0; i < 10; i++) {
+            channel.advanceTimeBy(100, TimeUnit.MILLISECONDS);
+            channel.writeInbound(Unpooled.buffer().writeByte(0));
+        }
+
+        assertThat(slowFrameCalls).isEqualTo(5);
+    }
 
     @Property(tries = 300)
     void framesSurviveAnyCuttingOfTheStream(
@@ -86,7 +100,8 @@ class FrameDecoderTest {
 
     private EmbeddedChannel open() {
         frames.clear();
-        return new EmbeddedChannel(new FrameDecoder(budget, Duration.ofSeconds(10), frames::add, refused::add));
+        return new EmbeddedChannel(
+                new FrameDecoder(budget, Duration.ofSeconds(10), frames::add, refused::add, () -> slowFrameCalls++));
     }
 
     private static void idle(EmbeddedChannel channel) {

@@ -31,6 +31,18 @@ class ClientReadTest extends ModelTestBase {
     }
 
     @Test
+    void aNodeIsFoundAgainAfterAnotherHasTakenItsAddress() {
+        cluster.move(1, "n4:7000");
+        cluster.move(2, "n1:7000");
+        simulator.runFor(Duration.ofSeconds(1));
+        long startNanos = simulator.nowNanos();
+
+        await(client.get(KEY));
+
+        assertThat(since(startNanos)).isLessThan(Duration.ofMillis(500));
+    }
+
+    @Test
     void aFrozenFirstAddressIsSkipped() {
         cluster.lead("key", 2);
         cluster.node(1).pause(Duration.ofMinutes(1).toNanos());

@@ -57,6 +57,7 @@ final class ModelCluster {
     int nowCalls;
     int surveys;
 
+    private final Map<Integer, String> addresses = new TreeMap<>(ADDRESSES);
     private final Simulator simulator;
     private final Map<Integer, SimProcess> nodes = new HashMap<>();
     private final TreeMap<Key, Route> routes = new TreeMap<>();
@@ -73,6 +74,13 @@ final class ModelCluster {
 
     SimProcess node(int id) {
         return nodes.get(id);
+    }
+
+    /** Restarts the node at another address. */
+    void move(int id, String address) {
+        nodes.get(id).kill();
+        addresses.put(id, address);
+        start(id, address);
     }
 
     /** Splits at the key, and has a node lead the right half. */
@@ -193,7 +201,7 @@ final class ModelCluster {
                 .toList();
         locateCalls++;
         CompletableFuture<Locate.Reply> reply = new CompletableFuture<>();
-        simulator.after(directoryDelayNanos, () -> reply.complete(new Locate.Reply(found, ADDRESSES)));
+        simulator.after(directoryDelayNanos, () -> reply.complete(new Locate.Reply(found, addresses)));
         return reply;
     }
 
@@ -204,7 +212,8 @@ final class ModelCluster {
     }
 
     private void start(int id, String address) {
-        SimProcess process = simulator.newMachine("n" + id).start();
+        SimProcess process =
+                simulator.newMachine(address.substring(0, address.indexOf(':'))).start();
         nodes.put(id, process);
         new RpcServer(process, new Identity(id))
                 .onRequest((request, reply) -> {
@@ -213,7 +222,7 @@ final class ModelCluster {
                 })
                 .onCall(Locate.class, Role.READ, this::locate)
                 .onCall(FindLeaders.class, Role.READ, this::findLeaders)
-                .onCall(FindNodes.class, Role.READ, _ -> completedFuture(new FindNodes.Reply(ADDRESSES)))
+                .onCall(FindNodes.class, Role.READ, _ -> completedFuture(new FindNodes.Reply(addresses)))
                 .onCall(Now.class, Role.READ, _ -> {
                     nowCalls++;
                     return completedFuture(new Now.Reply(now()));
