@@ -4,7 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.audit.Mismatches.Mismatch;
 import io.stillframe.audit.SpanHasher.Hash;
-import io.stillframe.audit.SpanHasher.Hashed;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.environment.Environment;
 import io.stillframe.governor.Flow;
 import io.stillframe.meta.Cluster;
@@ -21,7 +22,6 @@ import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,7 +35,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compares replicas in the background. Each node walks through the ranges that it leads, a page at a time, and has every
- * voter hash that page as of one timestamp. A replica that a majority contradicts is thrown away and copied again.
+ * voter hash that page as of one timestamp. A difference opens an {@link Inquest}, after which a replica that a majority
+ * contradicts is thrown away and copied again. Inquests, and the {@link FirstComparison} after an upgrade, go first and fast.
  */
 public final class ReplicaAudit implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaAudit.class);
@@ -47,6 +48,13 @@ public final class ReplicaAudit implements AutoCloseable {
     /** An operator who asks for more gets it only while requests do not suffer. */
     private static final long LEAST_BYTES_PER_SECOND = 256 << 10;
 
+    /** At the least, 2 TB a node with three replicas take a day. */
+    private static final long URGENT_LEAST_BYTES_PER_SECOND = 8 << 20;
+
+    private static final long URGENT_MOST_BYTES_PER_SECOND = 256 << 20;
+
+    record LookAt(Key key) implements Call<Call.Ok> {}
+
     record HashSpan(Span span, long asOf) implements Call<Hash> {}
 
     record DiscardReplica(long rangeId) implements Call<Call.Ok> {}
@@ -57,8 +65,17 @@ public final class ReplicaAudit implements AutoCloseable {
     private final SpanHasher hasher;
     private final Exposure exposure;
     private final RandomGenerator random;
-    private Loop.Timer pause;
+    private final FirstComparison firstComparison;
+
+    /** Null while a step is under way. */
+    private Loop.@Nullable Timer pause;
+
     private @Nullable Key next;
+
+    /** Where the walk is to go on instead. */
+    private @Nullable Key wanted;
+
+    private @Nullable Inquest inquest;
     private boolean closed;
 
     /**
@@ -86,19 +103,26 @@ public final class ReplicaAudit implements AutoCloseable {
             ranges.discardData(call.rangeId());
             return completedFuture(new Call.Ok());
         });
+        cluster.handle(LookAt.class, Role.NODE, this::lookAt);
         cluster.forwardToLeader(Mismatches.ListMismatches.class, Role.READ);
         cluster.whenLeading(leader -> Mismatches.serve(leader, ranges::now));
+        cluster.whenLeading(leader -> UncomparedSpans.serve(cluster, leader, ranges::now));
+        firstComparison = new FirstComparison(cluster, ranges, this::hurry);
         pause = cluster.loop().schedule(IDLE_PAUSE, this::step);
     }
 
     @Override
     public void close() {
         closed = true;
-        pause.cancel();
+        firstComparison.close();
+        if (pause != null) {
+            pause.cancel();
+        }
     }
 
     /** A page that could not be compared, because its range moved or a node was down, has its turn next time round. */
     private void step() {
+        pause = null;
         Futures.attempt(this::compareNextPage).whenComplete((scannedBytes, failure) -> {
             if (!closed) {
                 pause = cluster.loop().schedule(failure == null ? timeFor(scannedBytes) : IDLE_PAUSE, this::step);
@@ -106,9 +130,20 @@ public final class ReplicaAudit implements AutoCloseable {
         });
     }
 
+    private void hurry() {
+        if (pause != null && !closed) {
+            pause.cancel();
+            step();
+        }
+    }
+
     /** A step costs a log entry and some calls even for an empty range, so it is charged at least a page. */
     private Duration timeFor(long scannedBytes) {
-        flow.setLimits(LEAST_BYTES_PER_SECOND, cluster.settings().get(Setting.CHECK_RATE));
+        if (inquest != null || firstComparison.next() != null) {
+            flow.setLimits(URGENT_LEAST_BYTES_PER_SECOND, URGENT_MOST_BYTES_PER_SECOND);
+        } else {
+            flow.setLimits(LEAST_BYTES_PER_SECOND, cluster.settings().get(Setting.CHECK_RATE));
+        }
         flow.charge(Math.max(scannedBytes, PAGE_BYTES));
         return flow.delay();
     }
@@ -116,26 +151,47 @@ public final class ReplicaAudit implements AutoCloseable {
     /** Gives the bytes that this node scanned. */
     private CompletableFuture<Long> compareNextPage() {
         Ranges.LeaseTime leases = ranges.leaseTime();
-        if (leases.spans().isEmpty()) {
+        if (inquest != null) {
+            return goOn(inquest, leases);
+        }
+        Span uncompared = firstComparison.next();
+        return uncompared == null ? walkOn(leases) : compareFirstTime(uncompared, leases);
+    }
+
+    private CompletableFuture<Long> walkOn(Ranges.LeaseTime leases) {
+        next = wanted == null ? next : wanted;
+        wanted = null;
+        Key start = leases.spans().isEmpty() ? null : nextLedKey(leases.spans());
+        RangeDescriptor range = start == null ? null : ledRange(start, leases);
+        if (start == null || range == null) {
             return completedFuture(0L);
         }
-        Key start = nextLedKey(leases.spans());
-        Route route = ranges.route(start);
-        if (route == null) {
-            return completedFuture(0L);
-        }
-        RangeDescriptor range = route.range();
         next = range.span().end();
-        return hasher.firstPart(range.span().withStart(start), leases.timestamp(), PAGE_BYTES)
-                .thenCompose(page -> {
+        return compare(range, range.span().withStart(start), leases.timestamp(), PAGE_BYTES)
+                .thenApply(page -> {
                     next = page.span().end();
-                    return askVoters(range, page, leases.timestamp())
-                            .thenCompose(hashes -> {
-                                hasher.requireKept(page.span(), leases.timestamp());
-                                return judge(range, hashes, leases.timestamp());
-                            })
-                            .thenApply(_ -> page.scannedBytes());
+                    inquest = page.differs() ? new Inquest(page, PAGE_BYTES) : null;
+                    return page.scannedBytes();
                 });
+    }
+
+    private CompletableFuture<Long> compareFirstTime(Span span, Ranges.LeaseTime leases) {
+        RangeDescriptor range = ledRange(span.start(), leases);
+        if (range == null) {
+            firstComparison.passTo(span.end());
+            return completedFuture(0L);
+        }
+        return Futures.attempt(() -> compare(range, span.intersect(range.span()), leases.timestamp(), PAGE_BYTES))
+                .whenComplete((page, failure) -> {
+                    boolean passed = failure == null && page.isComplete() && !page.differs();
+                    firstComparison.passTo((passed ? page.span() : range.span()).end());
+                    if (passed) {
+                        firstComparison.onCompared(page.span());
+                    } else if (failure == null && page.differs()) {
+                        inquest = new Inquest(page, PAGE_BYTES);
+                    }
+                })
+                .thenApply(ComparedPage::scannedBytes);
     }
 
     /** A walk can take weeks, so after a restart it begins anywhere, or the last ranges would never have their turn. */
@@ -152,57 +208,104 @@ public final class ReplicaAudit implements AutoCloseable {
                 .start();
     }
 
-    /** Gives this node's hash, and those of the voters that answer. */
-    private CompletableFuture<Map<Integer, Hash>> askVoters(RangeDescriptor range, Hashed own, long asOf) {
-        Map<Integer, Hash> hashes = new TreeMap<>(Map.of(cluster.nodeId(), own.hash()));
-        return Futures.all(range.voters().stream()
-                        .filter(voter -> voter != cluster.nodeId())
-                        .map(voter -> cluster.call(voter, new HashSpan(own.span(), asOf), TIMEOUT)
-                                .thenAccept(hash -> hashes.put(voter, hash))
-                                .exceptionally(_ -> null))
-                        .toList())
-                .thenApply(_ -> hashes);
+    private @Nullable RangeDescriptor ledRange(Key key, Ranges.LeaseTime leases) {
+        Route route = ranges.route(key);
+        return route != null && leases.spans().stream().anyMatch(span -> span.contains(key)) ? route.range() : null;
     }
 
-    private CompletableFuture<?> judge(RangeDescriptor range, Map<Integer, Hash> hashes, long asOf) {
-        if (hashes.values().stream().distinct().count() == 1) {
+    /** Has the voters hash the start of the span. Those that do not answer are left out. */
+    private CompletableFuture<ComparedPage> compare(RangeDescriptor range, Span span, long asOf, int pageBytes) {
+        return hasher.firstPart(span, asOf, pageBytes).thenCompose(own -> {
+            Map<Integer, Hash> hashes = new TreeMap<>(Map.of(cluster.nodeId(), own.hash()));
+            return Futures.all(range.voters().stream()
+                            .filter(voter -> voter != cluster.nodeId())
+                            .map(voter -> cluster.call(voter, new HashSpan(own.span(), asOf), TIMEOUT)
+                                    .thenAccept(hash -> hashes.put(voter, hash))
+                                    .exceptionally(_ -> null))
+                            .toList())
+                    .thenApply(_ -> requireTrue(new ComparedPage(range, own.span(), asOf, hashes, own.scannedBytes())));
+        });
+    }
+
+    /** A voter may have discarded a restore's rows. Only the leaseholder is sure to know of that by now. */
+    private ComparedPage requireTrue(ComparedPage page) {
+        if (page.differs() && ledRange(page.span().start(), ranges.leaseTime()) == null) {
+            throw new StillframeException(ErrorCode.UNAVAILABLE, "the lease has moved");
+        }
+        hasher.requireKept(page.span(), page.asOf());
+        return page;
+    }
+
+    private CompletableFuture<Long> goOn(Inquest open, Ranges.LeaseTime leases) {
+        if (!open.range.equals(ledRange(open.lead, leases))) {
+            inquest = null;
+            return lookAgain(open.range, open.lead).thenApply(_ -> 0L);
+        }
+        return compare(open.range, open.rest(), leases.timestamp(), open.pageBytes())
+                .thenCompose(page -> {
+                    if (!open.add(page)) {
+                        return Futures.failed(ErrorCode.UNAVAILABLE, "too few voters have answered");
+                    }
+                    if (!open.isOver()) {
+                        return completedFuture(page.scannedBytes());
+                    }
+                    inquest = null;
+                    return judge(open).thenApply(_ -> page.scannedBytes());
+                });
+    }
+
+    private CompletableFuture<?> judge(Inquest ended) {
+        if (!ended.hasFoundADifference()) {
             return completedFuture(true);
         }
-        int majority = range.voters().size() / 2 + 1;
-        List<Integer> right = hashes.keySet().stream()
-                .filter(node -> Collections.frequency(hashes.values(), hashes.get(node)) >= majority)
-                .toList();
-        if (right.isEmpty()) {
-            return report(range, RangeDescriptor.NO_NODE, hashes.keySet(), asOf);
+        if (ended.sound().isEmpty()) {
+            return report(ended, RangeDescriptor.NO_NODE, ended.suspects()).thenRun(() -> {
+                if (ended.isComplete()) {
+                    firstComparison.onCompared(ended.range.span());
+                }
+            });
         }
-        int wrong = hashes.keySet().stream()
-                .filter(node -> !right.contains(node))
-                .findFirst()
-                .orElseThrow();
-        return CompletableFuture.allOf(
-                report(range, wrong, List.of(wrong), asOf), rebuild(range, wrong, right.getFirst()));
+        // One is rebuilt at a time. If that fails, or another is wrong too, the difference is found again.
+        int wrong = ended.wrongAt().firstKey();
+        return CompletableFuture.allOf(report(ended, wrong, List.of(wrong)), rebuild(ended, wrong))
+                .whenComplete((_, _) ->
+                        lookAgain(ended.range, ended.wrongAt().lastEntry().getValue()));
     }
 
-    /** The whole range is suspect, since the rest of it is not compared before it is rebuilt. */
-    private CompletableFuture<?> report(RangeDescriptor range, int wrong, Collection<Integer> suspects, long asOf) {
-        return exposure.backupsReadFrom(suspects, range.span())
-                .handle((backups, _) -> new Mismatch(range.id(), wrong, asOf, backups))
+    private CompletableFuture<?> report(Inquest ended, int wrong, Collection<Integer> suspects) {
+        return exposure.backupsReadFrom(suspects, ended.range.span())
+                .handle((backups, _) -> new Mismatch(ended.range.id(), wrong, ended.differedAt(), backups))
                 .thenCompose(mismatch -> {
                     LOG.error("Replicas differ: {}", mismatch.describe());
                     return cluster.callLeader(new Mismatches.ReportMismatch(mismatch));
                 });
     }
 
-    /** Copies come from the leader, so a node that is wrong itself first hands its lease to one that is right. */
-    private CompletableFuture<?> rebuild(RangeDescriptor range, int wrong, int right) {
-        // If the repair fails, or the range has changed meanwhile, the next step finds the difference again.
-        next = range.span().start();
+    /** Copies come from the leader, so a node that is not sound itself first hands its lease to one that is. */
+    private CompletableFuture<?> rebuild(Inquest ended, int wrong) {
+        RangeDescriptor range = ended.range;
         Route current = ranges.route(range.span().start());
         if (current == null || !current.range().equals(range)) {
             return completedFuture(false);
         }
-        int source = wrong == cluster.nodeId() ? right : cluster.nodeId();
+        int source = ended.sound().contains(cluster.nodeId())
+                ? cluster.nodeId()
+                : ended.sound().first();
         return Futures.on(cluster.loop(), ranges.change(range.id(), new RangeChange.MoveLease(source)))
                 .thenCompose(_ -> cluster.call(wrong, new DiscardReplica(range.id()), TIMEOUT));
+    }
+
+    /** Has whichever voter leads the key now compare it next. Its own walk might not get there for weeks. */
+    private CompletableFuture<?> lookAgain(RangeDescriptor range, Key key) {
+        return Futures.all(range.voters().stream()
+                .map(voter -> cluster.call(voter, new LookAt(key), TIMEOUT).exceptionally(_ -> new Call.Ok()))
+                .toList());
+    }
+
+    private CompletableFuture<Call.Ok> lookAt(LookAt call) {
+        if (ledRange(call.key(), ranges.leaseTime()) != null) {
+            wanted = call.key();
+        }
+        return completedFuture(new Call.Ok());
     }
 }

@@ -8,9 +8,14 @@ import java.util.List;
  * How a cluster began: all that a founder needs to create its first replicas.
  *
  * @param gated whether it serves nothing until a restore of all keys is complete
+ * @param release the {@link Release} that founded it, or 0 for one before version 0.6.0
  */
-public record Founding(String clusterId, List<Member> founders, boolean gated) {
+public record Founding(String clusterId, List<Member> founders, boolean gated, int release) {
     public static final long FIRST_RANGE_ID = 2;
+
+    public Founding(String clusterId, List<Member> founders, boolean gated) {
+        this(clusterId, founders, gated, Release.CURRENT);
+    }
 
     public List<RangeDescriptor> firstRanges() {
         List<Integer> voters = founders.stream().map(Member::id).toList();

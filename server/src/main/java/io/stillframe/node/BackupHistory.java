@@ -8,6 +8,7 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
 import io.stillframe.meta.Cluster;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -18,29 +19,36 @@ final class BackupHistory {
     private BackupHistory() {}
 
     static CompletableFuture<List<Exposure.Backup>> of(Cluster cluster) {
-        return jobs(cluster)
-                .thenCombine(
-                        rounds(cluster),
-                        (jobs, rounds) ->
-                                Stream.concat(jobs.stream(), rounds.stream()).toList());
-    }
-
-    /** Rounds have no rows, and read every few seconds, so a schedule's are named together. */
-    private static CompletableFuture<List<Exposure.Backup>> rounds(Cluster cluster) {
-        return cluster.callLeader(new ScheduleCalls.ListSchedules())
-                .thenApply(list -> list.schedules().stream()
-                        .filter(ScheduleInfo::continuous)
-                        .map(each -> Exposure.Backup.atAnyTime("the continuous rounds of schedule " + each.schedule()))
-                        .toList());
-    }
-
-    private static CompletableFuture<List<Exposure.Backup>> jobs(Cluster cluster) {
         return cluster.callLeader(new JobCalls.ListJobs())
-                .thenApply(list -> list.jobs().stream()
-                        .filter(job -> job.kind().isBackup())
-                        .filter(job -> job.state() != JobState.FAILED && job.state() != JobState.CANCELLED)
-                        .map(BackupHistory::describe)
-                        .toList());
+                .thenCombine(
+                        cluster.callLeader(new ScheduleCalls.ListSchedules()),
+                        (jobs, schedules) -> Stream.concat(
+                                        backups(jobs.jobs()), rounds(jobs.jobs(), schedules.schedules()))
+                                .toList());
+    }
+
+    /**
+     * Rounds have no rows, and read every few seconds, so a schedule's are named together. Only its jobs tell of a
+     * schedule that was dropped, and not whether it made rounds.
+     */
+    private static Stream<Exposure.Backup> rounds(List<JobInfo> jobs, List<ScheduleInfo> schedules) {
+        Stream<String> ofDropped = jobs.stream()
+                .map(JobInfo::schedule)
+                .filter(Objects::nonNull)
+                .distinct()
+                .filter(id -> schedules.stream().noneMatch(each -> each.schedule() == id))
+                .map(id -> "any continuous rounds of the dropped schedule " + id);
+        Stream<String> ofPresent = schedules.stream()
+                .filter(ScheduleInfo::continuous)
+                .map(each -> "the continuous rounds of schedule " + each.schedule());
+        return Stream.concat(ofDropped, ofPresent).map(Exposure.Backup::atAnyTime);
+    }
+
+    private static Stream<Exposure.Backup> backups(List<JobInfo> jobs) {
+        return jobs.stream()
+                .filter(job -> job.kind().isBackup())
+                .filter(job -> job.state() != JobState.FAILED && job.state() != JobState.CANCELLED)
+                .map(BackupHistory::describe);
     }
 
     private static Exposure.Backup describe(JobInfo job) {

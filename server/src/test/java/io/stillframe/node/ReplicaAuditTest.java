@@ -8,6 +8,8 @@ import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
+import io.stillframe.backup.api.ScheduleCalls.DropSchedule;
+import java.util.stream.Stream;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
@@ -96,6 +98,43 @@ class ReplicaAuditTest {
     }
 
     @Test
+    void theWarningNamesTheRoundsOfADroppedSchedule() {
+        long schedule = cluster.call(
+                        new CreateSchedule(1, "/backups", null, "0 0 29 2 *", null, 0, false, true, Pace.USUAL, false))
+                .schedule();
+        cluster.runFor(Duration.ofSeconds(10));
+        cluster.call(new DropSchedule(schedule));
+        corrupt(2, "wrong");
+
+        cluster.eventually("the repair", () -> valueOn(2).equals(VALUE));
+
+        assertThat(cluster.status().warnings())
+                .filteredOn(warning -> warning.contains("node 2's replica"))
+                .singleElement()
+                .asString()
+                .endsWith("continuous rounds of the dropped schedule " + schedule);
+    }
+
+    /** The leader is wrong in a later key, in another page or in the same. */
+    @ParameterizedTest
+    @ValueSource(strings = {"k001/01", "k001/16"})
+    void aReplicaIsNeverRebuiltFromOneThatIsWrongInAnotherKey(String earlierKey) {
+        cluster.set("placement.balance", "off");
+        cluster.call(new Admin.MoveLease(Key.of(KEY), 3));
+        corrupt(1, earlierKey, "wrong");
+        corrupt(3, "wrong");
+
+        cluster.eventually(
+                "both repairs",
+                () -> values().equals(List.of(VALUE, VALUE, VALUE))
+                        && Stream.of(1, 2, 3).allMatch(node -> valueOn(node, earlierKey).equals(VALUE)));
+
+        assertThat(cluster.status().warnings())
+                .hasSize(2)
+                .allMatch(warning -> warning.matches(".*node [13]'s replica.*"));
+    }
+
+    @Test
     void equalReplicasGiveNoWarningWhileTheyAreWrittenSplitAndCollected() {
         cluster.set("history.retention", "2s");
         cluster.set("replication.check-rate", "16MiB");
@@ -130,8 +169,12 @@ class ReplicaAuditTest {
 
     /** Changes one node's store behind its log's back, with good checksums, as bad memory or a bug would. */
     private void corrupt(int node, String value) {
+        corrupt(node, KEY, value);
+    }
+
+    private void corrupt(int node, String key, String value) {
         Store.Batch batch = cluster.withId(node).disk.store().batch();
-        batch.put(new Version(Key.of(KEY), batch.latest(Key.of(KEY)).timestamp() + 1, value.getBytes(UTF_8)));
+        batch.put(new Version(Key.of(key), batch.latest(Key.of(key)).timestamp() + 1, value.getBytes(UTF_8)));
         batch.commit();
     }
 
@@ -140,7 +183,11 @@ class ReplicaAuditTest {
     }
 
     private String valueOn(int node) {
-        Version version = cluster.withId(node).disk.store().latest(Key.of(KEY));
+        return valueOn(node, KEY);
+    }
+
+    private String valueOn(int node, String key) {
+        Version version = cluster.withId(node).disk.store().latest(Key.of(key));
         return version.isLive() ? new String(version.value(), UTF_8) : "";
     }
 }
