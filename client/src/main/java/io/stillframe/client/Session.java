@@ -9,11 +9,31 @@ import org.jspecify.annotations.Nullable;
 
 /** Numbers a client's writes, and keeps the unfinished ones of each key in a queue. */
 final class Session {
-    final long id;
+    /** It is odd, so no two ranges get the same id. */
+    private static final long ID_SPREAD = 0x9e3779b97f4a7c15L;
 
-    private final SequencedSet<Long> unfinished = new LinkedHashSet<>();
+    private final long id;
+    private final Map<Long, Lane> busyLanes = new HashMap<>();
     private final Map<Key, Place> lastByKey = new HashMap<>();
     private long lastSequence;
+
+    /**
+     * The unfinished writes for one range, which nodes know as a session of its own. A range keeps every receipt that
+     * follows a session's oldest unfinished write, so one stuck range would otherwise make all the others keep theirs.
+     * A write that turns out to belong to another range is as safe as any.
+     */
+    static final class Lane {
+        final long id;
+        private final SequencedSet<Long> unfinished = new LinkedHashSet<>();
+
+        private Lane(long id) {
+            this.id = id;
+        }
+
+        long settledBelow() {
+            return unfinished.getFirst();
+        }
+    }
 
     /** A write's place in one key's queue. */
     static final class Place {
@@ -36,17 +56,21 @@ final class Session {
         this.id = id;
     }
 
-    long begin() {
-        unfinished.add(++lastSequence);
+    Lane laneFor(long rangeId) {
+        return busyLanes.computeIfAbsent(id + rangeId * ID_SPREAD, Lane::new);
+    }
+
+    /** Returns the write's sequence number. */
+    long begin(Lane lane) {
+        lane.unfinished.add(++lastSequence);
         return lastSequence;
     }
 
-    void finish(long sequence) {
-        unfinished.remove(sequence);
-    }
-
-    long settledBelow() {
-        return unfinished.getFirst();
+    void finish(Lane lane, long sequence) {
+        lane.unfinished.remove(sequence);
+        if (lane.unfinished.isEmpty()) {
+            busyLanes.remove(lane.id);
+        }
     }
 
     /** Puts the write last in the key's queue. Returns null if it is there already. */

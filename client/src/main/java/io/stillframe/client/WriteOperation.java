@@ -13,6 +13,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 
 /**
  * A write, applied at most once and after the client's earlier writes to its keys.
@@ -34,6 +36,10 @@ final class WriteOperation<T> extends Operation<T> {
     private final Write write;
     private final Session session;
     private final List<Session.Place> places = new ArrayList<>(1);
+
+    /** It gets these with its first attempt. */
+    private Session.@Nullable Lane lane;
+
     private long sequence;
     private long issuedAt = NOT_ISSUED;
 
@@ -52,7 +58,6 @@ final class WriteOperation<T> extends Operation<T> {
 
     @Override
     void onStarted() {
-        sequence = session.begin();
         write.conditions().forEach(condition -> queueFor(condition.key()));
         write.steps().forEach(step -> queueFor(step.key()));
         if (dispatcher.caller.clockLagNanos() > dispatcher.timeout.toNanos() / LAG_SHARE_MAX) {
@@ -70,8 +75,10 @@ final class WriteOperation<T> extends Operation<T> {
         if (awaitingTime) {
             return true;
         }
+        // It can name only writes of its own lane, so it waits while those before it are in several.
+        Session.Lane followed = followedLane();
         for (Session.Place place : places) {
-            if (place.earlier != null && !place.earlier.write.promising) {
+            if (place.earlier != null && (!place.earlier.write.promising || place.earlier.write.lane != followed)) {
                 retryingAlone = false;
                 return true;
             }
@@ -86,8 +93,23 @@ final class WriteOperation<T> extends Operation<T> {
             long expiry = connection.clusterTimeIn(Math.min(leftNanos, Limits.RETRY_WINDOW_NANOS)) - 1;
             issuedAt = Math.max(0, expiry - Limits.RETRY_WINDOW_NANOS);
         }
+        if (lane == null) {
+            Session.Lane followed = followedLane();
+            CachedRange range = requireNonNull(dispatcher.routes.find(key));
+            lane = followed != null ? followed : session.laneFor(range.descriptor.id());
+            sequence = session.begin(lane);
+        }
         long after = dispatcher.highestSeen();
-        return new Request.Attempt(session.id, sequence, session.settledBelow(), issuedAt, after, follows(), write);
+        return new Request.Attempt(lane.id, sequence, lane.settledBelow(), issuedAt, after, follows(), write);
+    }
+
+    private Session.@Nullable Lane followedLane() {
+        for (Session.Place place : places) {
+            if (place.earlier != null) {
+                return place.earlier.write.lane;
+            }
+        }
+        return null;
     }
 
     @Override
@@ -142,7 +164,9 @@ final class WriteOperation<T> extends Operation<T> {
 
     @Override
     void onFinished() {
-        session.finish(sequence);
+        if (lane != null) {
+            session.finish(lane, sequence);
+        }
         places.forEach(session::leave);
         wakeFollowers();
     }

@@ -210,6 +210,29 @@ class ClientRetryTest extends ModelTestBase {
         assertThat(refusalOf(client.now())).isEqualTo(ErrorCode.UNAVAILABLE);
     }
 
+    @Test
+    void aStuckWriteMakesNoOtherRangeKeepItsReceipts() {
+        Key healthy = Key.of("z");
+        cluster.split("m", 2);
+        await(client.get(healthy));
+        cluster.interceptor = (node, request, reply) -> {
+            if (node == 2) {
+                reply.accept(cluster.answer(node, request));
+            }
+        };
+        CompletableFuture<Long> stuck = client.put(KEY, bytes("v"));
+
+        for (int i = 0; i < 10; i++) {
+            await(client.put(healthy, bytes(i)));
+        }
+
+        assertThat(stuck).isNotDone();
+        assertThat(cluster.received)
+                .filteredOn(request -> request instanceof Request.Attempt && request.routingKey().equals(healthy))
+                .hasSize(10)
+                .allMatch(request -> request instanceof Request.Attempt sent && sent.settledBelow() == sent.sequence());
+    }
+
     private void misbehave(int node, Request request, Consumer<Response> reply) {
         if (simulator.chance(0.01)) {
             reply.accept(failure(ErrorCode.UNAVAILABLE));
