@@ -1,5 +1,7 @@
 package io.stillframe.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
@@ -14,7 +16,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * A write, applied at most once and after the client's earlier writes to its keys.

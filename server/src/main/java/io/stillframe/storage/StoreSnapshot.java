@@ -21,9 +21,8 @@ import io.stillframe.storage.read.Layers;
 import io.stillframe.storage.read.PageReader;
 import io.stillframe.storage.run.GcThreshold;
 import io.stillframe.storage.run.StoreSizes;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -78,21 +77,28 @@ final class StoreSnapshot implements Store.Snapshot {
         if (!span.endsAfter(span.start())) {
             return;
         }
-        NavigableMap<Key, byte @Nullable []> found = new TreeMap<>();
-        Engine.Bounds bounds = EngineRows.bounds(span);
-        try (Engine.Scanner rows = layers().stored().engine().scan(Table.SYSTEM, bounds, Engine.Caching.BYPASS)) {
-            for (byte[] row = rows.seekAtOrAfter(bounds.start()); row != null; row = rows.next()) {
-                found.put(EngineRows.key(row), EngineRows.rest(rows.value()));
-            }
-        }
-        layers.recent()
-                .reversed()
-                .forEach(table -> SystemChange.effectOf(table.system()).applyTo(found));
-        SystemChange.within(found, span).forEach((key, value) -> {
+        List<@Nullable SystemChange> changes = new ArrayList<>();
+        layers().recent().forEach(table -> changes.add(table.system()));
+        SystemChange.Effect recent = SystemChange.effectOf(changes, span);
+        BiConsumer<Key, byte @Nullable []> unlessDeleted = (key, value) -> {
             if (value != null) {
                 action.accept(key, value);
             }
-        });
+        };
+        // The stored rows pass one at a time, since together they may not fit in the heap.
+        Key from = span.start();
+        Engine.Bounds bounds = EngineRows.bounds(span);
+        try (Engine.Scanner rows = layers().stored().engine().scan(Table.SYSTEM, bounds, Engine.Caching.BYPASS)) {
+            for (byte[] row = rows.seekAtOrAfter(bounds.start()); row != null; row = rows.next()) {
+                Key key = EngineRows.key(row);
+                recent.rows().subMap(from, key).forEach(unlessDeleted);
+                from = key;
+                if (!recent.overrides(key)) {
+                    action.accept(key, EngineRows.rest(rows.value()));
+                }
+            }
+        }
+        recent.rows().tailMap(from).forEach(unlessDeleted);
     }
 
     @Override

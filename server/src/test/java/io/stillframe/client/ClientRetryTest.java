@@ -228,7 +228,8 @@ class ClientRetryTest extends ModelTestBase {
 
         assertThat(stuck).isNotDone();
         assertThat(cluster.received)
-                .filteredOn(request -> request instanceof Request.Attempt && request.routingKey().equals(healthy))
+                .filteredOn(request -> request instanceof Request.Attempt
+                        && request.routingKey().equals(healthy))
                 .hasSize(10)
                 .allMatch(request -> request instanceof Request.Attempt sent && sent.settledBelow() == sent.sequence());
     }

@@ -9,7 +9,6 @@ import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
 import io.stillframe.backup.api.ScheduleCalls.DropSchedule;
-import java.util.stream.Stream;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
@@ -17,6 +16,7 @@ import io.stillframe.storage.Store;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,7 +127,8 @@ class ReplicaAuditTest {
         cluster.eventually(
                 "both repairs",
                 () -> values().equals(List.of(VALUE, VALUE, VALUE))
-                        && Stream.of(1, 2, 3).allMatch(node -> valueOn(node, earlierKey).equals(VALUE)));
+                        && Stream.of(1, 2, 3)
+                                .allMatch(node -> valueOn(node, earlierKey).equals(VALUE)));
 
         assertThat(cluster.status().warnings())
                 .hasSize(2)

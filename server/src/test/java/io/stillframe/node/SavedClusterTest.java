@@ -20,6 +20,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +45,26 @@ class SavedClusterTest {
             assertSameKeysOnEveryNode(
                     restored ? List.of(SavedCluster.RESTORED_AND_FLUSHED, SavedCluster.RESTORED_LAST) : List.of());
             assertPausedJobGoesOn(pausedJob);
+        }
+    }
+
+    /** Version 0.5.0 wrote these after failed increments and large replies, and could not open them itself. */
+    @Test
+    void dataDirectoriesWithTheReceiptsOfFailedWritesOpenWhole(@TempDir Path folder) throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources/data-with-failed-writes.zip"))) {
+            SavedFiles.copy(zip.getPath("/"), folder);
+        }
+        try (SavedCluster saved = new SavedCluster(folder, 2)) {
+            cluster = saved.cluster;
+            cluster.awaitServing();
+
+            for (int node = 1; node <= 3; node++) {
+                for (Admin.RangeInfo range : cluster.ranges()) {
+                    cluster.call(new Admin.MoveLease(range.start(), node));
+                }
+                assertThat(Stream.of("name", "large", "count", "last").map(cluster::get))
+                        .containsExactly("seven", "v".repeat(20_000), "2", "only in the log");
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package io.stillframe.range;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.protocol.ErrorCode;
@@ -7,6 +8,9 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Write;
+import io.stillframe.range.peer.PeerMessage;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RetryTest {
@@ -69,6 +73,55 @@ class RetryTest {
         cluster.ask(increment);
         assertThat(cluster.ask(delete)).isInstanceOf(Response.Written.class);
         assertThat(cluster.get("z")).isNull();
+    }
+
+    @Test
+    void aRetryGetsItsLargeReplyFromAnotherLeaderThoughTheKeyHasChangedSince() {
+        String large = "v".repeat(20_000);
+        cluster.put("z", large);
+        Request.Attempt swap =
+                cluster.attempt(new Step.Set(Key.of("z"), new byte[1], Step.When.IF_PRESENT, null, true));
+        Response first = cluster.ask(swap);
+        cluster.put("z", "later");
+
+        cluster.change("", cluster.splitAt("m"));
+        cluster.addVoter("z", 4);
+        cluster.moveLease("z", 4);
+
+        assertThat(((Response.Written) first).results().getFirst().value()).hasSameSizeAs(large.getBytes(UTF_8));
+        assertThat(cluster.ask(swap)).usingRecursiveComparison().isEqualTo(first);
+        assertThat(cluster.get("z")).isEqualTo("later");
+    }
+
+    @Test
+    void aFailedWritesOutcomeReachesANewReplica() {
+        cluster.put("z", "seven");
+        Response refusal = cluster.ask(increment);
+        cluster.put("z", "7");
+
+        cluster.addVoter("z", 4);
+        cluster.moveLease("z", 4);
+
+        assertThat(cluster.ask(increment)).isInstanceOf(Response.Failure.class).isEqualTo(refusal);
+        assertThat(cluster.get("z")).isEqualTo("7");
+    }
+
+    @Test
+    void aRangeIsCopiedInSmallMessagesHoweverManyReceiptsItHas() {
+        cluster.put("y", "v".repeat(15_000));
+        Write peek = new Write(List.of(), List.of(new Step.Read(Key.of("y"))), false);
+        for (int session = 100; session < 110; session++) {
+            for (int sequence = 0; sequence < 30; sequence++) {
+                cluster.ask(new Request.Attempt(session, sequence, 0, increment.issuedAt(), 0, new long[0], peek));
+            }
+        }
+        long timestamp = ((Response.Written) cluster.ask(increment)).timestamp();
+        cluster.lose((_, message) -> message instanceof PeerMessage.CopyOffer offer && offer.state().length > 1 << 20);
+
+        cluster.addVoter("z", 4);
+        cluster.moveLease("z", 4);
+
+        assertAnsweredFromTheReceipt(timestamp);
     }
 
     private void assertAnsweredFromTheReceipt(long timestamp) {

@@ -4,6 +4,7 @@ import io.stillframe.environment.Knob;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.flow.Reservation;
+import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.raft.Promises;
 import io.stillframe.raft.RaftLog;
@@ -16,6 +17,7 @@ import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.range.peer.PeerMessage.CopyFile;
 import io.stillframe.range.peer.PeerMessage.CopyOffer;
 import io.stillframe.range.peer.PeerMessage.CopyPart;
+import io.stillframe.range.peer.PeerMessage.CopyReceipts;
 import io.stillframe.range.peer.PeerMessage.CopyReply;
 import io.stillframe.range.peer.PeerMessage.CopyStep;
 import io.stillframe.range.peer.PeerMessage.Verdict;
@@ -65,6 +67,7 @@ public final class CopyReceiver {
         final Replica replica;
         final RangeState hollow;
         final Reservation memory;
+        ByteWriter receipts = new ByteWriter(0);
 
         @Nullable
         IncomingFile file;
@@ -137,7 +140,7 @@ public final class CopyReceiver {
         if (current != null) {
             verdict = current.offer.copyId() == offer.copyId() ? Verdict.SEND_NEXT : Verdict.REFUSED;
         } else {
-            RangeState state = RangeState.decode(offer.state());
+            RangeState state = RangeState.decodeFlat(offer.state());
             verdict = judge(state, tombstone);
             Reservation memory = verdict == Verdict.SEND_NEXT ? budget.tryReserve(COPY_BYTES) : null;
             if (memory != null) {
@@ -234,6 +237,7 @@ public final class CopyReceiver {
             copy.number = part.number();
             copy.writing = true;
             switch (part) {
+                case CopyReceipts receipts -> keep(copy, receipts);
                 case CopyPart rows -> write(copy, rows);
                 case CopyFile file -> write(copy, file);
             }
@@ -243,6 +247,12 @@ public final class CopyReceiver {
     private @Nullable Copy find(CopyStep part) {
         Copy copy = copies.get(part.rangeId());
         return copy != null && copy.offer.copyId() == part.copyId() && copy.isCurrent() ? copy : null;
+    }
+
+    private void keep(Copy copy, CopyReceipts part) {
+        copy.receipts.writeRaw(part.bytes(), 0, part.bytes().length);
+        copy.memory.resize(COPY_BYTES + copy.receipts.array().length);
+        askForNext(copy, part);
     }
 
     private void write(Copy copy, CopyFile part) {
@@ -273,11 +283,12 @@ public final class CopyReceiver {
         Consumer<RangeStore> work = stored -> {
             stored.fill(copy.state.shape().descriptor(), part.versions(), copy.offer.gcThreshold());
             if (part.last()) {
-                stored.complete(copy.state);
+                stored.complete(copy.state, copy.receipts.toBytes());
             }
         };
         writer.run(work, () -> {
             if (part.last()) {
+                copy.receipts = new ByteWriter(0);
                 copy.memory.close();
                 flusher.whenFlushed(() -> install(copy));
             } else {

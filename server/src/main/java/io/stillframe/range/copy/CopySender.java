@@ -69,6 +69,7 @@ public final class CopySender {
     private final DamageWatch damage;
     private final Executor background;
     private final BooleanSupplier isUpgraded;
+    private final BooleanSupplier takesReceiptsApart;
     private final LeaseShedder leaseShedder;
     private final MemoryBudget budget;
     private final Deque<Wish> queue = new ArrayDeque<>();
@@ -82,6 +83,7 @@ public final class CopySender {
             DamageWatch damage,
             Executor background,
             BooleanSupplier isUpgraded,
+            BooleanSupplier takesReceiptsApart,
             LeaseShedder leaseShedder) {
         this.node = services.node();
         this.store = store;
@@ -93,6 +95,7 @@ public final class CopySender {
         this.damage = damage;
         this.background = background;
         this.isUpgraded = isUpgraded;
+        this.takesReceiptsApart = takesReceiptsApart;
         this.leaseShedder = leaseShedder;
         MemoryBudget all = node.environment().memory().budget(NodeMemory.Share.COPIES);
         this.budget = all.branch("sent", all.limitBytes() * 2 / 3);
@@ -185,7 +188,8 @@ public final class CopySender {
             open.put(id, this);
             RangeState state = wish.replica().state();
             boolean asFiles = isUpgraded.getAsBoolean();
-            writer.call(_ -> new CopySource(id, state, store, asFiles), opened -> {
+            boolean receiptsApart = takesReceiptsApart.getAsBoolean();
+            writer.call(_ -> new CopySource(id, state, store, asFiles, receiptsApart), opened -> {
                 source = opened;
                 if (scheduler.isStopped()) {
                     opened.close();

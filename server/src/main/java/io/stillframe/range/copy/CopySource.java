@@ -6,6 +6,7 @@ import io.stillframe.protocol.Version;
 import io.stillframe.range.peer.PeerMessage.CopyFile;
 import io.stillframe.range.peer.PeerMessage.CopyOffer;
 import io.stillframe.range.peer.PeerMessage.CopyPart;
+import io.stillframe.range.peer.PeerMessage.CopyReceipts;
 import io.stillframe.range.peer.PeerMessage.CopyStep;
 import io.stillframe.range.state.MetaRows;
 import io.stillframe.range.state.RangeState;
@@ -14,6 +15,7 @@ import io.stillframe.storage.copy.CopyPiece;
 import io.stillframe.storage.copy.SpanCopy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,18 +37,27 @@ final class CopySource implements AutoCloseable {
     final CopyOffer offer;
     private final Store.Snapshot snapshot;
     private final boolean asFiles;
+    private final Deque<byte[]> receipts = new ArrayDeque<>();
     private @Nullable SpanCopy keys;
     private @Nullable Deque<Version> metaRows;
     private long parts;
     private boolean closed;
 
-    /** Runs on the writer, between batches, so that the state and the snapshot agree. */
-    CopySource(long copyId, RangeState state, Store store, boolean asFiles) {
+    /**
+     * Runs on the writer, between batches, so that the state and the snapshot agree.
+     *
+     * @param receiptsApart whether the receiver takes the receipts in parts. Otherwise they must fit in the offer
+     */
+    CopySource(long copyId, RangeState state, Store store, boolean asFiles, boolean receiptsApart) {
         this.range = state.shape().descriptor();
         this.index = state.applied().index();
         this.snapshot = store.snapshot();
-        this.offer = new CopyOffer(range.id(), copyId, state.encode(), snapshot.gcThreshold());
+        this.offer = new CopyOffer(range.id(), copyId, state.encodeFlat(!receiptsApart), snapshot.gcThreshold());
         this.asFiles = asFiles;
+        byte[] all = receiptsApart ? state.encodeReceipts() : new byte[0];
+        for (int at = 0; at < all.length; at += PART.scannedBytes()) {
+            receipts.add(Arrays.copyOfRange(all, at, Math.min(all.length, at + PART.scannedBytes())));
+        }
     }
 
     /** Null once it is closed. */
@@ -54,8 +65,12 @@ final class CopySource implements AutoCloseable {
         if (closed) {
             return null;
         }
-        CopyPiece piece = range.holdsKeys() ? nextKeys() : nextMetaRows();
         parts++;
+        if (!receipts.isEmpty()) {
+            byte[] bytes = receipts.remove();
+            return new Part(new CopyReceipts(range.id(), offer.copyId(), parts, bytes), bytes.length);
+        }
+        CopyPiece piece = range.holdsKeys() ? nextKeys() : nextMetaRows();
         CopyStep message = switch (piece) {
             case CopyPiece.OfRows rows -> new CopyPart(range.id(), offer.copyId(), parts, rows.versions(), rows.last());
             case CopyPiece.OfFile file ->

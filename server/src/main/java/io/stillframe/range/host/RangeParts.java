@@ -131,7 +131,15 @@ final class RangeParts implements Replica.Events {
         leaseShedder = new LeaseShedder(node, replicas, liveness, health);
 
         copySender = new CopySender(
-                services, store, writer, logHolds, damage, background, config.isUpgraded(), leaseShedder);
+                services,
+                store,
+                writer,
+                logHolds,
+                damage,
+                background,
+                config.isUpgraded(),
+                config.takesReceiptsApart(),
+                leaseShedder);
         copyReceiver = new CopyReceiver(services, replicas, store, writer, room, flusher, background, lifecycle);
         AbsentRanges absent = new AbsentRanges(services, tombstones, earlyProbes);
         inbox = new Inbox(

@@ -6,6 +6,7 @@ import io.stillframe.protocol.Codec;
 import io.stillframe.range.peer.PeerMessage.CopyFile;
 import io.stillframe.range.peer.PeerMessage.CopyOffer;
 import io.stillframe.range.peer.PeerMessage.CopyPart;
+import io.stillframe.range.peer.PeerMessage.CopyReceipts;
 import io.stillframe.range.peer.PeerMessage.CopyReply;
 import io.stillframe.range.peer.PeerMessage.ForRaft;
 import io.stillframe.range.peer.PeerMessage.ForRange;
@@ -113,6 +114,10 @@ public final class PeerCodec {
                     file.finished().write(out);
                 }
             }
+            case CopyReceipts receipts -> {
+                out.writeByte(12).writeLong(receipts.copyId()).writeVarint(receipts.number());
+                out.writeBytes(receipts.bytes());
+            }
             case CopyReply reply -> {
                 out.writeByte(9).writeLong(reply.copyId()).writeVarint(reply.number());
                 out.writeByte(reply.verdict().ordinal());
@@ -133,6 +138,7 @@ public final class PeerCodec {
                 new CopyPart(
                         id, in.readLong(), in.readVarint(), in.readList(ByteReader::readVersion), in.readBoolean());
             case 9 -> new CopyReply(id, in.readLong(), in.readVarint(), in.readEnum(VERDICTS));
+            case 12 -> new CopyReceipts(id, in.readLong(), in.readVarint(), in.readBytes());
             case 20 -> new RejoinRequest(id, in.readLong());
             case 21 -> new RejoinGrant(id, in.readLong(), in.readVarint());
             case 10 ->

@@ -74,6 +74,14 @@ public sealed interface PeerMessage {
         long wireBytes();
     }
 
+    /** The next bytes of the replica's encoded receipts. They come first, unless the offer had them. */
+    record CopyReceipts(long rangeId, long copyId, long number, byte[] bytes) implements CopyStep {
+        @Override
+        public long wireBytes() {
+            return bytes.length;
+        }
+    }
+
     record CopyPart(long rangeId, long copyId, long number, List<Version> versions, boolean last) implements CopyStep {
         @Override
         public long wireBytes() {

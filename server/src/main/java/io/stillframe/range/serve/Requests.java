@@ -45,6 +45,7 @@ public final class Requests {
     private final EarlyReads earlyReads;
     private final Intake intake;
     private final CommitWait commitWait;
+    private final LostReplies lostReplies;
     private final WritesInFlight inFlight = new WritesInFlight();
 
     public Requests(ReplicaServices services, ReplicaTable replicas, Store store, Reads reads, EarlyReads earlyReads) {
@@ -58,6 +59,7 @@ public final class Requests {
         this.earlyReads = earlyReads;
         this.commitWait =
                 new CommitWait(node.loop(), clock, node.environment().memory().budget(NodeMemory.Share.REPLIES));
+        this.lostReplies = new LostReplies(node, replicas, store);
         this.intake = new Intake(node.loop());
     }
 
@@ -200,11 +202,13 @@ public final class Requests {
         final Consumer<Response> reply;
         private final WritesInFlight.@Nullable Footprint footprint;
         private @Nullable Watches watches;
+        private final boolean isAttempt;
         private long stampedAt;
 
         Pending(Request request, byte[] command, long notBefore, @Nullable Watches watches, Consumer<Response> reply) {
             this.key = request.routingKey();
             this.read = command == NO_COMMAND ? request : null;
+            this.isAttempt = request instanceof Request.Attempt;
             this.command = command;
             this.notBefore = notBefore;
             this.expiry = request instanceof Request.Attempt attempt ? attempt.expiry() : Long.MAX_VALUE;
@@ -295,6 +299,10 @@ public final class Requests {
 
         @Override
         public void accept(Response response) {
+            if (isAttempt && response instanceof Response.Done applied) {
+                lostReplies.rebuild(command, applied.timestamp(), this);
+                return;
+            }
             endWatches();
             boolean needsRoute = response instanceof Response.Redirect;
             reply.accept(needsRoute ? new Response.Redirect(route(key)) : response);

@@ -70,7 +70,7 @@ final class EntryApplier {
             timestamp = entry.timestamp();
             outcomes.add(command == null ? applyBare(entry) : apply(command));
         }
-        state.sessions.sweep(state.applied.timestamp());
+        state.sweep(state.applied.timestamp());
         List<Key> coldKeys = state.parked ? coldKeysOf(entries.subList(outcomes.size(), entries.size())) : List.of();
         return new Applied(state.shape, state.applied, outcomes, born, coldKeys);
     }
@@ -172,7 +172,8 @@ final class EntryApplier {
     }
 
     private Response write(Request.Attempt attempt) {
-        Response screened = state.sessions.screen(attempt, timestamp);
+        Sessions sessions = state.sessions(timestamp);
+        Response screened = sessions.screen(attempt, timestamp);
         if (screened != null) {
             return screened;
         }
@@ -180,8 +181,7 @@ final class EntryApplier {
             return Fences.REFUSAL;
         }
         Response outcome = evaluate(attempt.write());
-        Receipt receipt = Receipt.of(attempt, outcome, state.sessions, timestamp);
-        state.sessions.add(receipt, timestamp);
+        Receipt receipt = sessions.add(Receipt.of(attempt, outcome), timestamp);
         journal.addReceipt(state, receipt);
         return receipt.hasLostItsReply() ? replies.admit(outcome) : outcome;
     }
@@ -253,8 +253,7 @@ final class EntryApplier {
         state.shape = whole.next(whole.id(), whole.generation(), span.withEnd(split.key()), members, pinned);
         RangeShape right =
                 whole.next(split.rightId(), whole.generation(), span.withStart(split.key()), members, split.pinned());
-        born = new RangeState(right, LogPosition.first(timestamp), new Sessions());
-        born.sessions.addAll(state.sessions, timestamp);
+        born = new RangeState(right, LogPosition.first(timestamp), state.divideSessions(right.span(), timestamp));
     }
 
     /** Freezing keeps the generation that the left range asked for. Any other step outdates requests still in flight. */
@@ -285,7 +284,7 @@ final class EntryApplier {
                         span,
                         left.membership(),
                         left.descriptor().pinned());
-        state.sessions.addAll(right.sessions, timestamp);
+        state.sessions(timestamp).addAll(right.sessions(timestamp), timestamp);
     }
 
     private Response done() {

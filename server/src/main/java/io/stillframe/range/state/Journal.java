@@ -8,8 +8,10 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.storage.Store;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
@@ -19,11 +21,14 @@ import java.util.TreeMap;
  *
  * <p>A range's whole state is saved seldom. Each batch adds one numbered page, with the applied positions and receipts
  * of all the ranges in it. Recovery reads the saved states and replays the pages that came after each. A row for each
- * range and each receipt would instead double the store's work for a small write. See
- * {@code journal/at-most-once-writes.md}.
+ * range and each receipt would instead double the store's work for a small write.
+ *
+ * <p>While the node has too many receipts, those of its least busy ranges are <i>shelved</i>: they stay only in the saved
+ * state, and are read from there if an entry needs them before they expire. See {@code journal/at-most-once-writes.md}.
  */
 final class Journal {
-    private static final int FORMAT = 1;
+    private static final int FLAT_FORMAT = 1;
+    private static final int FORMAT = 2;
     private static final Key STATES = Key.of("range/");
     private static final Key PAGES = Key.of("journal/");
     private static final int POSITION = 1;
@@ -35,7 +40,20 @@ final class Journal {
     private static final Knob SAVES_PER_BATCH_MAX = Knob.limit("saves in a batch", 8);
     private static final Knob TRIM_EVERY_BYTES = Knob.limit("bytes between trims", 4 << 20);
 
+    private static final Knob BATCH_BYTES = Knob.limit("bytes of states and receipts in a batch", 8 << 20);
+    private static final Knob RECEIPT_BYTES_MAX = Knob.limit("bytes of receipts in memory", 1 << 30);
+
+    /** A larger row is saved again as soon as all its receipts have expired, so that no start has to read them. */
+    private static final int SMALL_ROW_BYTES = 32 << 10;
+
+    private static final long NO_PAGE = -1;
+
+    private final Store store;
     private final Tuning tuning;
+    private final ReceiptMemory memory;
+
+    /** What this batch has taken of the heap, beside its page. */
+    private long batchBytes;
 
     /** A page's number is the count of bytes in all pages before it. */
     private long pageNumber;
@@ -46,8 +64,10 @@ final class Journal {
     /** For each range with unsaved changes, the first page that has some; oldest first. */
     private final SequencedMap<RangeState, Long> unsavedSince = new LinkedHashMap<>();
 
-    Journal(Tuning tuning) {
+    Journal(Store store, Tuning tuning, long receiptBytesMax) {
+        this.store = store;
         this.tuning = tuning;
+        this.memory = new ReceiptMemory(Math.min(receiptBytesMax, tuning.valueOf(RECEIPT_BYTES_MAX)));
     }
 
     /** Notes a receipt of the entry that the range has just applied. */
@@ -56,21 +76,40 @@ final class Journal {
         receipt.write(page);
     }
 
-    void addPosition(RangeState state) {
+    /** Notes the entries that the range has applied in this batch, none of which changed its shape. */
+    void addPosition(RangeState state, Store.Batch batch) {
+        if (state.savedBytes > SMALL_ROW_BYTES && !state.hasReceipts()) {
+            save(state, batch);
+            return;
+        }
+        batchBytes += memory.onUsed(state, pageNumber);
         state.applied.write(page.writeByte(POSITION).writeVarint(state.shape.id()));
         unsavedSince.putIfAbsent(state, pageNumber);
     }
 
     /** Saves a whole state, which must not change again in this batch. It outdates this batch's page too. */
     void save(RangeState state, Store.Batch batch) {
+        batchBytes += memory.onUsed(state, pageNumber);
+        write(state, batch);
+    }
+
+    private void write(RangeState state, Store.Batch batch) {
         unsavedSince.remove(state);
         ByteWriter row = new ByteWriter(256).writeByte(FORMAT).writeVarint(pageNumber);
         batch.putSystem(
                 numbered(STATES, state.shape.id()),
                 row.writeBytes(state.encode()).toBytes());
+        state.savedBytes = row.size();
+        batchBytes += row.size();
+    }
+
+    /** A few bytes of entry can cost megabytes here, so the size of its entries does not bound a batch. */
+    boolean isBatchFull() {
+        return page.size() + batchBytes > tuning.valueOf(BATCH_BYTES);
     }
 
     void forget(RangeState state, Store.Batch batch) {
+        memory.forget(state);
         unsavedSince.remove(state);
         batch.deleteSystem(numbered(STATES, state.shape.id()));
     }
@@ -81,7 +120,14 @@ final class Journal {
                 i < tuning.valueOf(SAVES_PER_BATCH_MAX)
                         && pageNumber - oldestNeeded() > tuning.valueOf(UNSAVED_BYTES_MAX);
                 i++) {
-            save(unsavedSince.firstEntry().getKey(), batch);
+            write(unsavedSince.firstEntry().getKey(), batch);
+        }
+        for (RangeState idle; (idle = memory.nextToLeave(pageNumber)) != null; ) {
+            if (unsavedSince.containsKey(idle)) {
+                idle.dropLargeReplies();
+                write(idle, batch);
+            }
+            shelve(idle);
         }
         if (oldestNeeded() - trimmedBelow > tuning.valueOf(TRIM_EVERY_BYTES)) {
             batch.clearSystem(new Span(numbered(PAGES, trimmedBelow), numbered(PAGES, oldestNeeded())));
@@ -90,6 +136,33 @@ final class Journal {
         batch.putSystem(numbered(PAGES, pageNumber), page.toBytes());
         pageNumber += page.size() + 1;
         page.clear();
+        batchBytes = 0;
+    }
+
+    /** The state must have no unsaved changes. */
+    private void shelve(RangeState state) {
+        Key key = numbered(STATES, state.shape.id());
+        memory.forget(state);
+        state.shelve(() -> {
+            List<Saved> found = new ArrayList<>(1);
+            try (Store.Snapshot snapshot = store.snapshot()) {
+                snapshot.forEachSystem(Span.ofPrefix(key), (_, row) -> found.add(Saved.decode(row)));
+            }
+            return found.getFirst().state().sessions(0);
+        });
+    }
+
+    private record Saved(long page, RangeState state) {
+        static Saved decode(byte[] row) {
+            ByteReader in = new ByteReader(row);
+            Saved saved = switch (in.readByte()) {
+                case FLAT_FORMAT -> new Saved(in.readVarint(), RangeState.decodeFlat(in.readBytes()));
+                case FORMAT -> new Saved(in.readVarint(), RangeState.decode(in.readBytes()));
+                default -> throw ByteReader.malformed("a range was saved by a newer Stillframe; upgrade this node");
+            };
+            saved.state.savedBytes = row.length;
+            return saved;
+        }
     }
 
     private long oldestNeeded() {
@@ -101,12 +174,13 @@ final class Journal {
         Map<Long, RangeState> states = new TreeMap<>();
         Map<Long, Long> savedInPage = new HashMap<>();
         snapshot.forEachSystem(Span.ofPrefix(STATES), (key, row) -> {
-            ByteReader in = new ByteReader(row);
-            if (in.readByte() != FORMAT) {
-                throw ByteReader.malformed("a range was saved by a newer Stillframe; upgrade this node");
+            Saved saved = Saved.decode(row);
+            savedInPage.put(numberOf(key), saved.page());
+            states.put(numberOf(key), saved.state());
+            memory.onUsed(saved.state(), NO_PAGE);
+            for (RangeState idle; (idle = memory.nextToLeave(pageNumber)) != null; ) {
+                shelve(idle);
             }
-            savedInPage.put(numberOf(key), in.readVarint());
-            states.put(numberOf(key), RangeState.decode(in.readBytes()));
         });
         snapshot.forEachSystem(Span.ofPrefix(PAGES), (key, row) -> {
             pageNumber = numberOf(key);
@@ -126,12 +200,13 @@ final class Journal {
                 if (state != null) {
                     state.applied = position;
                     unsavedSince.putIfAbsent(state, pageNumber);
+                    memory.onUsed(state, NO_PAGE);
                 }
             } else if (kind == RECEIPT) {
                 long timestamp = in.readLong();
                 Receipt receipt = Receipt.read(in);
                 if (state != null) {
-                    state.sessions.add(receipt, timestamp);
+                    state.replay(receipt, timestamp);
                 }
             } else {
                 throw ByteReader.malformed("the journal of ranges has a record of unknown kind " + kind);

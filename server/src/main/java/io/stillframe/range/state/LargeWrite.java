@@ -19,7 +19,7 @@ public record LargeWrite(Request.Attempt attempt, Response outcome, List<Version
 
     /** The store must hold all earlier entries of the range, and take no later one until this has been applied. */
     public static LargeWrite evaluate(Entry entry, Store store) {
-        Request.Attempt attempt = (Request.Attempt) ((LogCommand.Client) LogCommand.decode(entry.payload())).request();
+        Request.Attempt attempt = LogCommand.attemptIn(entry.payload());
         List<Version> versions = new ArrayList<>();
         Response outcome = WriteEvaluator.apply(attempt.write(), entry.timestamp(), store::latest, versions::add);
         return new LargeWrite(attempt, outcome, versions);

@@ -80,6 +80,11 @@ public sealed interface LogCommand {
         return in.readByte() == 1 && Codec.isLargeRequest(in);
     }
 
+    /** The payload must hold an attempt at a write. */
+    static Request.Attempt attemptIn(byte[] payload) {
+        return (Request.Attempt) ((Client) decode(payload)).request();
+    }
+
     static LogCommand decode(byte[] payload) {
         ByteReader in = new ByteReader(payload);
         return switch (in.readByte()) {

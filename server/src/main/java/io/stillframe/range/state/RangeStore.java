@@ -1,5 +1,7 @@
 package io.stillframe.range.state;
 
+import io.stillframe.environment.Environment;
+import io.stillframe.environment.NodeMemory;
 import io.stillframe.environment.Tuning;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class RangeStore {
     private static final Key TOMBSTONES = Key.of("gone/");
 
+    /** Receipts are among the replicas' own state, which lives in what {@link NodeMemory}'s shares leave over. */
+    private static final int HEAP_BYTES_PER_RECEIPT_BYTE = 20;
+
     private final Store store;
     private final Journal journal;
     private volatile long highestBuriedId = -1;
@@ -34,11 +39,15 @@ public final class RangeStore {
     public record Recovered(List<RangeState> states, Map<Long, Tombstone> tombstones) {}
 
     public RangeStore(Store store) {
-        this(store, Tuning.USUAL);
+        this(store, Tuning.USUAL, NodeMemory.ofThisProcess().heapBytes() / HEAP_BYTES_PER_RECEIPT_BYTE);
     }
 
-    public RangeStore(Store store, Tuning tuning) {
-        this.journal = new Journal(tuning);
+    public RangeStore(Store store, Environment environment) {
+        this(store, environment, environment.memory().heapBytes() / HEAP_BYTES_PER_RECEIPT_BYTE);
+    }
+
+    RangeStore(Store store, Tuning tuning, long receiptBytesMax) {
+        this.journal = new Journal(store, tuning, receiptBytesMax);
         this.store = store;
     }
 
@@ -85,11 +94,17 @@ public final class RangeStore {
         commit(batch -> states.forEach(state -> journal.save(state, batch)));
     }
 
-    /** Applies committed entries. No range has two tasks in one call. */
+    /** Applies committed entries, each task in one batch. No range has two tasks in one call. */
     public List<Applied> apply(List<ApplyTask> tasks) {
         List<Applied> results = new ArrayList<>(tasks.size());
         ReplyRoom replies = new ReplyRoom();
-        commit(batch -> tasks.forEach(task -> results.add(apply(task, batch, replies))));
+        while (results.size() < tasks.size()) {
+            commit(batch -> {
+                do {
+                    results.add(apply(tasks.get(results.size()), batch, replies));
+                } while (results.size() < tasks.size() && !journal.isBatchFull());
+            });
+        }
         results.replaceAll(this::withTombstoneOfBorn);
         return results;
     }
@@ -105,7 +120,7 @@ public final class RangeStore {
         RangeShape before = state.shape;
         Applied result = new EntryApplier(task, batch, journal, replies).run();
         if (state.shape == before) {
-            journal.addPosition(state);
+            journal.addPosition(state, batch);
         } else {
             journal.save(state, batch);
         }
@@ -157,8 +172,11 @@ public final class RangeStore {
         });
     }
 
-    /** Gives a hollow replica the state that goes with its copied keys. */
-    public void complete(RangeState copied) {
+    /** Gives a hollow replica the state that goes with its copied keys, and any receipts that came apart from it. */
+    public void complete(RangeState copied, byte[] receipts) {
+        if (receipts.length > 0) {
+            copied.decodeReceipts(receipts);
+        }
         commit(batch -> journal.save(copied, batch));
     }
 

@@ -3,59 +3,87 @@ package io.stillframe.range.state;
 import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Codec;
-import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StepResult;
+import org.jspecify.annotations.Nullable;
 
-/** The outcome of one write, kept so that a retry gets the same answer and is not applied again. */
-record Receipt(long session, long sequence, long settledBelow, long issuedAt, Response outcome) {
+/**
+ * The outcome of one write, kept so that a retry gets the same answer and is not applied again.
+ *
+ * @param outcome a {@link Response.Done} with the write's timestamp stands for a reply that was not kept
+ * @param key where a retry would be sent, if known. It is not stored
+ */
+record Receipt(
+        long session,
+        long sequence,
+        long settledBelow,
+        long issuedAt,
+        Response outcome,
+        @Nullable Key key) {
     private static final int RETURNED_BYTES_MAX = 16 << 10;
 
-    /** A range's receipts travel in one frame when it is copied, and one session may have 100,000 unsettled writes. */
-    private static final int SESSION_BYTES_MAX = 4 << 20;
+    /** Such a reply is always kept, being no larger than the rest of its receipt. */
+    private static final int SMALL_REPLY_BYTES = 128;
 
-    /** Such a reply is kept whatever its session holds, being no larger than the rest of its receipt. */
-    private static final int SMALL_REPLY_BYTES = 64;
+    private static final int BYTES_PER_RECEIPT = 128;
+    private static final int BYTES_PER_RESULT = 4;
+    private static final int BYTES_PER_VALUE = 40;
 
-    private static final int BYTES_PER_RESULT = 2;
-    private static final Response TOO_BIG_TO_KEEP = new Response.Failure(
-            ErrorCode.EXPIRED, "an earlier attempt was applied, but its reply was too big to keep");
-
-    static Receipt of(Request.Attempt attempt, Response outcome, Sessions sessions, long timestamp) {
-        long bytes = replyBytes(outcome);
-        boolean fits = bytes <= SMALL_REPLY_BYTES
-                || (returnedBytes(outcome) <= RETURNED_BYTES_MAX
-                        && sessions.replyBytes(attempt, timestamp) + bytes <= SESSION_BYTES_MAX);
-        Response kept = fits ? outcome : TOO_BIG_TO_KEEP;
+    static Receipt of(Request.Attempt attempt, Response outcome) {
         long settledBelow = Math.min(attempt.settledBelow(), attempt.sequence());
-        return new Receipt(attempt.session(), attempt.sequence(), settledBelow, attempt.issuedAt(), kept);
+        return new Receipt(
+                attempt.session(), attempt.sequence(), settledBelow, attempt.issuedAt(), outcome, attempt.routingKey());
     }
 
+    /** About how much of the heap the outcome's results take. */
     static long replyBytes(Response outcome) {
-        long results =
-                outcome instanceof Response.Written written ? written.results().size() : 0;
-        return results * BYTES_PER_RESULT + returnedBytes(outcome);
+        if (!(outcome instanceof Response.Written written)) {
+            return 0;
+        }
+        return (long) written.results().size() * BYTES_PER_RESULT + returnedBytes(written, BYTES_PER_VALUE);
     }
 
-    boolean hasLostItsReply() {
-        return outcome.equals(TOO_BIG_TO_KEEP);
-    }
-
-    private static long returnedBytes(Response outcome) {
+    private static long returnedBytes(Response.Written written, int extraPerValue) {
         long bytes = 0;
-        if (outcome instanceof Response.Written written) {
-            for (StepResult result : written.results()) {
-                byte[] value = result.value();
-                bytes += value == null ? 0 : value.length;
-            }
+        for (StepResult result : written.results()) {
+            byte[] value = result.value();
+            bytes += value == null ? 0 : value.length + extraPerValue;
         }
         return bytes;
     }
 
+    /** What dropping the reply would free. */
+    long largeReplyBytes() {
+        long bytes = replyBytes(outcome);
+        return bytes > SMALL_REPLY_BYTES ? bytes : 0;
+    }
+
+    long heapBytes() {
+        return BYTES_PER_RECEIPT + (key == null ? 0 : key.length()) + replyBytes(outcome);
+    }
+
+    /** This receipt, without its reply if that is large and does not fit. */
+    Receipt within(long roomBytes) {
+        long bytes = largeReplyBytes();
+        if (bytes > 0
+                && outcome instanceof Response.Written written
+                && (bytes > roomBytes || returnedBytes(written, 0) > RETURNED_BYTES_MAX)) {
+            Response applied = new Response.Done(written.timestamp(), Span.ALL);
+            return new Receipt(session, sequence, settledBelow, issuedAt, applied, key);
+        }
+        return this;
+    }
+
+    boolean hasLostItsReply() {
+        return outcome instanceof Response.Done;
+    }
+
     static Receipt read(ByteReader in) {
         return new Receipt(
-                in.readLong(), in.readVarint(), in.readVarint(), in.readLong(), Codec.readNestedResponse(in));
+                in.readLong(), in.readVarint(), in.readVarint(), in.readLong(), Codec.readNestedResponse(in), null);
     }
 
     void write(ByteWriter out) {

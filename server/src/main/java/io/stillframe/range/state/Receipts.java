@@ -11,10 +11,15 @@ final class Receipts {
     /** How many at the front have been dropped. They are removed in bulk. */
     private int dropped;
 
-    private long replyBytes;
+    private long largeReplyBytes;
+    private long heapBytes;
 
-    long replyBytes() {
-        return replyBytes;
+    long largeReplyBytes() {
+        return largeReplyBytes;
+    }
+
+    long heapBytes() {
+        return heapBytes;
     }
 
     @Nullable
@@ -26,13 +31,13 @@ final class Receipts {
     void add(Receipt receipt) {
         if (find(receipt.sequence()) == null) {
             receipts.add(firstAtOrAfter(receipt.sequence()), receipt);
-            replyBytes += Receipt.replyBytes(receipt.outcome());
+            count(receipt, 1);
         }
     }
 
     void dropBelow(long sequence) {
         while (dropped < receipts.size() && receipts.get(dropped).sequence() < sequence) {
-            replyBytes -= Receipt.replyBytes(receipts.get(dropped++).outcome());
+            count(receipts.get(dropped++), -1);
         }
         if (dropped > receipts.size() / 2) {
             receipts.subList(0, dropped).clear();
@@ -42,6 +47,11 @@ final class Receipts {
 
     List<Receipt> all() {
         return receipts.subList(dropped, receipts.size());
+    }
+
+    private void count(Receipt receipt, int sign) {
+        largeReplyBytes += sign * receipt.largeReplyBytes();
+        heapBytes += sign * receipt.heapBytes();
     }
 
     private int firstAtOrAfter(long sequence) {

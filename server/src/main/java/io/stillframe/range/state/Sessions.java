@@ -3,19 +3,24 @@ package io.stillframe.range.state;
 import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
-import java.util.ArrayList;
+import io.stillframe.protocol.Span;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The receipts that make retries safe. A receipt goes when its client has settled the write, or when the log's time has
  * passed the retry window, after which any retry is refused. An expired session acts as absent whether or not it has
- * been swept, so replicas that sweep at different moments still agree. See {@code journal/at-most-once-writes.md}.
+ * been swept, so replicas that sweep at different moments still agree.
+ *
+ * <p>Replicas must agree on which writes were applied, so nothing else ever forgets a write's number. They need not
+ * agree on which replies they keep. See {@code journal/at-most-once-writes.md}.
  */
 final class Sessions {
     private static final Response EXPIRED =
@@ -23,18 +28,12 @@ final class Sessions {
     private static final Response OUT_OF_ORDER =
             new Response.Failure(ErrorCode.OUT_OF_ORDER, "an earlier write to this key has not arrived");
 
-    private static final class Session {
-        final Receipts receipts = new Receipts();
-        long settledBelow;
-        long newestIssuedAt;
-
-        boolean hasSettledOrApplied(long sequence) {
-            return sequence < settledBelow || receipts.find(sequence) != null;
-        }
-    }
+    private static final int LARGE_REPLY_BYTES_MAX = 4 << 20;
 
     private final Map<Long, Session> sessions = new HashMap<>();
     private long sweptAt;
+    private long largeReplyBytes;
+    private long heapBytes;
 
     /** The answer to an attempt that must not be applied now, or null if it should be. */
     @Nullable
@@ -44,7 +43,7 @@ final class Sessions {
         }
         Session session = live(attempt.session(), timestamp);
         if (session != null && session.hasSettledOrApplied(attempt.sequence())) {
-            Receipt receipt = session.receipts.find(attempt.sequence());
+            Receipt receipt = session.receipt(attempt.sequence());
             return receipt == null ? EXPIRED : receipt.outcome();
         }
         for (long earlier : attempt.follows()) {
@@ -55,68 +54,148 @@ final class Sessions {
         return null;
     }
 
-    /** The size of the replies that are kept for the attempt's session. */
-    long replyBytes(Request.Attempt attempt, long timestamp) {
-        Session session = live(attempt.session(), timestamp);
-        return session == null ? 0 : session.receipts.replyBytes();
-    }
-
-    /** Keeps the receipt of a write applied at this timestamp. */
-    void add(Receipt receipt, long timestamp) {
-        Session session = live(receipt.session(), timestamp);
-        if (session == null) {
-            session = new Session();
-            sessions.put(receipt.session(), session);
-        }
-        session.settledBelow = Math.max(session.settledBelow, receipt.settledBelow());
-        session.newestIssuedAt = Math.max(session.newestIssuedAt, receipt.issuedAt());
-        session.receipts.add(receipt);
-        session.receipts.dropBelow(session.settledBelow);
+    /** Keeps the receipt of a write applied at this timestamp, and returns what there was room for. */
+    Receipt add(Receipt receipt, long timestamp) {
+        Receipt kept = receipt.within(LARGE_REPLY_BYTES_MAX - largeReplyBytes);
+        Session session = open(receipt.session(), timestamp);
+        count(session, -1);
+        session.add(kept);
+        count(session, 1);
+        return kept;
     }
 
     void sweep(long timestamp) {
         if (timestamp - sweptAt > Limits.RETRY_WINDOW_NANOS / 4) {
             sweptAt = timestamp;
-            sessions.values().removeIf(session -> isExpired(session.newestIssuedAt, timestamp));
+            sessions.values().removeIf(session -> {
+                boolean expired = isExpired(session.newestIssuedAt(), timestamp);
+                count(session, expired ? -1 : 0);
+                return expired;
+            });
         }
     }
 
-    /** Adds another range's live sessions to these, as in a split or a merge at this timestamp. */
+    /** Adds another range's live sessions to these, as in a merge at this timestamp. */
     void addAll(Sessions other, long timestamp) {
-        for (Receipt receipt : other.receipts()) {
-            if (!isExpired(receipt.issuedAt(), timestamp)) {
-                add(receipt, timestamp);
+        addAll(other, timestamp, receipt -> receipt);
+    }
+
+    /**
+     * The sessions for one half of a split at this timestamp. It knows every write's number, and has the receipts that a
+     * retry could ask it for. One whose key is unknown goes to both halves, without a large reply.
+     */
+    Sessions half(Span span, long timestamp) {
+        for (Session session : sessions.values()) {
+            count(session, -1);
+            session.noteNumbers();
+            count(session, 1);
+        }
+        Sessions half = new Sessions();
+        half.addAll(this, timestamp, receipt -> {
+            Key key = receipt.key();
+            if (key == null) {
+                return receipt.within(0);
+            }
+            return span.contains(key) ? receipt : null;
+        });
+        return half;
+    }
+
+    Sessions withoutLargeReplies() {
+        Sessions lean = new Sessions();
+        lean.addAll(this, 0, receipt -> receipt.within(0));
+        return lean;
+    }
+
+    private void addAll(Sessions other, long timestamp, Function<Receipt, @Nullable Receipt> pick) {
+        for (Session theirs : other.sessions.values()) {
+            if (!isExpired(theirs.newestIssuedAt(), timestamp)) {
+                addAll(theirs, timestamp, pick);
             }
         }
     }
 
-    /** Receipts from which {@link #add} rebuilds these sessions: each carries its whole session's bounds. */
-    private List<Receipt> receipts() {
-        List<Receipt> all = new ArrayList<>();
-        sessions.forEach((id, session) -> {
-            for (Receipt kept : session.receipts.all()) {
-                all.add(new Receipt(id, kept.sequence(), session.settledBelow, session.newestIssuedAt, kept.outcome()));
+    private void addAll(Session theirs, long timestamp, Function<Receipt, @Nullable Receipt> pick) {
+        Session ours = open(theirs.id, timestamp);
+        count(ours, -1);
+        ours.addNumbersOf(theirs);
+        count(ours, 1);
+        for (Receipt receipt : theirs.receipts()) {
+            Receipt picked = pick.apply(receipt);
+            if (picked != null) {
+                add(picked, 0);
             }
-        });
-        return all;
+        }
+    }
+
+    boolean isEmpty() {
+        return sessions.isEmpty();
+    }
+
+    /** About how much of the heap they take. */
+    long heapBytes() {
+        return heapBytes;
+    }
+
+    long newestIssuedAt() {
+        return sessions.values().stream()
+                .mapToLong(Session::newestIssuedAt)
+                .max()
+                .orElse(0);
+    }
+
+    private Session open(long id, long timestamp) {
+        Session session = live(id, timestamp);
+        if (session == null) {
+            session = new Session(id);
+            count(session, 1);
+            Session expired = sessions.put(id, session);
+            if (expired != null) {
+                count(expired, -1);
+            }
+        }
+        return session;
+    }
+
+    private void count(Session session, int sign) {
+        largeReplyBytes += sign * session.largeReplyBytes();
+        heapBytes += sign * session.heapBytes();
     }
 
     private @Nullable Session live(long id, long timestamp) {
         Session session = sessions.get(id);
-        return session == null || isExpired(session.newestIssuedAt, timestamp) ? null : session;
+        return session == null || isExpired(session.newestIssuedAt(), timestamp) ? null : session;
     }
 
-    private static boolean isExpired(long issuedAt, long timestamp) {
+    static boolean isExpired(long issuedAt, long timestamp) {
         return issuedAt < timestamp - Limits.RETRY_WINDOW_NANOS;
     }
 
     static Sessions read(ByteReader in) {
         Sessions sessions = new Sessions();
-        in.readList(Receipt::read).forEach(receipt -> sessions.add(receipt, 0));
+        for (int left = in.readInt(); left > 0; left--) {
+            Session session = Session.read(in);
+            sessions.sessions.put(session.id, session);
+            sessions.count(session, 1);
+        }
         return sessions;
     }
 
     void write(ByteWriter out) {
-        out.writeList(receipts(), (_, receipt) -> receipt.write(out));
+        out.writeList(new TreeMap<>(sessions).values(), (_, session) -> session.write(out));
+    }
+
+    /** Reads the form of version 0.5.0 and earlier, which is one list of receipts. */
+    static Sessions readFlat(ByteReader in) {
+        Sessions sessions = new Sessions();
+        for (int left = in.readInt(); left > 0; left--) {
+            sessions.add(Receipt.read(in), 0);
+        }
+        return sessions;
+    }
+
+    void writeFlat(ByteWriter out) {
+        out.writeList(
+                sessions.values().stream().flatMap(Session::flatten).toList(), (_, receipt) -> receipt.write(out));
     }
 }

@@ -12,6 +12,7 @@ import io.stillframe.protocol.StepResult;
 import io.stillframe.protocol.StepResult.Status;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import io.stillframe.storage.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -57,6 +58,12 @@ public final class WriteEvaluator {
             }
         }
         return evaluator.applySteps(write);
+    }
+
+    /** The reply of a write that was applied at this timestamp, worked out again from the versions just before it. */
+    public static Response replyOf(Write write, long timestamp, Store.Snapshot history) {
+        Write steps = new Write(List.of(), write.steps(), write.continueOnError());
+        return apply(steps, timestamp, key -> history.get(key, timestamp - 1), _ -> {});
     }
 
     /** The keys whose stored versions the write may look at. */

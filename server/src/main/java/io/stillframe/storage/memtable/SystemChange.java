@@ -4,6 +4,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
@@ -17,9 +18,9 @@ public final class SystemChange {
 
     /** The net effect of a series of changes: spans to clear, and after that rows to set or, if null, to delete. */
     public record Effect(List<Span> cleared, NavigableMap<Key, byte @Nullable []> rows) {
-        public void applyTo(NavigableMap<Key, byte @Nullable []> target) {
-            cleared.forEach(span -> within(target, span).clear());
-            target.putAll(rows);
+        /** Whether a row that was there before is gone or replaced. */
+        public boolean overrides(Key key) {
+            return rows.containsKey(key) || cleared.stream().anyMatch(span -> span.contains(key));
         }
     }
 
@@ -29,9 +30,18 @@ public final class SystemChange {
     }
 
     public static Effect effectOf(@Nullable SystemChange last) {
+        return effectOf(Collections.singletonList(last), Span.ALL);
+    }
+
+    /** The effect on one span of several series, which are given newest first. */
+    public static Effect effectOf(List<@Nullable SystemChange> lastOfEach, Span wanted) {
         Deque<Change.ToSystem> changes = new ArrayDeque<>();
-        for (SystemChange link = last; link != null; link = link.previous) {
-            changes.addFirst(link.change);
+        for (SystemChange last : lastOfEach) {
+            for (SystemChange link = last; link != null; link = link.previous) {
+                if (link.touches(wanted)) {
+                    changes.addFirst(link.change);
+                }
+            }
         }
         Effect effect = new Effect(new ArrayList<>(), new TreeMap<>());
         for (Change.ToSystem each : changes) {
@@ -46,7 +56,14 @@ public final class SystemChange {
         return effect;
     }
 
-    public static NavigableMap<Key, byte @Nullable []> within(NavigableMap<Key, byte @Nullable []> rows, Span span) {
+    private boolean touches(Span span) {
+        return switch (change) {
+            case Change.SetSystem set -> span.contains(set.key());
+            case Change.ClearSystem clear -> span.overlaps(clear.span());
+        };
+    }
+
+    private static NavigableMap<Key, byte @Nullable []> within(NavigableMap<Key, byte @Nullable []> rows, Span span) {
         return span.end().isEmpty()
                 ? rows.tailMap(span.start(), true)
                 : rows.subMap(span.start(), true, span.end(), false);

@@ -12,7 +12,7 @@ public final class PeerFuzzTarget {
     public static void fuzzerTestOneInput(byte[] input) {
         Decoding.check(input, PeerCodec::read, PeerFuzzTarget::encode);
         Decoding.check(input, LogCommand::decode, LogCommand::encode);
-        Decoding.check(input, RangeState::decode, RangeState::encode);
+        Decoding.check(input, RangeState::decodeFlat, state -> state.encodeFlat(true));
     }
 
     private static byte[] encode(PeerFrame frame) {

@@ -18,6 +18,7 @@ import io.stillframe.storage.MemoryDisk;
 import io.stillframe.storage.Store;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,10 @@ class JournalTest {
             assertThat(digests(recovered)).isEqualTo(digests(states));
             states = recovered;
         }
+        assertThat(states.stream()
+                        .mapToLong(state -> state.applied().index() - 1)
+                        .sum())
+                .isEqualTo(timestamp);
         assertThat(journalBytes()).as("of 70 MiB written").isLessThan(14 << 20);
     }
 
@@ -65,6 +70,7 @@ class JournalTest {
         }
 
         assertThat(digests(new RangeStore(store).recover().states())).isEqualTo(digests(List.of(state)));
+        assertThat(state.applied().timestamp()).isEqualTo(timestamp);
         assertThat(RangeState.decode(state.encode()).encode()).isEqualTo(state.encode());
     }
 
@@ -72,7 +78,7 @@ class JournalTest {
     void aRecordOfUnknownKindIsRefused() {
         Store.Batch batch = store.batch();
         ByteWriter page = new ByteWriter(0).writeByte(9).writeVarint(2).writeLong(1);
-        new Receipt(7, 1, 1, 1, new Response.Written(1, false, List.of())).write(page);
+        new Receipt(7, 1, 1, 1, new Response.Written(1, false, List.of()), null).write(page);
         batch.putSystem(Journal.numbered(Key.of("journal/"), 0), page.toBytes());
         batch.commit();
 
@@ -102,8 +108,13 @@ class JournalTest {
                 new long[0],
                 new Write(List.of(), List.of(step), false));
         byte[] command = new LogCommand.Client(attempt).encode();
+        // Unless its key has been fetched, the write would only be parked.
         return new ApplyTask(
-                state, List.of(new Entry(state.applied().index() + 1, 1, timestamp, Entry.Kind.DATA, command)), null);
+                state,
+                List.of(new Entry(state.applied().index() + 1, 1, timestamp, Entry.Kind.DATA, command)),
+                null,
+                null,
+                Map.of(step.key(), store.latest(step.key())));
     }
 
     private static List<Integer> digests(List<RangeState> states) {

@@ -63,8 +63,7 @@ class LargeValuesTest {
 
         assertThat(state.encode().length).isLessThan(Limits.FRAME_BYTES_MAX / 4);
         assertThat(apply(2, 2, PEEK).getFirst()).isInstanceOf(Response.Written.class);
-        assertThat(((Response.Failure) apply(2_000, 2_000, PEEK).getFirst()).code())
-                .isEqualTo(ErrorCode.EXPIRED);
+        assertThat(apply(2_000, 2_000, PEEK).getFirst()).isEqualTo(new Response.Done(2_001, Span.ALL));
     }
 
     @Test
