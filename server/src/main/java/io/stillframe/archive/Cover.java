@@ -1,5 +1,7 @@
 package io.stillframe.archive;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Where a collection stands for the schedule that writes to it.
  *
@@ -8,5 +10,11 @@ package io.stillframe.archive;
  * @param followable whether an incremental can start there. If not, a full must
  * @param newest the newest moment that can be restored, or 0
  * @param restsOnDoubtfulFull whether that moment needs a full that may lack keys
+ * @param lastGap the newest period between backups that can no longer be saved, without its ends
  */
-public record Cover(long unsavedAfter, boolean followable, long newest, boolean restsOnDoubtfulFull) {}
+public record Cover(
+        long unsavedAfter,
+        boolean followable,
+        long newest,
+        boolean restsOnDoubtfulFull,
+        @Nullable Period lastGap) {}

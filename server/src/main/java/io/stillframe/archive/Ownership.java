@@ -104,6 +104,12 @@ public final class Ownership {
         });
     }
 
+    /** Whether new backups are to be encrypted with the given key. */
+    public boolean hasGivenKey() {
+        Identity identity = identities.newest().identity();
+        return identity != null && Objects.equals(identity.keyId(), keys.givenId());
+    }
+
     /** Empty if the given key is the present one, or never was the collection's. */
     public Optional<KeyChange> keyChange() {
         Identity identity = identities.newest().identity();

@@ -46,7 +46,11 @@ record Parents(RestorableTimes timeline, Keyring keys) {
                 end.map(Manifest::asOf).orElse(0L),
                 end.filter(keys::opens).isPresent(),
                 newest == null ? 0 : newest.asOf(),
-                newest != null && Configuration.mayLackKeys(newest.backups().getFirst(), keys));
+                newest != null && Configuration.mayLackKeys(newest.backups().getFirst(), keys),
+                timeline.uncovered(clusterId).reversed().stream()
+                        .filter(gap -> gap.from() < oldestRetained)
+                        .findFirst()
+                        .orElse(null));
     }
 
     /**

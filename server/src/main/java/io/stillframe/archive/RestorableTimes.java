@@ -150,13 +150,21 @@ final class RestorableTimes {
 
     /** The periods, without their ends, that lie between one cluster's restorable ones. */
     List<Period> gaps() {
+        return byCluster.keySet().stream()
+                .flatMap(clusterId -> between(restorableOf(clusterId), clusterId).stream())
+                .toList();
+    }
+
+    /** Those of the cluster's gaps that no backup spans. The others are restores, which left no state to save. */
+    List<Period> uncovered(String clusterId) {
+        return between(covered(clusterId), clusterId);
+    }
+
+    private static List<Period> between(List<Window> windows, String clusterId) {
         List<Period> gaps = new ArrayList<>();
-        byCluster.keySet().forEach(clusterId -> {
-            List<Window> windows = restorableOf(clusterId);
-            for (int i = 1; i < windows.size(); i++) {
-                gaps.add(new Period(windows.get(i - 1).last(), windows.get(i).first(), clusterId));
-            }
-        });
+        for (int i = 1; i < windows.size(); i++) {
+            gaps.add(new Period(windows.get(i - 1).last(), windows.get(i).first(), clusterId));
+        }
         return gaps;
     }
 

@@ -301,6 +301,19 @@ class ContinuousTest extends ClusterFixture {
                 .noneMatch(backup -> RoundId.isRound(backup.id()));
     }
 
+    @Test
+    void aFullAfterAFullDiskDoesNotMoveTheRoundsPastUnsavedHistory() {
+        cluster.set("history.retention", "2s");
+        cluster.call(
+                new CreateSchedule(1, TestCluster.URI, null, EVERY_MINUTE, NEVER, 0, false, true, Pace.USUAL, false));
+        pass(320);
+        whileDisksAreFull(1, 320, () -> {});
+
+        pass(130);
+
+        assertThat(archive.contents().restorable()).hasSize(1);
+    }
+
     /** The replacements end at ever different points between two rounds, so one ends just before a round is due. */
     @Test
     void deletesDuringAReplacementReachTheRoundsAfterIt() {

@@ -46,7 +46,11 @@ final class TestCluster {
     private long requests;
 
     TestCluster(Simulator simulator, String name, int size, Destination destination) {
-        this(simulator, name, startNodes(simulator, name, size, destination), new Admin.Init());
+        this(simulator, name, size, _ -> destination);
+    }
+
+    TestCluster(Simulator simulator, String name, int size, Function<String, Destination> destinations) {
+        this(simulator, name, startNodes(simulator, name, size, destinations), new Admin.Init());
     }
 
     private TestCluster(Simulator simulator, String name, List<TestNode> started, Call<Admin.Formed> init) {
@@ -60,11 +64,12 @@ final class TestCluster {
         until(Admin.GetStatus::new, status -> status.nodes().size() == nodes.size());
     }
 
-    private static List<TestNode> startNodes(Simulator simulator, String name, int size, Destination destination) {
+    private static List<TestNode> startNodes(
+            Simulator simulator, String name, int size, Function<String, Destination> destinations) {
         List<String> addresses =
                 IntStream.rangeClosed(1, size).mapToObj(n -> name + n + ":7000").toList();
         return addresses.stream()
-                .map(address -> new TestNode(simulator, address, addresses, _ -> destination))
+                .map(address -> new TestNode(simulator, address, addresses, destinations))
                 .toList();
     }
 

@@ -57,6 +57,9 @@ public final class ContinuousBackup implements AutoCloseable {
 
         /** The collection cannot restore the newest round, which an incremental or a full backup must mend. */
         void onGap();
+
+        /** Rounds have begun to fail, or fail in a new way. The collection's key may have changed. */
+        void onTrouble();
     }
 
     /** The rounds of one width, which run one at a time. */
@@ -88,9 +91,12 @@ public final class ContinuousBackup implements AutoCloseable {
                             (_, failure) -> {
                                 if (running == round) {
                                     running = null;
-                                    trouble = noted(trouble, failure);
+                                    String earlier = trouble;
+                                    trouble = noted(earlier, failure);
                                     if (failure == null) {
                                         onSaved.run();
+                                    } else if (!Objects.equals(trouble, earlier)) {
+                                        host.onTrouble();
                                     }
                                 }
                             },

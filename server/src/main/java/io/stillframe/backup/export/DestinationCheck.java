@@ -10,8 +10,6 @@ import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
-import io.stillframe.protocol.ErrorCode;
-import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -52,20 +50,27 @@ public final class DestinationCheck {
                 .thenAccept(_ -> {});
     }
 
-    /** A schedule never starts its collection again by itself, since that may be under a bare mount point. */
+    /**
+     * A schedule never starts its collection again by itself, nor takes another for its own, since that may be under a
+     * bare mount point.
+     */
     public static void requireCollection(Archive archive, Location location) {
-        if (location.id() != null && !archive.exists()) {
-            throw new StillframeException(
-                    ErrorCode.UNAVAILABLE,
+        if (location.id() == null) {
+            return;
+        }
+        String found = archive.ownership().collectionId();
+        if (found == null ? archive.list().isEmpty() : !found.equals(location.id())) {
+            throw new SetupException(
                     "the schedule's collection, which has vanished."
-                            + " Mount its share or, to start a new one there, run `schedule resume`");
+                            + " Mount its share or, to start a new one there, run `schedule resume`",
+                    null);
         }
     }
 
     /** Waits for the destination. A share may be unmounted for a while, so the failure is not final. */
     public static void requireMark(Archive archive, String backupId) {
         if (!archive.isMarked(backupId)) {
-            throw new StillframeException(ErrorCode.UNAVAILABLE, noMark(backupId));
+            throw new SetupException(noMark(backupId), null);
         }
     }
 
@@ -79,7 +84,7 @@ public final class DestinationCheck {
         }
         String found = archive.ownership().collectionId();
         if (found == null || (location.id() != null && !location.id().equals(found))) {
-            throw new StillframeException(ErrorCode.UNAVAILABLE, noMark(backupId));
+            throw new SetupException(noMark(backupId), null);
         }
         // The share may have come back only just now.
         return !archive.isMarked(backupId);

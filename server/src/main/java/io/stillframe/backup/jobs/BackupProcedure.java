@@ -2,6 +2,8 @@ package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Cover;
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Kind;
@@ -14,13 +16,16 @@ import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Output;
+import io.stillframe.backup.work.Trouble;
 import io.stillframe.backup.work.Work;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
 import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Invariants;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -37,6 +42,8 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     /** How far a stamp, and so a backup of the newest state, can be ahead of cluster time. */
     private static final long STAMP_LEAD_NANOS_MAX = 2 * ClusterClock.WIDTH_MAX.toNanos();
 
+    private static final Duration DELETION_CHECK_PERIOD = Duration.ofSeconds(5);
+
     private static final String DELETED =
             "it was deleted from the collection before its job had ended. Run the backup again";
 
@@ -44,11 +51,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     public CompletableFuture<Job> step(Job job, PhaseRun run) {
         return switch (job.phase()) {
             case PREPARING -> prepare(job, run);
-            case WORKING ->
-                run.read(
-                                times.portions(selection(job)),
-                                versions -> new Work.Export(job.order().collection(), job.name(), versions))
-                        .thenApply(outcome -> job.with(outcome).in(Phase.FINISHING));
+            case WORKING -> export(job, run);
             case FINISHING ->
                 publish(job, run)
                         .thenApply(rejection -> rejection
@@ -61,20 +64,86 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
 
     private CompletableFuture<Job> prepare(Job job, PhaseRun run) {
         Location location = job.order().collection();
+        long schedule = job.order().schedule();
+        Location ofSchedule = schedules.locationOf(schedule);
+        if (ofSchedule != null && !ofSchedule.equals(location)) {
+            return CompletableFuture.completedFuture(job.with(Order.scheduled(schedule, job.kind(), ofSchedule)));
+        }
         // First, so that a wait of hours does not ask the destination and every node twice a second.
         times.requireNoRestoreAhead(job.order());
         run.waitFor("the destination");
         SplittableRandom random = new SplittableRandom(term.random().nextLong());
         long oldest = times.firstUsable(term.leader().gcThreshold());
-        boolean leavesNoGap = schedules.takesIncrementals(job.order().schedule());
+        boolean leavesNoGap = schedules.takesIncrementals(schedule);
         return term.archives()
-                .call(location, archive -> markAndFindStart(archive, job, oldest, leavesNoGap, random))
+                .call(location, archive -> {
+                    try {
+                        return markAndFindStart(archive, job, oldest, leavesNoGap, random);
+                    } catch (ArchiveException failure) {
+                        throw ofSchedule == null ? failure : waitIfKeyChanged(archive, location, failure);
+                    }
+                })
+                .whenComplete((_, failure) -> {
+                    if (failure != null && ofSchedule != null) {
+                        schedules.doubt(schedule);
+                    }
+                })
                 .thenCompose(start -> DestinationCheck.askAll(term.cluster(), term.leader(), location, job.name())
                         .thenCompose(_ -> {
                             run.waitFor("every range's leader to tell the time");
                             return term.cluster().nowForBackup();
                         })
                         .thenApply(now -> job.with(plan(job, start, now)).in(Phase.WORKING)));
+    }
+
+    /** The schedule is about to take the new key, and its job takes it from there. */
+    private static ArchiveException waitIfKeyChanged(Archive archive, Location location, ArchiveException failure) {
+        if (!Trouble.of(failure).fatal()) {
+            return failure;
+        }
+        return archive.ownership()
+                .keyChange()
+                .<ArchiveException>map(change -> new SetupException(change.remedy(location.keyFile()), failure))
+                .orElse(failure);
+    }
+
+    private CompletableFuture<Job> export(Job job, PhaseRun run) {
+        CompletableFuture<Job> next = run.read(
+                        times.portions(selection(job)),
+                        versions -> new Work.Export(job.order().collection(), job.name(), versions))
+                .thenApply(outcome -> job.with(outcome).in(Phase.FINISHING));
+        failOnceDeleted(job, run, next);
+        return next;
+    }
+
+    /** To a node, a folder that was deleted looks like a share that it has not mounted, so it would wait for ever. */
+    private void failOnceDeleted(Job job, PhaseRun run, CompletableFuture<Job> next) {
+        if (run.isStopped() || next.isDone()) {
+            return;
+        }
+        Futures.delay(term.cluster().loop(), DELETION_CHECK_PERIOD)
+                .thenCompose(_ -> {
+                    Location location = expectedAt(job);
+                    return run.outage().reason() == null || run.isStopped()
+                            ? CompletableFuture.completedFuture(false)
+                            : term.archives()
+                                    .call(
+                                            location,
+                                            archive -> DestinationCheck.wasDeleted(archive, location, job.name()));
+                })
+                .whenComplete((deleted, failure) -> {
+                    if (failure == null && deleted) {
+                        next.complete(failed(job, DELETED).in(Phase.ENDED));
+                    }
+                    failOnceDeleted(job, run, next);
+                });
+    }
+
+    /** The job's location, with the id of the collection that its schedule may since have started there. */
+    private Location expectedAt(Job job) {
+        Location ofSchedule = schedules.locationOf(job.order().schedule());
+        Location location = job.order().collection();
+        return ofSchedule == null || ofSchedule.id() == null ? location : location.withId(ofSchedule.id());
     }
 
     /** Runs on a worker, and gives the timestamp that the backup's history should start after, or 0. */
@@ -153,8 +222,9 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                 .toList();
         List<Piece> unlisted = Output.piecesOf(store.checkpointRows(job.id()).values());
         SplittableRandom random = new SplittableRandom(term.random().nextLong());
-        return term.archives().call(job.order().collection(), archive -> {
-            if (DestinationCheck.wasDeleted(archive, job.order().collection(), job.name())) {
+        Location location = expectedAt(job);
+        return term.archives().call(location, archive -> {
+            if (DestinationCheck.wasDeleted(archive, location, job.name())) {
                 return Optional.of(DELETED);
             }
             try {

@@ -2,6 +2,7 @@ package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.format.Window;
+import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
 import java.time.Duration;
 import java.util.HashMap;
@@ -87,19 +88,21 @@ final class Janitor {
         }
         // Ever more seldom, since the collection of a job that was mistyped never comes.
         sweepAtNanos.put(job.id(), nowNanos + Math.max(SWEEP_RETRY.toNanos(), age(job) / 2));
-        term.archives()
-                .run(job.order().collection(), archive -> sweep(archive, job))
-                .whenComplete((_, failure) -> {
-                    urisBeingSwept.remove(uri);
-                    Trouble trouble = failure == null ? null : Trouble.of(failure);
-                    if (trouble != null) {
-                        LOG.info("The leftovers of job {} could not be deleted: {}", job.id(), trouble.reason());
-                    }
-                    if ((trouble == null || trouble.fatal()) && store.find(job.id()) == job) {
-                        sweepAtNanos.remove(job.id());
-                        store.put(job.afterSweep(), term.leader().changes()).commit();
-                    }
-                });
+        // Deleting all of a job's files takes no key, and its key file may be gone by now.
+        Location location = job.succeeds()
+                ? job.order().collection()
+                : job.order().collection().withKeyFile(null);
+        term.archives().run(location, archive -> sweep(archive, job)).whenComplete((_, failure) -> {
+            urisBeingSwept.remove(uri);
+            Trouble trouble = failure == null ? null : Trouble.of(failure);
+            if (trouble != null) {
+                LOG.info("The leftovers of job {} could not be deleted: {}", job.id(), trouble.reason());
+            }
+            if ((trouble == null || trouble.fatal()) && store.find(job.id()) == job) {
+                sweepAtNanos.remove(job.id());
+                store.put(job.afterSweep(), term.leader().changes()).commit();
+            }
+        });
     }
 
     /** Only the job's own row can say that none of its files is needed. A manifest may merely look absent. */

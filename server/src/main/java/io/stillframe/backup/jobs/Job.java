@@ -73,6 +73,10 @@ public record Job(
         return new Job(id, name, order, startedAt, phase, paused, plan, newOutcome, swept);
     }
 
+    Job with(Order newOrder) {
+        return new Job(id, name, newOrder, startedAt, phase, paused, plan, outcome, swept);
+    }
+
     Job withKeyFile(String path) {
         return new Job(id, name, order.withKeyFile(path), startedAt, phase, paused, plan, outcome, swept);
     }

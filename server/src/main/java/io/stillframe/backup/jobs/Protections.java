@@ -41,11 +41,7 @@ public final class Protections {
                 .orElse(null);
     }
 
-    public boolean isShortOfSpace() {
-        return nearlyFullNode().isPresent();
-    }
-
-    public boolean isWithinRetention(long timestamp) {
+    private boolean isWithinRetention(long timestamp) {
         return timestamp >= term.time() - nanos(Setting.HISTORY_RETENTION);
     }
 
@@ -156,7 +152,7 @@ public final class Protections {
                 .findFirst();
     }
 
-    /** It holds all history that is left, but its start may be within the retention, and its failure breaks a chain. */
+    /** It holds all history that is left, but its start may be within the retention. */
     private boolean isFindingItsStart(Job job) {
         return job.kind() == JobKind.INCREMENTAL
                 && job.order().schedule() != Order.BY_OPERATOR

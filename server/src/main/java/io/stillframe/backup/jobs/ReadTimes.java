@@ -103,7 +103,7 @@ public final class ReadTimes {
     }
 
     /** The first time at which a backup can start or end, if the history before this one is gone. */
-    long firstUsable(long oldestRetained) {
+    public long firstUsable(long oldestRetained) {
         long time = oldestRetained;
         while (historyFor(time) < oldestRetained) {
             time = replacementsAt(time).mapToLong(Window::last).min().orElseThrow() + 1;

@@ -3,6 +3,7 @@ package io.stillframe.backup.jobs;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stillframe.backup.work.Location;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster's schedules, as jobs know them: backups save them, and restores bring them back. */
 public interface SavedSchedules {
@@ -10,6 +11,13 @@ public interface SavedSchedules {
 
     /** Whether there is such a schedule, and it is meant to cover every moment. */
     boolean takesIncrementals(long schedule);
+
+    /** Where and with which key it writes now. Null if there is no such schedule. */
+    @Nullable
+    Location locationOf(long schedule);
+
+    /** Has the schedule compare its key and progress with its collection. */
+    void doubt(long schedule);
 
     /**
      * Adds another cluster's schedule, paused, unless its collection has one here. If that is the collection that was

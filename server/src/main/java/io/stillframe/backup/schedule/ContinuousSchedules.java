@@ -31,6 +31,7 @@ final class ContinuousSchedules {
     private final Map<Long, ContinuousBackup> running = new TreeMap<>();
     private final Set<Long> withGap = new HashSet<>();
     private final Set<Long> cutOff = new HashSet<>();
+    private final Map<Long, Long> restorableTo = new HashMap<>();
     private final Map<Long, Attempt> lastJobs = new HashMap<>();
     private long assignments;
 
@@ -78,14 +79,9 @@ final class ContinuousSchedules {
         return true;
     }
 
-    /** Whether it is continuous, and no round has found its chain broken. */
-    boolean hasChain(Schedule schedule) {
-        return schedule.continuous() && schedule.chained() && !cutOff.contains(schedule.id());
-    }
-
     /** Whether the next round can make up for all that is unsaved. */
     boolean keepsUp(Schedule schedule) {
-        return lagNanos(schedule) <= ContinuousBackup.BACKLOG_MAX.toNanos();
+        return term.time() - store.reachOf(schedule).saved() <= ContinuousBackup.BACKLOG_MAX.toNanos();
     }
 
     /** The oldest history that its rounds need: since their last fold, unless that is overdue. */
@@ -105,30 +101,42 @@ final class ContinuousSchedules {
         lastJobs.remove(schedule);
     }
 
-    /** The age of the newest moment that can be restored. Null unless the schedule is continuous and has a backup. */
+    /** What the collection can restore, as read after the rounds were taken to have saved up to {@code saved}. */
+    void noteRestorable(long schedule, long saved, long restorable) {
+        if (restorable < saved) {
+            restorableTo.put(schedule, restorable);
+        } else {
+            restorableTo.remove(schedule);
+        }
+    }
+
+    /** The age of the newest moment that can be restored. If none can, the schedule's own age. Null unless it is continuous and has had a backup. */
     @Nullable
     Double lagSeconds(Schedule schedule) {
+        long restorable =
+                restorableTo.getOrDefault(schedule.id(), store.reachOf(schedule).saved());
+        long newest = restorable == 0 ? schedule.createdAt() : restorable;
         return schedule.continuous() && schedule.lastSuccess() > 0
-                ? (Double) (TimeUnit.NANOSECONDS.toMillis(lagNanos(schedule)) / 1e3)
+                ? (Double) (TimeUnit.NANOSECONDS.toMillis(Math.max(0, term.time() - newest)) / 1e3)
                 : null;
     }
 
     List<String> warnings(Schedule schedule) {
         List<String> warnings = new ArrayList<>();
         ContinuousBackup rounds = running.get(schedule.id());
-        if (lagSeconds(schedule) != null && !schedule.paused() && lagNanos(schedule) > LAG_WORTH_WARNING.toNanos()) {
+        Double lag = lagSeconds(schedule);
+        if (lag != null && !schedule.paused() && lag > LAG_WORTH_WARNING.toSeconds()) {
             String cause = rounds == null ? null : rounds.waitingFor();
-            warnings.add(schedule + " has not saved the last " + TimeUnit.NANOSECONDS.toSeconds(lagNanos(schedule))
-                    + " s of changes" + (cause == null ? ". See `job list`" : ", and waits for " + cause));
+            warnings.add(schedule + " has not saved the last " + lag.longValue() + " s of changes"
+                    + (cause == null ? ". See `job list`" : ", and waits for " + cause));
+        }
+        if (Objects.equals(restorableTo.get(schedule.id()), 0L)) {
+            warnings.add(schedule + " has no backup left that can be restored. See `backup list` and `job list`");
         }
         if (rounds != null && rounds.foldingTrouble() != null) {
             warnings.add(schedule + " could not fold its rounds: " + rounds.foldingTrouble());
         }
         return warnings;
-    }
-
-    private long lagNanos(Schedule schedule) {
-        return Math.max(0, term.time() - store.reachOf(schedule).saved());
     }
 
     private static boolean takesRounds(Schedule schedule) {
@@ -155,8 +163,11 @@ final class ContinuousSchedules {
                     public void save(Reach reach) {
                         Schedule schedule = store.find(id);
                         if (schedule != null && schedule.chained()) {
-                            cutOff.remove(id);
-                            store.saveReach(id, reach);
+                            if (cutOff.remove(id)) {
+                                store.doubt(id);
+                            }
+                            store.putReach(schedule, reach, term.leader().changes())
+                                    .commit();
                         }
                     }
 
@@ -167,8 +178,15 @@ final class ContinuousSchedules {
 
                     @Override
                     public void onGap() {
-                        cutOff.add(id);
+                        if (cutOff.add(id)) {
+                            store.doubt(id);
+                        }
                         noteGap(id);
+                    }
+
+                    @Override
+                    public void onTrouble() {
+                        store.doubt(id);
                     }
                 });
     }

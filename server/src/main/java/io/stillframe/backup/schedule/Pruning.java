@@ -6,6 +6,7 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.Evidence;
 import io.stillframe.archive.Retention;
 import io.stillframe.backup.api.JobKind;
+import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.jobs.Coordinator;
 import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.Phase;
@@ -88,6 +89,7 @@ final class Pruning {
         Evidence evidence = reading.evidence();
         term.archives()
                 .call(schedule.location(), archive -> {
+                    DestinationCheck.requireCollection(archive, schedule.location());
                     if (schedule.keepNanos() > 0) {
                         long keepFrom = keepFrom(Math.min(now - schedule.keepNanos(), roundsFrom), jobs, archive);
                         archive.prune(new Retention(clusterId, keepFrom, beingRestored(jobs), now), evidence);

@@ -5,16 +5,19 @@ import io.stillframe.backup.work.Location;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A schedule's row in the metadata group.
+ * A schedule's row in the metadata group. Its progress is a copy of what the collection says, which {@link Surveys}
+ * puts right. A coordinator of version 0.5.0 drops {@code createdAt} and {@code heldSince}, so either may be 0.
  *
  * @param lastSuccess the highest timestamp among its complete backups, or 0
- * @param coveredTo where its incrementals have reached without a gap; 0 in a row of version 0.3.0
+ * @param chained whether an incremental can follow what is in the collection. If not, its next backup is a full
+ * @param coveredTo where the history begins that its jobs have yet to save; 0 if that is not known
+ * @param heldSince when {@code coveredTo} last moved
  * @param continuous whether rounds save the changes between its incrementals
- * @param chained whether an incremental can follow what is in the collection
  */
 record Schedule(
         long id,
         long requestId,
+        long createdAt,
         Location location,
         long keepNanos,
         Series full,
@@ -22,34 +25,41 @@ record Schedule(
         long lastSuccess,
         boolean chained,
         long coveredTo,
+        long heldSince,
         boolean paused,
         boolean continuous) {
     static Schedule starting(
             long id,
             long requestId,
+            long createdAt,
             Location location,
             long keepNanos,
             Series full,
             @Nullable Series incremental,
             boolean continuous) {
-        return new Schedule(id, requestId, location, keepNanos, full, incremental, 0, false, 0, false, continuous);
+        return new Schedule(
+                id, requestId, createdAt, location, keepNanos, full, incremental, 0, false, 0, 0, false, continuous);
     }
 
     /**
      * The runs of one kind.
      *
-     * @param missed why one was not made, until a later one succeeds
+     * @param missed why one was not made, until one succeeds that began at {@code missedAt} or later
      */
-    record Series(String cron, long next, @Nullable String missed) {
+    record Series(String cron, long next, @Nullable String missed, long missedAt) {
         private static final int RUNS_COMPARED = 4;
 
         static Series starting(String cron, long now) {
-            return new Series(cron, Timetable.next(cron, now), null);
+            return new Series(cron, Timetable.next(cron, now), null, 0);
         }
 
         /** However many runs fell due while the cluster was down, they count as one. */
         Series after(long now) {
-            return new Series(cron, Timetable.next(cron, now), missed);
+            return dueAt(Timetable.next(cron, now));
+        }
+
+        Series dueAt(long time) {
+            return new Series(cron, time, missed, missedAt);
         }
 
         long shortestGapNanos() {
@@ -64,11 +74,7 @@ record Schedule(
         }
 
         Series overdue() {
-            return new Series(cron, 0, null);
-        }
-
-        Series withMissed(@Nullable String why) {
-            return new Series(cron, next, why);
+            return new Series(cron, 0, null, 0);
         }
     }
 
@@ -84,87 +90,92 @@ record Schedule(
 
     Schedule with(JobKind kind, Series series) {
         return kind == JobKind.FULL
-                ? new Schedule(
-                        id,
-                        requestId,
-                        location,
-                        keepNanos,
-                        series,
-                        incremental,
-                        lastSuccess,
-                        chained,
-                        coveredTo,
-                        paused,
-                        continuous)
-                : new Schedule(
-                        id,
-                        requestId,
-                        location,
-                        keepNanos,
-                        full,
-                        series,
-                        lastSuccess,
-                        chained,
-                        coveredTo,
-                        paused,
-                        continuous);
+                ? withOrders(location, series, incremental, paused)
+                : withOrders(location, full, series, paused);
     }
 
-    Schedule withMissed(JobKind kind, @Nullable String why) {
+    Schedule withMissed(JobKind kind, String why, long now) {
         Series series = series(kind);
-        return series == null ? this : with(kind, series.withMissed(why));
+        return series == null ? this : with(kind, new Series(series.cron(), series.next(), why, now));
     }
 
-    /** The oldest history that its next incremental needs. */
+    /** Forgets a run of the kind that was missed by the time. */
+    Schedule madeUpFor(JobKind kind, long time) {
+        Series series = series(kind);
+        return series == null || series.missedAt() > time
+                ? this
+                : with(kind, new Series(series.cron(), series.next(), null, 0));
+    }
+
+    /** The oldest history that its next backups need. */
     long heldFrom() {
         return coveredTo == 0 ? lastSuccess : coveredTo;
     }
 
-    Schedule withSuccess(long newest, long covered) {
-        return new Schedule(
-                id, requestId, location, keepNanos, full, incremental, newest, true, covered, paused, continuous);
+    Schedule withSuccess(long asOf) {
+        return withProgress(Math.max(lastSuccess, asOf), chained, heldFrom(), heldSince);
     }
 
-    /** Its next backup is a full one. */
-    Schedule unchained() {
-        return new Schedule(
-                id, requestId, location, keepNanos, full, incremental, lastSuccess, false, 0, paused, continuous);
+    Schedule withCoveredTo(long timestamp, long now) {
+        return timestamp == coveredTo ? this : withProgress(lastSuccess, chained, timestamp, now);
+    }
+
+    Schedule withChained(boolean followable) {
+        return withProgress(lastSuccess, followable, coveredTo, heldSince);
     }
 
     Schedule withLocation(Location other) {
-        return new Schedule(
-                id,
-                requestId,
-                other,
-                keepNanos,
-                full,
-                incremental,
-                lastSuccess,
-                chained,
-                coveredTo,
-                paused,
-                continuous);
+        return withOrders(other, full, incremental, paused).withChained(chained && continuesAt(other));
+    }
+
+    /** Whether backups written with that location could follow those written with its own. */
+    boolean continuesAt(Location other) {
+        return (location.keyFile() == null) == (other.keyFile() == null)
+                && (location.id() == null || other.id() == null || location.id().equals(other.id()));
     }
 
     /** The same schedule for another cluster: paused, and with a full backup due as soon as it is resumed. */
     Schedule unstarted(long newId) {
         Series incrementals = incremental == null ? null : incremental.overdue();
-        return starting(newId, 0, location, keepNanos, full.overdue(), incrementals, continuous)
+        return starting(newId, 0, 0, location, keepNanos, full.overdue(), incrementals, continuous)
                 .withPaused(true);
     }
 
     Schedule withPaused(boolean pause) {
+        return withOrders(location, full, incremental, pause);
+    }
+
+    private Schedule withOrders(Location place, Series fulls, @Nullable Series incrementals, boolean pause) {
         return new Schedule(
                 id,
                 requestId,
+                createdAt,
+                place,
+                keepNanos,
+                fulls,
+                incrementals,
+                lastSuccess,
+                chained,
+                coveredTo,
+                heldSince,
+                pause,
+                continuous);
+    }
+
+    private Schedule withProgress(long newest, boolean followable, long covered, long since) {
+        return new Schedule(
+                id,
+                requestId,
+                createdAt,
                 location,
                 keepNanos,
                 full,
                 incremental,
-                lastSuccess,
-                chained,
-                coveredTo,
-                pause,
+                newest,
+                followable,
+                covered,
+                since,
+                paused,
                 continuous);
     }
 

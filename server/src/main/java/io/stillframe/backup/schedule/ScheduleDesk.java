@@ -76,6 +76,7 @@ final class ScheduleDesk {
                 schedule = Schedule.starting(
                         store.nextId(changes),
                         call.requestId(),
+                        term.time(),
                         claimed,
                         call.keepNanos(),
                         full,
@@ -139,7 +140,8 @@ final class ScheduleDesk {
                             throw alreadyScheduled(other);
                         }
                     }
-                    return saved(find(schedule.id()).withLocation(claimed).withPaused(false));
+                    store.move(find(schedule.id()).withPaused(false), claimed);
+                    return completedFuture(view.describe(find(schedule.id())));
                 });
     }
 
@@ -174,13 +176,13 @@ final class ScheduleDesk {
                                         EncryptionKey.read(Path.of(call.newKeyFile())),
                                         call.newKeyFile(),
                                         random)))
-                .thenApply(id -> {
-                    store.writingTo(next.withId(id)).ifPresent(schedule -> useKey(schedule, call.newKeyFile()));
-                    return new Call.Ok();
-                });
+                .thenCompose(id -> passKeyOn(next.withId(id)))
+                // The key may have changed even if no answer came.
+                .whenComplete((_, _) -> store.all().forEach(schedule -> store.doubt(schedule.id())))
+                .thenApply(_ -> new Call.Ok());
     }
 
-    /** A node without the new key would fail the next backup, and break the schedule's chain. */
+    /** A node without the new key would hold up the next backup. */
     private CompletableFuture<Integer> requireOnEveryNode(Location location) {
         String probe = "key-check-%016x".formatted(term.random().nextLong());
         return ask(location, archive -> {
@@ -197,14 +199,25 @@ final class ScheduleDesk {
                 .thenCompose(_ -> ask(location, archive -> archive.discard(probe)));
     }
 
-    /** No encrypted incremental can follow a plain backup. */
-    private void useKey(Schedule schedule, String keyFile) {
-        Schedule changed = schedule.withLocation(schedule.location().withKeyFile(keyFile));
-        if (schedule.location().keyFile() == null) {
-            store.unchainKeepingHistory(changed, term.leader().changes()).commit();
-        } else {
-            store.save(changed);
+    /** The command may have named a copy, so the schedule takes the key only if its own collection has it. */
+    private CompletableFuture<?> passKeyOn(Location changed) {
+        Schedule schedule = store.writingTo(changed).orElse(null);
+        if (schedule == null) {
+            return completedFuture(true);
         }
+        String keyFile = requireNonNull(changed.keyFile());
+        return ask(
+                        schedule.location().withKeyFile(keyFile),
+                        archive -> archive.ownership().hasGivenKey())
+                .thenAccept(has -> {
+                    if (has) {
+                        useKey(find(schedule.id()), keyFile);
+                    }
+                });
+    }
+
+    private void useKey(Schedule schedule, String keyFile) {
+        store.move(schedule, schedule.location().withKeyFile(keyFile));
     }
 
     private CompletableFuture<Location> claim(Location location, boolean takeOver) {

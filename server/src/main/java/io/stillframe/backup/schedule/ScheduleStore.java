@@ -9,20 +9,21 @@ import io.stillframe.backup.readback.ReadBacks;
 import io.stillframe.backup.work.Location;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
-import io.stillframe.meta.Protection;
-import io.stillframe.meta.Setting;
 import io.stillframe.protocol.Json;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of schedules, and the history that each protects. */
+/** The rows of schedules, and which of them may disagree with their collections. */
 final class ScheduleStore implements SavedSchedules {
     private final Term term;
     private final MetaTable<Schedule> schedules;
     private final MetaTable<Reach> reaches;
     private final Counter ids;
+    private final Set<Long> doubted = new HashSet<>();
 
     ScheduleStore(Term term) {
         this.term = term;
@@ -62,6 +63,12 @@ final class ScheduleStore implements SavedSchedules {
     }
 
     @Override
+    public @Nullable Location locationOf(long id) {
+        Schedule schedule = find(id);
+        return schedule == null ? null : schedule.location();
+    }
+
+    @Override
     public void adopt(JsonNode saved, Location restored) {
         Schedule schedule = Json.MAPPER.convertValue(saved, Schedule.class);
         if (restored.keyFile() != null && restored.isSameCollection(schedule.location())) {
@@ -79,8 +86,8 @@ final class ScheduleStore implements SavedSchedules {
                 .atLeast(schedule.heldFrom());
     }
 
-    void saveReach(long id, Reach reach) {
-        term.leader().changes().put(reaches, Term.rowKey(id), reach).commit();
+    Changes putReach(Schedule schedule, Reach reach, Changes changes) {
+        return schedule.continuous() ? changes.put(reaches, Term.rowKey(schedule.id()), reach) : changes;
     }
 
     long nextId(Changes changes) {
@@ -108,33 +115,23 @@ final class ScheduleStore implements SavedSchedules {
                 .commit();
     }
 
-    /** Holds the history that the schedule's next incremental needs, for as long as any job may. */
-    void protect(Schedule schedule, long from, Changes changes) {
-        long expiresAt = term.time()
-                + term.leader().settings().get(Setting.HISTORY_MAX_HOLD).toNanos();
-        changes.protect(new Protection(owner(schedule.id()), from, expiresAt));
+    /** Gives it another key or collection, which may stand elsewhere. */
+    void move(Schedule schedule, Location location) {
+        save(schedule.withLocation(location));
+        doubt(schedule.id());
     }
 
-    /** Lets go of the schedule's history, so that it starts again with a full backup. */
-    Changes unchain(Schedule schedule, Changes changes) {
-        return put(schedule.unchained(), changes).release(owner(schedule.id()));
+    @Override
+    public void doubt(long id) {
+        doubted.add(id);
     }
 
-    /** Its next run is a full that also saves the time since its last, so that history stays unless the disks need it gone. */
-    Changes unchainKeepingHistory(Schedule schedule, Changes changes) {
-        Schedule.Series incremental = schedule.incremental();
-        if (incremental == null || !schedule.chained()) {
-            return put(schedule.unchained(), changes);
-        }
-        return put(schedule.unchained(), changes)
-                .protect(Protection.forOneRetention(
-                        owner(schedule.id()),
-                        term.leader().gcThreshold(),
-                        Math.max(term.time(), incremental.next()),
-                        term.leader().settings().get(Setting.HISTORY_RETENTION)));
+    boolean takeDoubt(long id) {
+        return doubted.remove(id);
     }
 
-    private static String owner(long id) {
+    /** The name on its hold. */
+    static String owner(long id) {
         return "schedule " + id;
     }
 }

@@ -24,9 +24,16 @@ final class ScheduleView {
     private final ScheduleStore store;
     private final Pruning pruning;
     private final ContinuousSchedules continuous;
+    private final Surveys surveys;
 
     ScheduleView(
-            Term term, Coordinator coordinator, ScheduleStore store, Pruning pruning, ContinuousSchedules continuous) {
+            Term term,
+            Coordinator coordinator,
+            ScheduleStore store,
+            Pruning pruning,
+            ContinuousSchedules continuous,
+            Surveys surveys) {
+        this.surveys = surveys;
         this.continuous = continuous;
         this.term = term;
         this.coordinator = coordinator;
@@ -80,6 +87,7 @@ final class ScheduleView {
             if (schedule.missed() != null) {
                 warnings.add(schedule + " missed a backup: " + schedule.missed());
             }
+            surveys.warning(schedule).ifPresent(warnings::add);
             warnings.addAll(continuous.warnings(schedule));
             String trouble = pruning.trouble(schedule.id());
             if (trouble != null) {

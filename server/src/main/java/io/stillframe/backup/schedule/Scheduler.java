@@ -6,7 +6,6 @@ import io.stillframe.backup.jobs.Chore;
 import io.stillframe.backup.jobs.Coordinator;
 import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.Order;
-import io.stillframe.backup.jobs.Protections;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.schedule.Schedule.Series;
 import io.stillframe.meta.Changes;
@@ -23,23 +22,24 @@ import java.util.Objects;
 public final class Scheduler {
     private static final Duration TICK = Duration.ofMillis(500);
     private static final Duration ROUND_TICK = Duration.ofMillis(100);
-    private static final String NEXT_IS_FULL = ". The schedule's next backup will be a full one";
 
     private final Term term;
     private final MetaLeader leader;
     private final Coordinator coordinator;
-    private final Protections protections;
     private final ScheduleStore store;
     private final Pruning pruning;
     private final ContinuousSchedules continuous;
+    private final HeldHistory held;
+    private final Surveys surveys;
 
     private Scheduler(Term term, Coordinator coordinator, ScheduleStore store) {
         this.term = term;
         this.leader = term.leader();
         this.coordinator = coordinator;
-        this.protections = new Protections(term, coordinator.times());
         this.store = store;
         this.continuous = new ContinuousSchedules(term, coordinator, store);
+        this.held = new HeldHistory(term, coordinator.times(), store, continuous);
+        this.surveys = new Surveys(term, coordinator, store, held, continuous);
         this.pruning = new Pruning(term, coordinator, store);
     }
 
@@ -48,8 +48,9 @@ public final class Scheduler {
         ScheduleStore store = new ScheduleStore(term);
         Coordinator coordinator = Coordinator.start(term, store);
         Scheduler scheduler = new Scheduler(term, coordinator, store);
-        ScheduleView view =
-                new ScheduleView(term, coordinator, scheduler.store, scheduler.pruning, scheduler.continuous);
+        ScheduleView view = new ScheduleView(
+                term, coordinator, scheduler.store, scheduler.pruning, scheduler.continuous, scheduler.surveys);
+        store.all().forEach(schedule -> store.doubt(schedule.id()));
         // The last coordinator may have been in the middle of it.
         store.all().stream()
                 .filter(schedule -> schedule.lastSuccess() > 0)
@@ -66,52 +67,16 @@ public final class Scheduler {
     }
 
     private void tick(Schedule schedule) {
+        held.keepUpToDate(schedule);
         startIfDue(schedule, JobKind.FULL);
         startIfDue(current(schedule), JobKind.INCREMENTAL);
         startIfRoundsCannotGoOn(current(schedule));
-        letGoIfDisksAreFull(current(schedule));
+        surveys.runIfDue(current(schedule));
         pruning.runIfDue(current(schedule));
     }
 
     private Schedule current(Schedule earlier) {
         return Objects.requireNonNull(store.find(earlier.id()));
-    }
-
-    /** Rounds need only the last few minutes, so a schedule that has them gives up the folding, and not its chain. */
-    private void letGoIfDisksAreFull(Schedule schedule) {
-        String objection = schedule.chained() ? protections.diskObjection(schedule.heldFrom()) : null;
-        if (objection == null || schedule.incremental() == null) {
-            return;
-        }
-        if (!roundsKeepChain(schedule)) {
-            String why = "incrementals have stopped, because " + objection + NEXT_IS_FULL;
-            store.unchain(schedule.withMissed(JobKind.INCREMENTAL, why), leader.changes())
-                    .commit();
-        } else if (continuous.neededFrom(schedule) > schedule.heldFrom()) {
-            holdOnlyForRounds(schedule, leader.changes()).commit();
-        }
-    }
-
-    /** Whether its rounds still have a chain to add to, and the history since the last of them may be kept. */
-    private boolean roundsKeepChain(Schedule schedule) {
-        return continuous.hasChain(schedule)
-                && (continuous.keepsUp(schedule)
-                        || (protections.isShortOfSpace()
-                                && protections.isWithinRetention(
-                                        store.reachOf(schedule).saved())));
-    }
-
-    private Changes holdOnlyForRounds(Schedule schedule, Changes changes) {
-        Schedule moved = schedule.withSuccess(schedule.lastSuccess(), continuous.neededFrom(schedule));
-        // A hold that has outlasted history.max-hold is gone, and its history with it.
-        if (historyFor(moved) >= leader.gcThreshold()) {
-            store.protect(moved, historyFor(moved), changes);
-        }
-        return store.put(moved, changes);
-    }
-
-    private long historyFor(Schedule schedule) {
-        return coordinator.times().historyFor(schedule.heldFrom());
     }
 
     private void startIfDue(Schedule schedule, JobKind kind) {
@@ -149,14 +114,14 @@ public final class Scheduler {
             // A full that began for this same moment stands in for the incremental, and a broken chain keeps its
             // reason.
             boolean explained = kind != due && (earlier.startedAt() >= dueAt || schedule.missed() != null);
-            store.save(explained ? schedule : schedule.withMissed(due, why));
+            store.save(explained ? schedule : schedule.withMissed(due, why, term.time()));
             return;
         }
         try {
             coordinator.create(
                     Order.scheduled(schedule.id(), kind, schedule.location()), store.put(schedule, leader.changes()));
         } catch (StillframeException refusal) {
-            store.save(schedule.withMissed(due, skipped + refusal.getMessage()));
+            store.save(schedule.withMissed(due, skipped + refusal.getMessage(), term.time()));
         }
     }
 
@@ -165,41 +130,34 @@ public final class Scheduler {
         if (schedule == null) {
             return;
         }
+        store.doubt(schedule.id());
         if (job.state() == JobState.COMPLETE) {
             onSuccess(schedule, job, changes);
             return;
         }
         String why = "job " + job.id() + " (" + job.kind() + ") "
                 + (job.error() == null ? "was cancelled" : "failed: " + job.error());
-        if (job.kind() != JobKind.INCREMENTAL || job.state() != JobState.FAILED) {
-            store.put(schedule.withMissed(job.kind(), why), changes);
-        } else if (roundsKeepChain(schedule)) {
-            holdOnlyForRounds(schedule.withMissed(job.kind(), why), changes);
-        } else {
-            // Passing troubles never fail a job, so the next incremental would only fail in the same way.
-            store.unchain(schedule.withMissed(job.kind(), why + NEXT_IS_FULL), changes);
-        }
+        store.put(schedule.withMissed(job.kind(), why, term.time()), changes);
     }
 
     /**
-     * The protection moves on in the commit that ends the job, so there is no moment without one. A full leaves it
-     * where it is, since the time between the last incremental and that full is still to be saved.
+     * Notes what the job itself has added, so that neither the hold nor the next run waits for a survey. A full without
+     * history moves no hold, since the time before it is still to be saved.
      */
     private void onSuccess(Schedule schedule, Job job, Changes changes) {
         long asOf = job.plan().asOf();
-        boolean leavesGap =
-                job.kind() == JobKind.FULL && schedule.chained() && historyFor(schedule) >= leader.gcThreshold();
-        Schedule next = schedule.withMissed(job.kind(), null)
-                .withSuccess(
-                        Math.max(schedule.lastSuccess(), asOf),
-                        leavesGap ? schedule.heldFrom() : Math.max(schedule.coveredTo(), asOf));
-        store.put(schedule.chained() ? next : next.withMissed(JobKind.INCREMENTAL, null), changes);
-        if (schedule.incremental() != null && !leavesGap) {
-            store.protect(next, historyFor(next), changes);
+        Schedule next = schedule.madeUpFor(job.kind(), job.startedAt()).withSuccess(asOf);
+        if (job.plan().from() > 0 || schedule.lastSuccess() == 0 || held.hasLost(schedule)) {
+            next = next.withCoveredTo(Math.max(schedule.heldFrom(), asOf), term.time());
         }
-        if (schedule.continuous() && !schedule.chained() && schedule.lastSuccess() > 0) {
-            continuous.noteGap(schedule.id());
+        if (!schedule.chained() && schedule.continuesAt(job.order().collection())) {
+            next = next.withChained(true).madeUpFor(JobKind.INCREMENTAL, term.time());
+            store.putReach(schedule, store.reachOf(schedule).atLeast(asOf), changes);
+            if (schedule.continuous() && schedule.lastSuccess() > 0) {
+                continuous.noteGap(schedule.id());
+            }
         }
+        held.put(next, changes);
         continuous.allowJob(schedule.id());
         pruning.request(schedule.id());
     }

@@ -11,6 +11,7 @@ import io.stillframe.protocol.Timestamps;
 import io.stillframe.protocol.Typed;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.Month;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
@@ -33,7 +34,9 @@ import java.util.stream.Stream;
 final class Timetable {
     private static final int FIELDS = 6;
     private static final int DAY = 3;
+    private static final int MONTH = 4;
     private static final int WEEKDAY = 5;
+    private static final int DAYS_MAX = 31;
     private static final String ANY = "*";
 
     private static final Map<String, String> NICKNAMES = Map.of(
@@ -45,6 +48,7 @@ final class Timetable {
             "@YEARLY", "0 0 1 1 *",
             "@ANNUALLY", "0 0 1 1 *");
 
+    private static final Pattern RANGE = Pattern.compile("(\\d+|[A-Z]{3})-(\\d+|[A-Z]{3})(/.*)?");
     private static final Pattern NEAREST_WORKDAY = Pattern.compile("([1-9]|[12][0-9]|3[01])W");
 
     /** Enough to reach a 29th of February. */
@@ -113,7 +117,33 @@ final class Timetable {
         if (fields.size() != FIELDS) {
             throw new IllegalArgumentException("it needs five fields, or six with the seconds first");
         }
+        fields.set(DAY, unwrapped(fields.get(DAY), DAYS_MAX));
+        fields.set(MONTH, unwrapped(fields.get(MONTH), Month.values().length));
         return fields;
+    }
+
+    /** Cuts a range such as NOV-FEB in two, since the library would take it for its first value alone. */
+    private static String unwrapped(String field, int highest) {
+        List<String> parts = new ArrayList<>();
+        for (String part : field.split(",", -1)) {
+            Matcher range = RANGE.matcher(part);
+            if (!range.matches() || number(range.group(1)) <= number(range.group(2))) {
+                parts.add(part);
+            } else if (range.group(3) == null) {
+                parts.add(range.group(1) + "-" + highest + ",1-" + range.group(2));
+            } else {
+                throw new IllegalArgumentException("'" + part + "' wraps around and has a step. List its values");
+            }
+        }
+        return String.join(",", parts);
+    }
+
+    private static int number(String dayOrMonth) {
+        return Stream.of(Month.values())
+                .filter(month -> month.name().startsWith(dayOrMonth))
+                .map(Month::getValue)
+                .findFirst()
+                .orElseGet(() -> Integer.parseInt(dayOrMonth));
     }
 
     /** Expressions that each have one day or one weekday at most, and together name the same times. */

@@ -54,7 +54,7 @@ public record Location(
         return new Location(uri, keyFile, collectionId, cluster, takeOver, pace, fingerprinted);
     }
 
-    public Location withKeyFile(String path) {
+    public Location withKeyFile(@Nullable String path) {
         return new Location(uri, path, id, cluster, takeOver, pace, fingerprinted);
     }
 

@@ -9,6 +9,7 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.destination.MemoryDestination.Operation;
+import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Identities;
 import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.Manifest;
@@ -17,6 +18,7 @@ import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.sim.Simulator;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -73,6 +75,10 @@ final class CollectionWatch {
     Archive withPresentKey() {
         String keyId = presentKeyId();
         return new Archive(files, keyId == null ? null : KeyFiles.withId(keyId));
+    }
+
+    boolean hasKey(String keyFile) {
+        return EncryptionKey.read(Path.of(keyFile)).id().equals(presentKeyId());
     }
 
     void judge(List<Replacement> replacements) {

@@ -165,16 +165,17 @@ public final class ContinuousScenario {
         replacements.add(new CollectionWatch.Replacement(before, now()));
     }
 
-    /** An outage may refuse it after it has had its effect, so it is repeated until it is answered. */
+    /** An outage may refuse it after it has had its effect. The operator then does not always repeat it. */
     private void changeKey() {
         if (key + 1 == KeyFiles.COUNT) {
             return;
         }
-        // The first encrypted full saves the time before it only if that is still retained.
-        mayHaveGaps |= key == PLAIN
-                && !world.shape().settings().get("history.retention").equals("4h");
         ScheduleCalls.ChangeKey call = new ScheduleCalls.ChangeKey(Schedules.URI, keyFile(key), KeyFiles.path(key + 1));
         while (!tryCall(call)) {
+            if (watch.hasKey(KeyFiles.path(key + 1)) && simulator.chance(0.5)) {
+                simulator.count("changes of key without an answer");
+                break;
+            }
             simulator.runFor(Duration.ofMillis(300));
         }
         simulator.count(key == PLAIN ? "starts of encryption" : "changes of key");

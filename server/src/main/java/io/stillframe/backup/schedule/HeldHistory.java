@@ -1,0 +1,94 @@
+package io.stillframe.backup.schedule;
+
+import io.stillframe.backup.jobs.Protections;
+import io.stillframe.backup.jobs.ReadTimes;
+import io.stillframe.backup.jobs.Term;
+import io.stillframe.meta.Changes;
+import io.stillframe.meta.Protection;
+import io.stillframe.meta.Setting;
+import java.util.Optional;
+import java.util.stream.LongStream;
+
+/**
+ * The history that schedules keep from being collected: from the end of what can be restored, until something saves it.
+ * A hold follows from the schedule's row, today's settings and the disks alone. No event sets or ends one.
+ */
+final class HeldHistory {
+    private final Term term;
+    private final ReadTimes times;
+    private final Protections protections;
+    private final ScheduleStore store;
+    private final ContinuousSchedules continuous;
+
+    HeldHistory(Term term, ReadTimes times, ScheduleStore store, ContinuousSchedules continuous) {
+        this.term = term;
+        this.times = times;
+        this.protections = new Protections(term, times);
+        this.store = store;
+        this.continuous = continuous;
+    }
+
+    /** Adds the row and its hold to one commit, so that there is no moment without a hold. */
+    Changes put(Schedule schedule, Changes changes) {
+        return hold(schedule, store.put(schedule, changes));
+    }
+
+    /** Follows the settings, the disks and the rounds. */
+    void keepUpToDate(Schedule schedule) {
+        Optional<Protection> present = term.leader().protections().stream()
+                .filter(protection -> protection.owner().equals(ScheduleStore.owner(schedule.id())))
+                .findFirst();
+        if (!present.equals(neededBy(schedule))) {
+            hold(schedule, term.leader().changes()).commit();
+        }
+    }
+
+    /** Whether history was collected that the schedule has not saved. */
+    boolean hasLost(Schedule schedule) {
+        return coversEveryMoment(schedule)
+                && !isRetained(store.reachOf(schedule).saved());
+    }
+
+    private Changes hold(Schedule schedule, Changes changes) {
+        return neededBy(schedule)
+                .map(changes::protect)
+                .orElseGet(() -> changes.release(ScheduleStore.owner(schedule.id())));
+    }
+
+    /** From the oldest of its ends that may be held. Giving up one opens a gap, or leaves rounds unfolded. */
+    private Optional<Protection> neededBy(Schedule schedule) {
+        if (!coversEveryMoment(schedule)) {
+            return Optional.empty();
+        }
+        long maxHoldNanos =
+                term.leader().settings().get(Setting.HISTORY_MAX_HOLD).toNanos();
+        return LongStream.of(
+                        schedule.heldFrom(),
+                        schedule.lastSuccess(),
+                        continuous.neededFrom(schedule),
+                        store.reachOf(schedule).saved())
+                .sorted()
+                .filter(end -> isRetained(end) && disksAllow(schedule, end))
+                .mapToObj(end -> new Protection(
+                        ScheduleStore.owner(schedule.id()),
+                        times.historyFor(end),
+                        Math.max(schedule.heldSince(), end) + maxHoldNanos))
+                .filter(hold -> hold.expiresAt() > term.time())
+                .findFirst();
+    }
+
+    /** Rounds that keep up need only the last few minutes, which even a nearly full disk must grant. */
+    private boolean disksAllow(Schedule schedule, long end) {
+        return protections.diskObjection(end) == null
+                || (schedule.continuous() && continuous.keepsUp(schedule) && end >= continuous.neededFrom(schedule));
+    }
+
+    /** Whether a backup can still start at the timestamp. */
+    private boolean isRetained(long timestamp) {
+        return times.historyFor(timestamp) >= term.leader().gcThreshold();
+    }
+
+    private static boolean coversEveryMoment(Schedule schedule) {
+        return schedule.incremental() != null && schedule.lastSuccess() > 0;
+    }
+}

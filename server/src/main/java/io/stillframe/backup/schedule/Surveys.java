@@ -1,0 +1,170 @@
+package io.stillframe.backup.schedule;
+
+import static java.util.Objects.requireNonNull;
+
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.Cover;
+import io.stillframe.archive.KeyChange;
+import io.stillframe.archive.Period;
+import io.stillframe.backup.api.JobKind;
+import io.stillframe.backup.export.DestinationCheck;
+import io.stillframe.backup.jobs.Coordinator;
+import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.work.Location;
+import io.stillframe.backup.work.Trouble;
+import io.stillframe.meta.Changes;
+import io.stillframe.protocol.Timestamps;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a schedule's collection whenever its row is {@linkplain ScheduleStore#doubt in doubt}, and makes the row agree:
+ * the key, where the unsaved history begins, and whether an incremental can start there. So no failure, lost answer or
+ * backup by hand needs a rule of its own. Until the collection answers, the row and its hold stay as they are.
+ */
+final class Surveys {
+    private static final Duration RETRY_PAUSE = Duration.ofSeconds(2);
+
+    /** Long enough for a daily look at {@code status}. */
+    private static final Duration GAP_NAMED_FOR = Duration.ofHours(25);
+
+    /** Has no cover if the location must change first, or the schedule has no chain to keep. */
+    private record Findings(Location location, @Nullable Cover cover) {}
+
+    private final Term term;
+    private final Coordinator coordinator;
+    private final ScheduleStore store;
+    private final HeldHistory held;
+    private final ContinuousSchedules continuous;
+    private final Set<Long> running = new HashSet<>();
+    private final Set<Long> withLoss = new HashSet<>();
+    private final Set<Long> askedForFull = new HashSet<>();
+    private final Map<Long, Period> gaps = new HashMap<>();
+
+    Surveys(Term term, Coordinator coordinator, ScheduleStore store, HeldHistory held, ContinuousSchedules continuous) {
+        this.term = term;
+        this.coordinator = coordinator;
+        this.store = store;
+        this.held = held;
+        this.continuous = continuous;
+    }
+
+    /** One at a time for each schedule, so that a hung destination takes one worker and holds up no other. */
+    void runIfDue(Schedule schedule) {
+        long id = schedule.id();
+        if (!held.hasLost(schedule)) {
+            withLoss.remove(id);
+        } else if (withLoss.add(id)) {
+            // Backups by hand may have saved it.
+            store.doubt(id);
+        }
+        if (running.contains(id) || !store.takeDoubt(id)) {
+            return;
+        }
+        running.add(id);
+        String clusterId = term.cluster().clusterId();
+        long oldest = coordinator.times().firstUsable(term.leader().gcThreshold());
+        long saved = store.reachOf(schedule).saved();
+        term.archives()
+                .call(schedule.location(), archive -> survey(archive, schedule, clusterId, oldest))
+                .thenAccept(findings -> adopt(schedule, saved, findings))
+                .exceptionallyCompose(failure -> {
+                    // A refusal lasts, and the next run will report it.
+                    if (!Trouble.of(failure).fatal()) {
+                        store.doubt(id);
+                    }
+                    return Futures.delay(term.cluster().loop(), RETRY_PAUSE).thenAccept(_ -> {});
+                })
+                .whenComplete((_, _) -> running.remove(id));
+    }
+
+    /** Names a period that the schedule should have saved, and no longer can. */
+    Optional<String> warning(Schedule schedule) {
+        if (held.hasLost(schedule)) {
+            return Optional.of(
+                    schedule + " leaves a gap after "
+                            + Timestamps.toInstant(store.reachOf(schedule).saved())
+                            + ": that history outlasted history.max-hold, or a disk was nearly full. It goes on from a full backup");
+        }
+        return Optional.ofNullable(gaps.get(schedule.id()))
+                .filter(gap -> gap.from() >= schedule.createdAt() && term.time() - gap.to() < GAP_NAMED_FOR.toNanos())
+                .map(gap -> schedule + " has a gap: no moment between " + Timestamps.toInstant(gap.from()) + " and "
+                        + Timestamps.toInstant(gap.to()) + " can be restored");
+    }
+
+    /** Runs on a worker. */
+    private static Findings survey(Archive archive, Schedule schedule, String clusterId, long oldestRetained) {
+        Location location = schedule.location();
+        String id = archive.ownership().collectionId();
+        // A lost identity is written again with a new id. The schedule's own backup shows that it is the same
+        // collection.
+        if (id != null
+                && !id.equals(location.id())
+                && archive.list().stream()
+                        .anyMatch(backup ->
+                                backup.clusterId().equals(clusterId) && backup.asOf() == schedule.lastSuccess())) {
+            return new Findings(location.withId(id), null);
+        }
+        DestinationCheck.requireCollection(archive, location);
+        Optional<KeyChange> change = archive.ownership().keyChange().filter(KeyChange::atHand);
+        if (change.isPresent()) {
+            return new Findings(location.withKeyFile(requireNonNull(change.get().keyFile())), null);
+        }
+        if (schedule.lastSuccess() == 0) {
+            return new Findings(location, null);
+        }
+        archive.ownership().requireMayWrite(clusterId);
+        Cover cover = archive.cover(clusterId, oldestRetained);
+        // A share that went away meanwhile would look like a collection without backups.
+        DestinationCheck.requireCollection(archive, location);
+        return new Findings(location, cover);
+    }
+
+    private void adopt(Schedule asked, long savedBefore, Findings findings) {
+        Schedule schedule = store.find(asked.id());
+        if (schedule == null || term.leader().ended().isDone()) {
+            return;
+        }
+        if (!schedule.location().equals(asked.location())
+                || schedule.lastSuccess() != asked.lastSuccess()
+                || schedule.coveredTo() != asked.coveredTo()
+                || schedule.chained() != asked.chained()) {
+            store.doubt(schedule.id());
+        } else if (!findings.location().equals(schedule.location())) {
+            store.move(schedule, findings.location());
+        } else if (findings.cover() != null) {
+            adopt(schedule, findings.cover());
+            continuous.noteRestorable(
+                    schedule.id(), savedBefore, findings.cover().newest());
+        }
+    }
+
+    private void adopt(Schedule schedule, Cover cover) {
+        Schedule next = schedule;
+        if (schedule.incremental() != null) {
+            gaps.compute(schedule.id(), (_, _) -> cover.lastGap());
+            next = next.withChained(cover.followable());
+            if (cover.unsavedAfter() > 0) {
+                next = next.withCoveredTo(cover.unsavedAfter(), term.time());
+            }
+        }
+        // Once a term, so that a full that fails is not tried again and again.
+        if (cover.restsOnDoubtfulFull()
+                && coordinator.unfinishedOf(schedule.id()).stream().noneMatch(job -> job.kind() == JobKind.FULL)
+                && askedForFull.add(schedule.id())) {
+            next = next.with(JobKind.FULL, next.full().dueAt(term.time()));
+        }
+        if (!next.equals(schedule)) {
+            // The rounds do not go back to an earlier gap, which is for the next incremental to fill.
+            Changes changes = store.putReach(
+                    schedule, store.reachOf(schedule), term.leader().changes());
+            held.put(next, changes).commit();
+        }
+    }
+}

@@ -1,0 +1,202 @@
+package io.stillframe.backup;
+
+import static io.stillframe.backup.TestCluster.URI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.History;
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.EncryptionKey;
+import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.format.Manifest;
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobKind;
+import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.Pace;
+import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
+import io.stillframe.sim.Simulator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A change of key, at any moment and with any answer lost, costs no moment. The retention is shorter than any pause. */
+class KeyChangeTest {
+    private static final String NEVER = "0 0 29 2 *";
+    private static final String COPY = "/copy";
+
+    private final Simulator simulator = new Simulator(1);
+    private final MemoryDestination destination = new MemoryDestination();
+    private final MemoryDestination copy = new MemoryDestination();
+    private final Archive listing = new Archive(destination.withoutFaults(), null);
+    private final TestCluster cluster =
+            new TestCluster(simulator, "a", 1, uri -> uri.equals(COPY) ? copy : destination);
+    private String oldKey;
+    private String newKey;
+
+    @BeforeEach
+    void load(@TempDir Path folder) throws IOException {
+        oldKey = Files.writeString(folder.resolve("old"), "a".repeat(64)).toString();
+        newKey = Files.writeString(folder.resolve("new"), "b".repeat(64)).toString();
+        cluster.set("history.retention", "2s");
+        cluster.load(20, 400);
+    }
+
+    static Stream<Arguments> moments() {
+        return IntStream.iterate(0, call -> call < 60, call -> call + 4)
+                .boxed()
+                .flatMap(call -> Stream.of(
+                        Arguments.of(true, false, call),
+                        Arguments.of(false, false, call + 1),
+                        Arguments.of(true, true, call + 2),
+                        Arguments.of(false, true, call + 3)));
+    }
+
+    /** The cluster is never told, as when the command's answer from the destination is lost. */
+    @ParameterizedTest
+    @MethodSource("moments")
+    void theScheduleFindsTheNewKeyByItself(boolean first, boolean continuous, int call) {
+        String before = first ? null : oldKey;
+        begin(before, continuous);
+        cluster.load(20, 400);
+        String clusterId = cluster.status().clusterId();
+        AtomicInteger left = new AtomicInteger(call);
+        destination.beforeEachCall((_, _) -> {
+            if (left.getAndDecrement() == 0) {
+                with(before).ownership().changeKey(clusterId, key(newKey), newKey, new Random(1));
+            }
+        });
+
+        pass(60);
+
+        assertGoesOnWith(newKey);
+        if (!first) {
+            assertThat(jobs()).noneMatch(job -> job.state() == JobState.FAILED);
+            assertThat(jobs()).filteredOn(job -> job.kind() == JobKind.FULL).hasSize(1);
+        }
+    }
+
+    @Test
+    void theFirstKeyFailsARunningIncrementalAndKeepsItsHistory() {
+        begin(null, false);
+        cluster.load(100, 400);
+        cluster.set("export.rate", "1KiB");
+        pass(10);
+
+        cluster.call(new ScheduleCalls.ChangeKey(URI, null, newKey));
+        cluster.set("export.rate", "unlimited");
+        pass(40);
+
+        assertThat(jobs()).anyMatch(job -> job.state() == JobState.FAILED);
+        assertGoesOnWith(newKey);
+    }
+
+    @Test
+    void aPauseAndAFullByHandAfterTheFirstKeyLeaveNoGap() {
+        begin(null, false);
+        cluster.call(new ScheduleCalls.PauseSchedule(1));
+        cluster.call(new ScheduleCalls.ChangeKey(URI, null, newKey));
+        pass(40);
+
+        cluster.completed(cluster.call(new JobCalls.CreateBackup(9, URI, newKey, false, JobCalls.NEWEST, false)));
+        cluster.call(new ScheduleCalls.ResumeSchedule(1, false));
+        pass(40);
+
+        assertGoesOnWith(newKey);
+    }
+
+    @Test
+    void aScheduleMendsACollectionWhoseEncryptedIncrementalsFollowAPlainChain() {
+        begin(null, false);
+        cluster.call(new ScheduleCalls.PauseSchedule(1));
+        cluster.call(new ScheduleCalls.ChangeKey(URI, null, newKey));
+        Manifest plain = listing.list().getLast();
+        BackupSpec stranded =
+                new BackupSpec("stranded", plain.clusterId(), Kind.INCREMENTAL, plain.asOf(), now(), List.of());
+        History.backUpExactly(with(newKey), stranded, List.of());
+
+        cluster.call(new ScheduleCalls.ResumeSchedule(1, false));
+        pass(40);
+
+        assertGoesOnWith(newKey);
+    }
+
+    @Test
+    void changingACopysKeyLeavesTheScheduleAlone() {
+        begin(oldKey, false);
+        copy.files().putAll(destination.files());
+
+        cluster.call(new ScheduleCalls.ChangeKey(COPY, oldKey, newKey));
+        pass(30);
+
+        assertGoesOnWith(oldKey);
+    }
+
+    @Test
+    void aCancelledJobsFilesGoEvenIfItsKeyFileHasGone() throws IOException {
+        cluster.load(100, 400);
+        cluster.set("export.rate", "1KiB");
+        JobInfo job = cluster.call(new JobCalls.CreateBackup(9, URI, oldKey, false, JobCalls.NEWEST, false));
+        cluster.untilWaitingFor(job, "export.rate");
+
+        cluster.call(new JobCalls.CancelJob(job.job()));
+        Files.delete(Path.of(oldKey));
+        pass(30);
+
+        assertThat(listing.unfinished()).isEmpty();
+    }
+
+    /** Returns just after an incremental. */
+    private void begin(@Nullable String keyFile, boolean continuous) {
+        cluster.call(
+                new CreateSchedule(1, URI, keyFile, NEVER, "*/10 * * * * *", 0, false, continuous, Pace.USUAL, false));
+        cluster.until(
+                JobCalls.ListJobs::new,
+                list -> list.jobs().stream()
+                        .anyMatch(job -> job.kind() == JobKind.INCREMENTAL && job.state() == JobState.COMPLETE));
+        pass(2);
+    }
+
+    private void assertGoesOnWith(String keyFile) {
+        long recent = now() - Duration.ofSeconds(12).toNanos();
+        assertThat(listing.contents().restorable()).singleElement().matches(period -> period.to() > recent);
+        assertThat(listing.list().getLast().keyId()).isEqualTo(key(keyFile).id());
+        assertThat(History.restore(with(keyFile), null)).isEqualTo(cluster.acknowledged.stateAt(recent));
+        assertThat(with(keyFile).verify(null, Runnable::run).problems()).isEmpty();
+    }
+
+    private Archive with(@Nullable String keyFile) {
+        return new Archive(destination.withoutFaults(), keyFile == null ? null : key(keyFile));
+    }
+
+    private static EncryptionKey key(String file) {
+        return EncryptionKey.read(Path.of(file));
+    }
+
+    private List<JobInfo> jobs() {
+        return cluster.call(new JobCalls.ListJobs()).jobs();
+    }
+
+    private long now() {
+        return cluster.await(cluster.client::now);
+    }
+
+    private void pass(int seconds) {
+        simulator.runFor(Duration.ofSeconds(seconds));
+    }
+}

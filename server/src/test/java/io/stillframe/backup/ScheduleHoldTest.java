@@ -1,0 +1,244 @@
+package io.stillframe.backup;
+
+import static io.stillframe.backup.TestCluster.URI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.History;
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.destination.MemoryDestination.Operation;
+import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.Configuration;
+import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.format.Manifest;
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobKind;
+import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.Pace;
+import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
+import io.stillframe.meta.DiskUse;
+import io.stillframe.sim.SimDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A schedule holds history until it is saved, goes by what its collection says, and reports what it could not do. */
+class ScheduleHoldTest extends ClusterFixture {
+    private static final String NEVER = "0 0 29 2 *";
+    private static final String OFTEN = "*/10 * * * * *";
+
+    @BeforeEach
+    void load() {
+        cluster.set("history.retention", "2s");
+        cluster.load(100, 400);
+        cluster.splitEvery(100, 10);
+    }
+
+    @Test
+    void anIncrementalThatLostAFileCostsNeitherHistoryNorAFull() {
+        begin(false);
+        cluster.load(100, 400);
+        destination.afterEachCall((_, name) -> {
+            if (name.endsWith(".data")) {
+                destination.files().remove(name);
+            }
+        });
+        awaitJob(job -> job.state() == JobState.FAILED);
+        destination.afterEachCall((_, _) -> {});
+        pass(30);
+
+        assertUnbroken();
+    }
+
+    @Test
+    void raisingMaxHoldExtendsTheHoldOfAPausedSchedule() {
+        cluster.set("history.max-hold", "30s");
+        begin(false);
+        cluster.call(new ScheduleCalls.PauseSchedule(1));
+
+        cluster.set("history.max-hold", "1h");
+        pass(60);
+        cluster.call(new ScheduleCalls.ResumeSchedule(1, false));
+        pass(30);
+
+        assertUnbroken();
+    }
+
+    @Test
+    void aGapThatMaxHoldOpensIsNamedBeforeAndAfterTheNextFull() {
+        begin(false);
+        cluster.call(new ScheduleCalls.PauseSchedule(1));
+
+        cluster.set("history.max-hold", "20s");
+        pass(40);
+        assertThat(cluster.status().protections()).isEmpty();
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("leaves a gap after"));
+        cluster.call(new ScheduleCalls.ResumeSchedule(1, false));
+        pass(30);
+
+        assertThat(archive.contents().restorable()).hasSize(2);
+        assertThat(cluster.status().warnings()).singleElement().asString().contains("has a gap");
+    }
+
+    @Test
+    void aNearlyFullDiskCostsNothingWhileTheUnsavedHistoryIsWithinTheRetention() {
+        cluster.set("history.retention", "200s");
+        pass(210);
+        begin(false);
+        DiskUse usual = cluster.nodes.getFirst().disk.use;
+        beginOutage();
+        cluster.nodes.getFirst().disk.use = SimDisk.FULL;
+
+        awaitJob(job -> job.state() == JobState.FAILED);
+        endOutage();
+        cluster.nodes.getFirst().disk.use = usual;
+        pass(30);
+
+        assertUnbroken();
+    }
+
+    @Test
+    void aCollectionUnderTheBareMountPointIsNotTakenForItsOwn() {
+        begin(false);
+        Map<String, byte[]> share = unmount();
+        archive.ownership().claim(cluster.status().clusterId(), false, new Random(1));
+        Map<String, byte[]> stray = Map.copyOf(destination.files());
+
+        pass(40);
+        assertThat(destination.files().keySet()).isEqualTo(stray.keySet());
+        destination.files().putAll(share);
+        pass(30);
+
+        assertUnbroken();
+    }
+
+    @Test
+    void aCollectionThatLostItsIdentityIsStillItsOwn() {
+        begin(false);
+
+        destination.files().keySet().removeIf(name -> name.startsWith(Layout.IDENTITY));
+        pass(50);
+
+        assertUnbroken();
+    }
+
+    @Test
+    void statusWarnsOfARunThatWaitsForItsShareAndResumingStartsANewCollection() {
+        cluster.call(new CreateSchedule(1, URI, null, "0 */5 * * * *", null, 0));
+        unmount();
+        pass(5);
+        JobInfo waiting = awaitJob(job -> job.state() == JobState.RUNNING);
+
+        pass(70);
+        assertThat(cluster.status().warnings()).singleElement().asString().contains("held up", "vanished");
+        cluster.call(new ScheduleCalls.ResumeSchedule(1, false));
+
+        cluster.completed(waiting);
+    }
+
+    @Test
+    void roundsOverADamagedManifestStopCountingAndAFullFollows() {
+        begin(true);
+        String full = archive.list().getFirst().id();
+        cluster.set("export.rate", "1KiB");
+
+        destination.files().get(Layout.manifestOf(full))[40] ^= 1;
+        pass(20);
+        assertThat(cluster.status().backupLagSeconds()).isGreaterThan(20);
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("no backup left"));
+        cluster.set("export.rate", "unlimited");
+        pass(20);
+
+        assertThat(cluster.status().backupLagSeconds()).isLessThan(10);
+        assertThat(archive.contents().restorable().getLast().to()).isGreaterThan(secondsAgo(10));
+    }
+
+    @Test
+    void aSkippedRunIsReportedUntilALaterOneSucceeds() {
+        cluster.set("export.rate", "1KiB");
+        pass(10);
+        cluster.call(new CreateSchedule(1, URI, null, "0,5 */2 * * * *", null, 0));
+        JobInfo first = awaitJob(_ -> true);
+        pass(7);
+
+        cluster.hurry(first);
+        assertThat(cluster.status().warnings()).singleElement().asString().contains("was skipped");
+        pass(125);
+        assertThat(cluster.status().warnings()).isEmpty();
+    }
+
+    @Test
+    void aBackupWhoseFolderWasDeletedFails() {
+        cluster.set("export.rate", "1KiB");
+        JobInfo job = cluster.until(cluster.startFull(), shown -> shown.doneBytes() > 0);
+        String id = archive.unfinished().getFirst();
+
+        // As in a directory, where no upload makes the folder again.
+        destination.beforeEachCall((operation, name) -> {
+            if (operation == Operation.PUT && name.contains(id)) {
+                throw MemoryDestination.outage();
+            }
+        });
+        new Archive(destination.withoutFaults(), null).deleteUnfinished(id, 0);
+
+        assertThat(cluster.ended(job).error()).contains("was deleted from the collection");
+    }
+
+    @Test
+    void aChainThatRestsOnAFullWhichMayLackKeysGetsANewFull() {
+        begin(false);
+        Manifest newest = archive.list().getLast();
+        BackupSpec ofOldRelease =
+                new BackupSpec("old", newest.clusterId(), Kind.FULL, 0, newest.asOf(), List.of(), Configuration.NONE);
+        History.backUpExactly(archive, ofOldRelease, List.of());
+
+        pass(30);
+
+        assertThat(jobs()).filteredOn(job -> job.kind() == JobKind.FULL).hasSize(2);
+        assertThat(archive.chain(null).ids()).doesNotContain("old");
+    }
+
+    /** Returns just after an incremental. */
+    private void begin(boolean continuous) {
+        cluster.call(new CreateSchedule(1, URI, null, NEVER, OFTEN, 0, false, continuous, Pace.USUAL, false));
+        awaitJob(job -> job.kind() == JobKind.INCREMENTAL && job.state() == JobState.COMPLETE);
+        pass(2);
+    }
+
+    private Map<String, byte[]> unmount() {
+        Map<String, byte[]> share = Map.copyOf(destination.files());
+        destination.files().clear();
+        return share;
+    }
+
+    private void assertUnbroken() {
+        long recent = secondsAgo(12);
+        assertThat(archive.contents().restorable()).singleElement().matches(period -> period.to() > recent);
+        assertThat(jobs()).filteredOn(job -> job.kind() == JobKind.FULL).hasSize(1);
+    }
+
+    private JobInfo awaitJob(Predicate<JobInfo> test) {
+        return cluster
+                .until(JobCalls.ListJobs::new, list -> list.jobs().stream().anyMatch(test))
+                .jobs()
+                .stream()
+                .filter(test)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private List<JobInfo> jobs() {
+        return cluster.call(new JobCalls.ListJobs()).jobs();
+    }
+
+    private long secondsAgo(int seconds) {
+        return cluster.await(cluster.client::now) - Duration.ofSeconds(seconds).toNanos();
+    }
+}
