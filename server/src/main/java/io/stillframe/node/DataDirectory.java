@@ -18,6 +18,7 @@ import io.stillframe.wal.LogDirectory;
 import io.stillframe.wal.Wal;
 import io.stillframe.wal.WalOptions;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
@@ -119,6 +120,11 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
     @Override
     public void noteLogPosition(long position) {
         ownership.noteLogPosition(position);
+    }
+
+    @Override
+    public ByteBuffer clockMemory() {
+        return ownership.clockMemory();
     }
 
     @Override

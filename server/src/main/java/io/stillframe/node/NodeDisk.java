@@ -2,14 +2,16 @@ package io.stillframe.node;
 
 import io.stillframe.environment.Environment;
 import io.stillframe.meta.DiskUse;
+import io.stillframe.range.clock.ClockMemo;
 import io.stillframe.range.olddisk.DiskAge;
 import io.stillframe.runtime.Loop;
 import io.stillframe.storage.Store;
 import io.stillframe.wal.Wal;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** All that a node keeps. Every method may block. */
+/** All that a node keeps. Its methods may block, unless they say otherwise. */
 public interface NodeDisk {
     /** The node's small files. */
     enum Item {
@@ -33,8 +35,11 @@ public interface NodeDisk {
     /** Records that these very files are the node's. They count as current from the next noted position on. */
     void claim() throws IOException;
 
-    /** Remembers, apart from these files, how far their log is durable. It alone never blocks. */
+    /** Remembers, apart from these files, how far their log is durable. It never blocks. */
     void noteLogPosition(long position);
+
+    /** Memory for a {@link ClockMemo}, which is kept as long as the log's position is. It never blocks. */
+    ByteBuffer clockMemory();
 
     /** Whether a store has been opened here, and has left any of its tables. */
     boolean hasStore() throws IOException;

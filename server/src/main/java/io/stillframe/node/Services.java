@@ -16,6 +16,7 @@ import io.stillframe.meta.agent.AgentConfig;
 import io.stillframe.range.Ranges;
 import io.stillframe.range.WriteTrace;
 import io.stillframe.range.clock.Charter;
+import io.stillframe.range.clock.ClockMemo;
 import io.stillframe.range.host.RangeHost;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
@@ -162,6 +163,11 @@ final class Services implements AgentConfig.Host {
     @Override
     public List<Charter> savedTimelines() {
         return files.timelinesAtStart();
+    }
+
+    @Override
+    public ClockMemo clockMemo() {
+        return new ClockMemo(config.disk()::clockMemory);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.stillframe.range;
 
 import io.stillframe.protocol.Span;
 import io.stillframe.range.clock.Charter;
+import io.stillframe.range.clock.ClockMemo;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.clock.Standing;
 import io.stillframe.range.peer.Liveness;
@@ -20,8 +21,9 @@ public interface TimelinePort {
      *
      * @param highest at or above its clock, and every timestamp that it has logged
      * @param covered the spans in which the silent nodes that it was told of could not take writes by themselves
+     * @param resumed whether it has kept its clock in the established timeline through a restart
      */
-    record Survey(Standing standing, long wallNanos, long highest, List<Span> covered) {}
+    record Survey(Standing standing, long wallNanos, long highest, List<Span> covered, boolean resumed) {}
 
     /** As of the last tick. */
     Standing standing();
@@ -29,6 +31,11 @@ public interface TimelinePort {
     ClusterClock clock();
 
     void setClusterSize(int nodes);
+
+    /** Call it once, before the node takes any frame or request. */
+    CompletableFuture<Void> resume(List<Charter> saved, ClockMemo memo);
+
+    CompletableFuture<Void> giveUpClocks();
 
     CompletableFuture<Survey> survey(List<Integer> silent);
 

@@ -105,6 +105,97 @@ class WallClockTest {
         assertThat(offBy(cluster, right)).isLessThan(Duration.ofSeconds(1));
     }
 
+    @Test
+    void twoFastClocksOfFiveDoNotSetTheTimeOfAStaggeredStart() {
+        TestCluster cluster = TestCluster.of(5);
+        cluster.set("replication.factor", "5");
+        cluster.awaitAllOn(1, 2, 3, 4, 5);
+        long old = cluster.put("k", "old");
+        cluster.put("k", "new");
+        switchOff(cluster);
+
+        setWallErrors(cluster.nodes.subList(0, 2), JUMP);
+        startStaggered(cluster, 3);
+
+        assertThat(offBy(cluster, cluster.nodes.getLast())).isLessThan(Duration.ofSeconds(1));
+        assertThat(cluster.result(cluster.client().getAsOf(Key.of("k"), old)).timestamp())
+                .isEqualTo(old);
+    }
+
+    @Test
+    void oneSlowClockOfThreeHoldsTimeBackOnlyUntilTheThirdNodeHasStarted() {
+        TestCluster cluster = TestCluster.of(3);
+        cluster.put("k", "old");
+        switchOff(cluster);
+
+        setWallErrors(cluster.nodes.subList(0, 1), JUMP.negated());
+        startStaggered(cluster, 2);
+
+        assertThat(offBy(cluster, cluster.nodes.getLast())).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void aJumpDoesNotGetInWhileTheNodeThatRunsThroughoutIsCutOff() {
+        TestCluster cluster = TestCluster.of(3);
+        long before = cluster.put("k", "old");
+        TestNode running = cluster.nodes.getLast();
+        setWallErrors(cluster.nodes, JUMP);
+
+        for (TestNode node : cluster.nodes.subList(0, 2)) {
+            cluster.simulator.network().block(node.machine, running.machine);
+            cluster.simulator.network().block(running.machine, node.machine);
+            node.kill();
+        }
+        cluster.nodes.subList(0, 2).forEach(TestNode::start);
+        cluster.runFor(Duration.ofSeconds(20));
+        cluster.simulator.network().heal();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(Duration.ofNanos(cluster.put("k", "new") - before)).isLessThan(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void aRestartOfAllNodesTakesUpClocksThatWereSetForward() {
+        TestCluster cluster = TestCluster.of(3);
+        cluster.nodes.forEach(TestNode::kill);
+
+        setWallErrors(cluster.nodes, JUMP);
+        startStaggered(cluster, 2);
+
+        assertThat(offBy(cluster, cluster.nodes.getFirst())).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void aJumpSoonAfterARestartOfAllNodesIsOnProbation() {
+        TestCluster cluster = TestCluster.of(3);
+        long before = cluster.put("k", "old");
+        cluster.nodes.forEach(TestNode::kill);
+        startStaggered(cluster, 2);
+
+        setWallErrors(cluster.nodes, JUMP);
+        cluster.nodes.getFirst().kill();
+        cluster.nodes.getFirst().start();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(Duration.ofNanos(cluster.put("k", "new") - before)).isLessThan(Duration.ofMinutes(2));
+    }
+
+    private static void switchOff(TestCluster cluster) {
+        for (TestNode node : cluster.nodes) {
+            node.kill();
+            node.disk.forgetClock();
+        }
+        cluster.runFor(Duration.ofSeconds(40));
+    }
+
+    private static void startStaggered(TestCluster cluster, int early) {
+        cluster.nodes.subList(0, early).forEach(TestNode::start);
+        cluster.runFor(Duration.ofSeconds(15));
+        cluster.put("other", "early");
+        cluster.nodes.subList(early, cluster.nodes.size()).forEach(TestNode::start);
+        cluster.runFor(Duration.ofSeconds(5));
+    }
+
     private static void setWallErrors(List<TestNode> nodes, Duration error) {
         nodes.forEach(node -> node.machine.setWallError(error));
     }

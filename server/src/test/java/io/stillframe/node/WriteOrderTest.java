@@ -138,6 +138,7 @@ class WriteOrderTest {
     void timeOutlivesEveryNodeThatKeptItWithoutHoldingUpAWrite() {
         for (int id : List.of(1, 2, 3, 4, 5, 6)) {
             cluster.withId(id).kill();
+            cluster.withId(id).disk.forgetClock();
             cluster.withId(id).start();
             for (int i = 0; i < 500; i++) {
                 cluster.runFor(Duration.ofMillis(10));
@@ -152,6 +153,7 @@ class WriteOrderTest {
         cutOffYonder();
         for (int id : List.of(1, 2, 3, 4)) {
             cluster.withId(id).kill();
+            cluster.withId(id).disk.forgetClock();
             cluster.withId(id).machine.setWallError(Duration.ofHours(1));
             cluster.withId(id).start();
         }
@@ -163,6 +165,55 @@ class WriteOrderTest {
                 "the majority to take writes",
                 Timelines.HOLDOVER.plusMinutes(1),
                 () -> clock(west).mayStampWrites());
+
+        assertThat(clock(yonder).mayStampWrites()).isFalse();
+        assertThat(cluster.put("west", "again")).isGreaterThan(before);
+    }
+
+    @Test
+    void aMajorityThatKeepsItsClocksThroughARestartInAPartitionWritesOnInOrder() {
+        cutOffYonder();
+        for (int id : List.of(1, 2, 3, 4)) {
+            cluster.withId(id).kill();
+            cluster.withId(id).machine.setWallError(Duration.ofHours(1));
+            cluster.withId(id).start();
+        }
+        cluster.runFor(Duration.ofMinutes(1));
+        cluster.put("west", "elected");
+        west = Stream.of(1, 2, 3)
+                .map(cluster::withId)
+                .filter(node -> node.node.ranges().route(WEST).leader() == node.id())
+                .findFirst()
+                .orElseThrow();
+
+        assertOrderBothWays();
+        assertThat(uncertainty(west)).isLessThan(QUICK);
+    }
+
+    @Test
+    void aRestartBesideDeadNodesSlowsNoWrite() {
+        Stream.of(5, 6, 7).forEach(id -> cluster.withId(id).kill());
+        cluster.withId(4).kill();
+        cluster.withId(4).start();
+
+        cluster.runFor(Duration.ofMinutes(7));
+
+        assertThat(timeToWrite(west, WEST)).isLessThan(QUICK);
+    }
+
+    @Test
+    void aTimelineThatHasTooFewClocksLeftIsOutlived() {
+        cutOffYonder();
+        cluster.withId(4).kill();
+        cluster.withId(4).disk.forgetClock();
+        cluster.withId(4).start();
+        cluster.runFor(Duration.ofMinutes(5));
+        long before = write(yonder, YONDER);
+
+        cluster.simulator.await(
+                "the majority to keep time again",
+                Timelines.HOLDOVER,
+                () -> uncertainty(west).compareTo(QUICK) < 0);
 
         assertThat(clock(yonder).mayStampWrites()).isFalse();
         assertThat(cluster.put("west", "again")).isGreaterThan(before);

@@ -3,6 +3,7 @@ package io.stillframe.sim;
 import io.stillframe.environment.Environment;
 import io.stillframe.meta.DiskUse;
 import io.stillframe.node.NodeDisk;
+import io.stillframe.range.clock.ClockMemo;
 import io.stillframe.range.olddisk.DiskAge;
 import io.stillframe.runtime.Loop;
 import io.stillframe.storage.MemoryDisk;
@@ -10,6 +11,7 @@ import io.stillframe.storage.Store;
 import io.stillframe.wal.Wal;
 import io.stillframe.wal.WalOptions;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -35,6 +37,7 @@ public final class SimDisk implements NodeDisk {
     private boolean copy;
     private boolean keepsMemo;
     private long memo = NO_MEMO;
+    private byte[] clockMemo = new byte[ClockMemo.BYTES];
     private @Nullable Store store;
 
     public SimDisk(WalOptions logOptions) {
@@ -71,6 +74,7 @@ public final class SimDisk implements NodeDisk {
     /** Puts this snapshot in another disk's place without a reboot. */
     public void keepMemoOf(SimDisk replaced) {
         memo = replaced.memo;
+        clockMemo = replaced.clockMemo;
     }
 
     /** What is left once the data is set aside. */
@@ -122,6 +126,7 @@ public final class SimDisk implements NodeDisk {
     public void claim() {
         copy = false;
         keepsMemo = true;
+        forgetClock();
         memo = NO_MEMO;
     }
 
@@ -135,6 +140,16 @@ public final class SimDisk implements NodeDisk {
     @Override
     public boolean hasStore() {
         return hasStore;
+    }
+
+    @Override
+    public ByteBuffer clockMemory() {
+        return ByteBuffer.wrap(keepsMemo ? clockMemo : new byte[ClockMemo.BYTES]);
+    }
+
+    /** What a reboot does to the node's clock, without the doubt that it casts on the disk. */
+    public void forgetClock() {
+        clockMemo = new byte[ClockMemo.BYTES];
     }
 
     @Override

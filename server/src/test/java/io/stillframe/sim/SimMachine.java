@@ -2,6 +2,7 @@ package io.stillframe.sim;
 
 import java.time.Duration;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /** A machine: its clocks and its disk's speed, which outlive the processes that run on it. */
 public final class SimMachine {
@@ -16,6 +17,7 @@ public final class SimMachine {
     private final double rateError;
     private long wallOffsetNanos;
     private long diskStuckUntilNanos;
+    private @Nullable Long clockOriginNanos;
 
     SimMachine(Simulator simulator, String name) {
         this.simulator = simulator;
@@ -49,6 +51,18 @@ public final class SimMachine {
     @Override
     public String toString() {
         return name;
+    }
+
+    /** The steady clock runs on from one process to the next. After a loss of power it starts from the given reading. */
+    long clockOrigin(long afterBoot) {
+        if (clockOriginNanos == null) {
+            clockOriginNanos = afterBoot;
+        }
+        return clockOriginNanos;
+    }
+
+    void onPowerLost() {
+        clockOriginNanos = null;
     }
 
     long diskStuckUntilNanos() {

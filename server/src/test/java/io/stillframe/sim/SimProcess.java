@@ -32,7 +32,7 @@ public final class SimProcess implements Environment {
         this.simulator = simulator;
         this.machine = machine;
         // As with System.nanoTime, the origin may be anywhere, so code that treats 0 as "never" is caught.
-        clockOriginNanos = simulator.random().nextLong(-1L << 56, 1L << 56);
+        clockOriginNanos = machine.clockOrigin(simulator.random().nextLong(-1L << 56, 1L << 56));
         network = simulator.network().attach(this);
     }
 
@@ -156,6 +156,9 @@ public final class SimProcess implements Environment {
     }
 
     private void end(boolean powerLost) {
+        if (powerLost) {
+            machine.onPowerLost();
+        }
         if (alive) {
             alive = false;
             whenEnded.forEach(listener -> listener.accept(powerLost));

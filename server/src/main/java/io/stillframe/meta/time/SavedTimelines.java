@@ -1,6 +1,7 @@
 package io.stillframe.meta.time;
 
 import io.stillframe.range.clock.Charter;
+import io.stillframe.range.clock.ClockMemo;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -8,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 public interface SavedTimelines {
     /** The timelines that bound this node when it last ran. */
     List<Charter> savedTimelines();
+
+    ClockMemo clockMemo();
 
     /** Completes on the control loop, once they are on disk. */
     CompletableFuture<Void> saveTimelines(List<Charter> timelines);

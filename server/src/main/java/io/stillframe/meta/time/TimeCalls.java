@@ -4,6 +4,7 @@ import io.stillframe.protocol.Call;
 import io.stillframe.range.TimelinePort;
 import io.stillframe.range.clock.Charter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The steps of a {@link TimelineChange}, in order. */
 final class TimeCalls {
@@ -11,8 +12,20 @@ final class TimeCalls {
 
     record SurveyTime(List<Integer> silent) implements Call<Surveyed> {}
 
-    /** The highest id lets the caller see whether it has left out a node that it does not know of. */
-    record Surveyed(TimelinePort.Survey survey, int highestNodeId) {}
+    /**
+     * One node's answer.
+     *
+     * @param highestNodeId lets the caller see whether it has left out a node that it does not know of
+     * @param sure see {@link TimeSurvey#isSure}; null from version 0.5.0 and before
+     */
+    record Surveyed(
+            TimelinePort.Survey survey,
+            int highestNodeId,
+            @Nullable Boolean sure) {
+        boolean vouchesForTime() {
+            return sure == null ? survey.standing().measured() : sure;
+        }
+    }
 
     record JoinDraft(Charter draft, long startTime) implements Call<Call.Ok> {}
 
@@ -30,5 +43,6 @@ final class TimeCalls {
     /** Answered once the node has saved that it is bound. */
     record BindTimeline(Charter charter) implements Call<Surveyed> {}
 
-    record EstablishTimeline(Charter charter, long floor) implements Call<Call.Ok> {}
+    /** {@code provisional} unless the change {@linkplain TimeSurvey#settlesTime settles the time}. */
+    record EstablishTimeline(Charter charter, long floor, boolean provisional) implements Call<Call.Ok> {}
 }

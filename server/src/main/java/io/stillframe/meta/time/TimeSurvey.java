@@ -4,6 +4,8 @@ import io.stillframe.meta.time.TimeCalls.Surveyed;
 import io.stillframe.range.TimelinePort;
 import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.Standing;
+import io.stillframe.range.clock.WallLead;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -65,20 +67,59 @@ record TimeSurvey(List<Integer> nodes, NavigableMap<Integer, Surveyed> answers) 
                 .toList();
     }
 
-    /** Whether no node knows how much time has passed, as in a new cluster or after all of its nodes have stopped. */
+    /** Whether no node has bounds on cluster time, as in a new cluster or after all of its machines were off. */
     boolean isColdStart() {
         return standings().noneMatch(Standing::measured);
+    }
+
+    /**
+     * Whether cluster time has been settled since the whole cluster last started. From then on, wall clocks move it only
+     * after their probation.
+     */
+    boolean isSure() {
+        return answers.values().stream().anyMatch(Surveyed::vouchesForTime);
+    }
+
+    /**
+     * Whether the wall clocks set the time at once, as they do when the whole cluster starts. A silent node may have run
+     * throughout, so they do not overrule a clock that was kept through a restart until all have answered.
+     */
+    boolean believesWallClocks() {
+        return !isSure() && (silent().isEmpty() || surveys().noneMatch(TimelinePort.Survey::resumed));
+    }
+
+    /** Whether, once this survey is acted on, no late node's wall clock could put the time right. */
+    boolean settlesTime() {
+        if (isSure() || silent().isEmpty()) {
+            return true;
+        }
+        long agreeing =
+                surveys().filter(each -> agree(each.wallNanos(), wallTime())).count();
+        return agreeing > nodes.size() / 2 && (believesWallClocks() || !isAhead(wallTime()));
     }
 
     long highestTimestamp() {
         return surveys().mapToLong(TimelinePort.Survey::highest).max().orElseThrow();
     }
 
-    /** The latest time that a majority of the answering nodes' wall clocks have reached. */
-    long wallTime() {
-        long[] walls =
-                surveys().mapToLong(TimelinePort.Survey::wallNanos).sorted().toArray();
-        return walls[(walls.length - 1) / 2];
+    /** How far cluster time should move up to the wall clocks, given how much of their lead has passed its probation. */
+    long jumpNanos(long dueNanos) {
+        long leadNanos = Math.max(0, wallTime() - highestTimestamp());
+        return believesWallClocks() && (isColdStart() || isAhead(wallTime()))
+                ? leadNanos
+                : Math.min(leadNanos, dueNanos);
+    }
+
+    /** Whether most of these nodes' wall clocks show about this time. */
+    boolean wallClocksShow(List<Integer> members, long time) {
+        return agree(wallTimeOf(members), time);
+    }
+
+    /** Whether the timeline's members that answer are a majority, but too few of them have their clocks. */
+    boolean isStuck(Charter charter) {
+        List<Integer> present =
+                charter.members().stream().filter(answers::containsKey).toList();
+        return present.size() >= charter.majority() && present.size() - lostClocks(charter) < charter.majority();
     }
 
     /** Whether the silent nodes could take no write by themselves. The survey must have named them. */
@@ -90,11 +131,41 @@ record TimeSurvey(List<Integer> nodes, NavigableMap<Integer, Surveyed> answers) 
 
     /** Whether a majority of the timeline's members say that they have lost their clocks, which is for good. */
     boolean hasStopped(Charter charter) {
-        long lost = charter.members().stream()
+        return lostClocks(charter) >= charter.majority();
+    }
+
+    private long lostClocks(Charter charter) {
+        return charter.members().stream()
                 .flatMap(member -> Stream.ofNullable(answers.get(member)))
                 .filter(answer -> !answer.survey().standing().memberOf().contains(charter.id()))
                 .count();
-        return lost >= charter.majority();
+    }
+
+    private long wallTime() {
+        return wallTimeOf(nodes);
+    }
+
+    /**
+     * The latest time that a majority of these nodes' wall clocks have reached. A silent one counts as far behind, since
+     * time that is set too early can still jump, and time that is set too late has expired history.
+     */
+    private long wallTimeOf(List<Integer> voters) {
+        return voters.stream()
+                .flatMap(node -> Stream.ofNullable(answers.get(node)))
+                .map(answer -> answer.survey().wallNanos())
+                .sorted(Comparator.reverseOrder())
+                .skip(voters.size() / 2)
+                .findFirst()
+                .orElse(0L);
+    }
+
+    private boolean isAhead(long wallTime) {
+        return wallTime - highestTimestamp() > WallLead.TOLERANCE.toNanos();
+    }
+
+    /** The answers were given at different moments, which counts as much again as the clocks' tolerance. */
+    private static boolean agree(long one, long other) {
+        return Math.abs(one - other) <= 2 * WallLead.TOLERANCE.toNanos();
     }
 
     private long established() {

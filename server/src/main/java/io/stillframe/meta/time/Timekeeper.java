@@ -8,6 +8,7 @@ import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.range.TimelinePort;
 import io.stillframe.range.clock.Charter;
+import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.clock.Standing;
 import io.stillframe.range.clock.Timelines;
 import io.stillframe.range.clock.WallLead;
@@ -39,6 +40,9 @@ public final class Timekeeper {
     private static final Duration MEASURE_TIMEOUT = Duration.ofMillis(800);
     private static final Duration POLL_PAUSE = Duration.ofMillis(10);
 
+    /** Bounds are this wide after a minute without a majority of the members' clocks. */
+    private static final long STUCK_WIDTH_NANOS = ClusterClock.WIDTH_MAX.toNanos() / 6;
+
     private final Cluster cluster;
     private final RandomGenerator random;
     private final SavedTimelines disk;
@@ -51,6 +55,11 @@ public final class Timekeeper {
     private boolean hadNeed;
     private long nextTurnNanos;
     private @Nullable String obstacle;
+
+    /** See {@link TimeSurvey#isSure}. It passes from node to node, and is lost only when all have stopped. */
+    private boolean sure;
+
+    private long unmeasuredNanos;
 
     /** The timelines that were last found to have all stopped, and when that was first seen. */
     private List<Charter> stopped = List.of();
@@ -66,8 +75,9 @@ public final class Timekeeper {
         this.roster = roster;
         this.timelines = timelines;
         saved = disk.savedTimelines();
-        timelines.bind(saved);
+        timelines.resume(saved, disk.clockMemo());
         nextTurnNanos = cluster.loop().nanoTime();
+        unmeasuredNanos = nextTurnNanos;
         answer(TimeCalls.SurveyTime.class, call -> survey(call.silent()));
         answer(TimeCalls.JoinDraft.class, call -> ok(timelines.joinDraft(call.draft(), call.startTime())));
         answer(TimeCalls.MeasureDraft.class, call -> measureDraft(call.draft()));
@@ -76,7 +86,10 @@ public final class Timekeeper {
                 call -> ok(timelines.becomeMember(call.charter(), call.draftId(), call.leadNanos())));
         answer(TimeCalls.MeasureTimeline.class, call -> ok(measure(call.charter())));
         answer(TimeCalls.BindTimeline.class, call -> bind(call.charter()));
-        answer(TimeCalls.EstablishTimeline.class, call -> ok(timelines.establish(call.charter(), call.floor())));
+        answer(TimeCalls.EstablishTimeline.class, call -> {
+            sure |= !call.provisional();
+            return ok(timelines.establish(call.charter(), call.floor()));
+        });
     }
 
     public void tick() {
@@ -85,6 +98,10 @@ public final class Timekeeper {
         if (saving.isDone() && !standing.binding().isEmpty()) {
             save(standing.binding());
         }
+        if (!standing.measured()) {
+            unmeasuredNanos = cluster.loop().nanoTime();
+        }
+        sure |= cluster.loop().nanoTime() - unmeasuredNanos > WallLead.PROBATION.toNanos();
         boolean need = seesNeed(standing);
         if (need && !hadNeed && isMyTurn()) {
             waitForTurn(0);
@@ -133,15 +150,16 @@ public final class Timekeeper {
             return roster.isUpgraded() || !standing.binding().isEmpty();
         }
         int wanted = standing.isMember() ? standing.binding().getFirst().majority() : Charter.MEMBERS_MAX;
-        return standing.answeringMembers() < wanted || standing.contradicted() || standing.dueJumpNanos() > 0;
+        return !sure || standing.answeringMembers() < wanted || standing.contradicted() || standing.dueJumpNanos() > 0;
     }
 
     private void change(Standing standing) {
         changing = true;
         new TimelineChange(cluster, roster, random, this::hasOutlivedHoldover, standing.dueJumpNanos())
                 .run()
-                .whenComplete((_, failure) -> {
+                .whenComplete((settled, failure) -> {
                     changing = false;
+                    sure |= failure == null && settled;
                     yieldTurn();
                     String reason = failure == null ? null : Futures.messageOf(failure);
                     if (reason != null && !reason.equals(obstacle)) {
@@ -154,6 +172,7 @@ public final class Timekeeper {
     private boolean hasOutlivedHoldover(TimeSurvey survey) {
         List<Charter> binding = survey.binding();
         if (binding.isEmpty() || !binding.stream().allMatch(survey::hasStopped)) {
+            giveUpIfStuck(survey);
             return false;
         }
         long nowNanos = cluster.loop().nanoTime();
@@ -162,6 +181,14 @@ public final class Timekeeper {
             stoppedSinceNanos = nowNanos;
         }
         return nowNanos - stoppedSinceNanos > Timelines.HOLDOVER.toNanos();
+    }
+
+    /** A timeline that can neither be measured nor replaced would otherwise never stop, and never be outlived. */
+    private void giveUpIfStuck(TimeSurvey survey) {
+        if (timelines.clock().uncertaintyNanos() > STUCK_WIDTH_NANOS
+                && survey.binding().stream().anyMatch(survey::isStuck)) {
+            timelines.giveUpClocks();
+        }
     }
 
     private boolean isMyTurn() {
@@ -188,7 +215,7 @@ public final class Timekeeper {
     }
 
     private CompletableFuture<Surveyed> survey(List<Integer> silent) {
-        return timelines.survey(silent).thenApply(survey -> new Surveyed(survey, roster.highestId()));
+        return timelines.survey(silent).thenApply(survey -> new Surveyed(survey, roster.highestId(), sure));
     }
 
     private CompletableFuture<Boolean> measure(Charter charter) {

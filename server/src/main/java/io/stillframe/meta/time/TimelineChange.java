@@ -59,7 +59,7 @@ final class TimelineChange {
     /**
      * Prepares an attempt.
      *
-     * @param outlivedHoldover whether every timeline in a survey has long stopped
+     * @param outlivedHoldover whether every timeline in a survey has long stopped; asked when there is no other proof
      * @param dueJumpNanos how far this node has for long seen the wall clocks ahead, or 0
      */
     TimelineChange(
@@ -77,14 +77,14 @@ final class TimelineChange {
         this.highestNodeId = roster.highestId();
     }
 
-    /** Completes when a change is made, or is found to be needless. */
-    CompletableFuture<Void> run() {
+    /** Completes when a change is made, or is found to be needless, with whether that {@linkplain TimeSurvey#settlesTime settles the time}. */
+    CompletableFuture<Boolean> run() {
         return survey(nodes, new SurveyTime(List.of())).thenCompose(first -> {
-            if (!first.needsNewTimeline() && jumpNanos(first) == 0) {
-                return CompletableFuture.completedFuture(null);
+            if (!first.needsNewTimeline() && first.jumpNanos(dueJumpNanos) == 0) {
+                return CompletableFuture.completedFuture(first.settlesTime());
             }
             // A timeline that binds and is never established would only be a burden, so the proof is tried out first.
-            return prove(first, first).thenCompose(this::replace);
+            return prove(first, first).thenCompose(before -> replace(before).thenApply(_ -> before.settlesTime()));
         });
     }
 
@@ -102,7 +102,9 @@ final class TimelineChange {
                 .thenCompose(bound -> outlastPromises(bound).thenCompose(_ -> prove(bound, before)))
                 .thenCompose(after -> {
                     LOG.info("Cluster time is now kept by nodes {}", charter.members());
-                    return askAll(after.answering(), new EstablishTimeline(charter, after.highestTimestamp()));
+                    return askAll(
+                            after.answering(),
+                            new EstablishTimeline(charter, after.highestTimestamp(), !before.settlesTime()));
                 })
                 .thenAccept(_ -> {});
     }
@@ -113,10 +115,11 @@ final class TimelineChange {
      */
     private CompletableFuture<?> setMembersClocks(Charter charter, TimeSurvey before) {
         Charter draft = new Charter(charter.id() - 1, charter.members());
-        long highest = before.highestTimestamp();
-        long jumpNanos = jumpNanos(before);
-        long startTime = before.isColdStart() ? Math.max(highest, before.wallTime()) : highest + jumpNanos;
-        long leadNanosMax = before.isColdStart() || jumpNanos > 0 ? STALENESS_MAX.toNanos() : 0;
+        long jumpNanos = before.jumpNanos(dueJumpNanos);
+        long startTime = before.highestTimestamp() + jumpNanos;
+        boolean byWallClocks =
+                (before.isColdStart() || jumpNanos > 0) && before.wallClocksShow(charter.members(), startTime);
+        long leadNanosMax = byWallClocks ? STALENESS_MAX.toNanos() : 0;
         return askAll(draft.members(), new JoinDraft(draft, startTime))
                 .thenCompose(_ -> askAll(draft.members(), new MeasureDraft(draft)))
                 .thenCompose(leads -> {
@@ -130,12 +133,6 @@ final class TimelineChange {
                             charter.members(),
                             new JoinTimeline(charter, draft.id(), Math.clamp(lead, 0, leadNanosMax)));
                 });
-    }
-
-    /** Both this node, for ten minutes, and a majority of all nodes, just now, must have seen the clocks ahead. */
-    private long jumpNanos(TimeSurvey survey) {
-        boolean majority = survey.answering().size() > nodes.size() / 2;
-        return majority ? Math.clamp(survey.wallTime() - survey.highestTimestamp(), 0, dueJumpNanos) : 0;
     }
 
     /** A single silent node is not shown to have lost its leases, so it is given the time to need new ones. */

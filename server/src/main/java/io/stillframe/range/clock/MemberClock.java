@@ -1,5 +1,7 @@
 package io.stillframe.range.clock;
 
+import java.nio.ByteBuffer;
+
 /** One member's clock in a {@link Timeline}. It is set once, and after that it never steps: it can only be steered. */
 final class MemberClock {
     /** Steering changes its rate by at most 500 parts in a million. */
@@ -12,6 +14,21 @@ final class MemberClock {
     MemberClock(long time, long nowNanos) {
         this.time = time;
         this.atNanos = nowNanos;
+    }
+
+    static MemberClock readFrom(ByteBuffer in) {
+        MemberClock clock = new MemberClock(in.getLong(), in.getLong());
+        clock.correction = in.getLong();
+        return clock;
+    }
+
+    void writeTo(ByteBuffer out) {
+        out.putLong(time).putLong(atNanos).putLong(correction);
+    }
+
+    /** When it was last set or steered. */
+    long steeredNanos() {
+        return atNanos;
     }
 
     long read(long nowNanos) {

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Each member's clock runs at nearly the true rate, and so their median does. Whoever has measured a majority of them
  * can bound it: if a majority show at least x, so does the median, and likewise for at most y. So a timeline needs no
  * leader, and is the same on both sides of a partition. Bounds can also be passed on, widened by the round trip, which
- * serves a node that cannot reach the members. A member that restarts has lost its clock for good, and counts as
- * silent. Only the range loop uses this. See journal/cluster-clock.md.
+ * serves a node that cannot reach the members. A member whose machine restarts has lost its clock for good, and
+ * counts as silent. Only the range loop uses this. See journal/cluster-clock.md.
  */
 final class Timeline {
     private static final long SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
@@ -61,10 +61,19 @@ final class Timeline {
         return own != null;
     }
 
-    void setOwnClock(long time, long nowNanos) {
+    @Nullable
+    MemberClock ownClock() {
+        return own;
+    }
+
+    void setOwnClock(MemberClock clock) {
         if (own == null) {
-            own = new MemberClock(time, nowNanos);
+            own = clock;
         }
+    }
+
+    void dropOwnClock() {
+        own = null;
     }
 
     Readings.Reading reading(long nowNanos) {

@@ -41,11 +41,38 @@ public final class Timelines {
     private long established = Charter.NONE;
     private long floor;
     private long newestLogged;
+    private @Nullable ClockMemo memo;
+    private long resumed = Charter.NONE;
 
     public Timelines(int self, Environment environment, ClusterClock clock) {
         this.self = self;
         this.environment = environment;
         this.clock = clock;
+    }
+
+    /** Takes up the timelines that bound this node when it last ran, and its clock if the memo still has that. */
+    public void resume(List<Charter> saved, ClockMemo newMemo) {
+        saved.forEach(this::bind);
+        ClockMemo.Kept kept = newMemo.read(environment.steadyNanos());
+        Timeline timeline = kept == null ? null : binding.get(kept.timeline());
+        if (kept != null && timeline != null && timeline.charter().members().contains(self)) {
+            timeline.setOwnClock(kept.clock());
+            establish(timeline.charter(), kept.floor());
+            resumed = kept.timeline();
+        }
+        memo = newMemo;
+        remember();
+    }
+
+    /** Whether this node's clock in the established timeline dates from before its process. */
+    public boolean isResumed() {
+        return resumed == established && ownClock() != null;
+    }
+
+    /** For good. Once a majority of a timeline's members have no clock, its {@link #HOLDOVER} begins. */
+    public void giveUpClocks() {
+        binding.values().forEach(Timeline::dropOwnClock);
+        remember();
     }
 
     /** Every frame to a peer names these, so that no lease can rest on this node without its holder's knowing them. */
@@ -69,7 +96,8 @@ public final class Timelines {
         if (timeline != null) {
             long nowNanos = environment.steadyNanos();
             Bounds current = establishedBounds(nowNanos);
-            timeline.setOwnClock(current == null ? startTime : Math.max(startTime, current.middle()), nowNanos);
+            long time = current == null ? startTime : Math.max(startTime, current.middle());
+            timeline.setOwnClock(new MemberClock(time, nowNanos));
             timeline.hearSelf(environment.wallNanos(), nowNanos);
         }
     }
@@ -84,7 +112,7 @@ public final class Timelines {
         long nowNanos = environment.steadyNanos();
         Bounds bounds = draft == null ? null : draft.bounds(nowNanos);
         if (timeline != null && bounds != null) {
-            timeline.setOwnClock(bounds.middle() + leadNanos, nowNanos);
+            timeline.setOwnClock(new MemberClock(bounds.middle() + leadNanos, nowNanos));
             timeline.hearSelf(environment.wallNanos(), nowNanos);
         }
     }
@@ -128,6 +156,7 @@ public final class Timelines {
         binding.headMap(established).clear();
         bindingIds = List.copyOf(binding.keySet());
         offered.keySet().removeIf(id -> id < established);
+        remember();
         publish();
     }
 
@@ -180,16 +209,22 @@ public final class Timelines {
                             wallLead.note(wall - Math.clamp(wall, bounds.earliest(), bounds.latest()), nowNanos));
         }
         binding.values().forEach(timeline -> timeline.steer(wallLead.isBelieved(), nowNanos));
+        remember();
         publish();
     }
 
-    /** The latest that this node can have logged, or taken to be past by any of its timelines. */
+    /**
+     * The latest that this node can have logged, or taken to be past by any of its timelines. Without bounds, its own
+     * clock still tells how much time has passed.
+     */
     public long reached() {
         long nowNanos = environment.steadyNanos();
+        MemberClock own = isMeasured(established) ? null : ownClock();
+        long known = own == null ? clock.now() : Math.max(clock.now(), own.read(nowNanos));
         return binding.values().stream()
                 .flatMap(timeline -> Stream.ofNullable(timeline.bounds(nowNanos)))
                 .mapToLong(Bounds::earliest)
-                .reduce(Math.max(clock.now(), newestLogged), Math::max);
+                .reduce(Math.max(known, newestLogged), Math::max);
     }
 
     public Standing standing() {
@@ -217,6 +252,18 @@ public final class Timelines {
         return bounds != null && newestLogged - bounds.latest() > 2 * ClusterClock.WIDTH_MAX.toNanos();
     }
 
+    private @Nullable MemberClock ownClock() {
+        Timeline current = binding.get(established);
+        return current == null ? null : current.ownClock();
+    }
+
+    private void remember() {
+        MemberClock own = ownClock();
+        if (memo != null) {
+            memo.write(own == null ? null : new ClockMemo.Kept(established, floor, own));
+        }
+    }
+
     private @Nullable Timeline find(long id) {
         return binding.containsKey(id) ? binding.get(id) : offered.get(id);
     }
@@ -232,7 +279,7 @@ public final class Timelines {
         return current == null ? null : current.bounds(nowNanos);
     }
 
-    /** After a restart no timeline is known to be established, and the floor is unknown until one is. */
+    /** After a reboot no timeline is known to be established, and the floor is unknown until one is. */
     private void publish() {
         if (binding.isEmpty()) {
             return;

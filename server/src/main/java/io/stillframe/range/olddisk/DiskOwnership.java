@@ -2,7 +2,9 @@ package io.stillframe.range.olddisk;
 
 import io.stillframe.disk.DurableFiles;
 import io.stillframe.disk.FileReads;
+import io.stillframe.range.clock.ClockMemo;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +63,12 @@ public final class DiskOwnership {
                     memoFolder,
                     failure.toString());
         }
+    }
+
+    /** Without a memo, nobody will read what is written here. */
+    public ByteBuffer clockMemory() {
+        PositionMemo open = memo;
+        return open == null ? ByteBuffer.allocate(ClockMemo.BYTES) : open.clock();
     }
 
     public void noteLogPosition(long position) {

@@ -1,5 +1,6 @@
 package io.stillframe.range.olddisk;
 
+import io.stillframe.range.clock.ClockMemo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -14,10 +15,12 @@ import java.util.Set;
  * machine's power, and no snapshot of the data disk includes it.
  */
 final class PositionMemo {
+    private static final int BYTES = Long.BYTES + ClockMemo.BYTES;
+
     private final ByteBuffer mapped;
 
     private PositionMemo(FileChannel file) throws IOException {
-        mapped = file.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES);
+        mapped = file.map(FileChannel.MapMode.READ_WRITE, 0, BYTES);
     }
 
     /** The memo says "further than any log" until it is first set, so a crash in between proves nothing. */
@@ -28,7 +31,7 @@ final class PositionMemo {
                 Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
             // A write reports a full file system as an error, where touching the mapping would crash the process.
-            file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, Long.MAX_VALUE));
+            file.write(ByteBuffer.allocate(BYTES).putLong(0, Long.MAX_VALUE));
             PositionMemo memo = new PositionMemo(file);
             Files.move(unfinished, path);
             return memo;
@@ -47,6 +50,11 @@ final class PositionMemo {
 
     long position() {
         return mapped.getLong(0);
+    }
+
+    /** The room for a {@link ClockMemo}. */
+    ByteBuffer clock() {
+        return mapped.slice(Long.BYTES, ClockMemo.BYTES);
     }
 
     void set(long position) {

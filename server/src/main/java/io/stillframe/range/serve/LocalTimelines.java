@@ -3,6 +3,7 @@ package io.stillframe.range.serve;
 import io.stillframe.protocol.Span;
 import io.stillframe.range.TimelinePort;
 import io.stillframe.range.clock.Charter;
+import io.stillframe.range.clock.ClockMemo;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.clock.Standing;
 import io.stillframe.range.clock.Timelines;
@@ -46,6 +47,16 @@ public final class LocalTimelines implements TimelinePort {
     @Override
     public void setClusterSize(int nodes) {
         timeExchange.setClusterSize(nodes);
+    }
+
+    @Override
+    public CompletableFuture<Void> resume(List<Charter> saved, ClockMemo memo) {
+        return onLoop(() -> timelines.resume(saved, memo));
+    }
+
+    @Override
+    public CompletableFuture<Void> giveUpClocks() {
+        return onLoop(timelines::giveUpClocks);
     }
 
     @Override
@@ -128,7 +139,8 @@ public final class LocalTimelines implements TimelinePort {
                 Span.append(covered, replica.view().served());
             }
         }
-        return new Survey(timelines.standing(), node.environment().wallNanos(), highest, covered);
+        return new Survey(
+                timelines.standing(), node.environment().wallNanos(), highest, covered, timelines.isResumed());
     }
 
     /**
