@@ -95,7 +95,8 @@ final class Remote implements AutoCloseable {
 
     AsyncClient client() {
         if (client == null) {
-            client = new AsyncClient(environment, loop, ClientOptions.of(List.of(servingNode())));
+            servingNode(); // Says at once why no node serves, which the client would only after its timeout.
+            client = new AsyncClient(environment, loop, ClientOptions.of(addresses));
         }
         return client;
     }

@@ -25,11 +25,16 @@ public record ClientOptions(
         @Nullable String clusterId,
         @Nullable Consumer<Origin> onRestore) {
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
+
+    /** As good as for ever, and still countable in nanoseconds. */
+    private static final Duration TIMEOUT_MAX = Duration.ofDays(3650);
+
     private static final long DEFAULT_OUTSTANDING_BYTES_MAX = 64 << 20;
 
     public ClientOptions {
         addresses = addresses.stream().map(Addresses::clean).toList();
         clusterId = clusterId == null ? null : clusterId.strip();
+        timeout = timeout.compareTo(TIMEOUT_MAX) < 0 ? timeout : TIMEOUT_MAX;
         if (addresses.isEmpty() || !timeout.isPositive() || outstandingBytesMax <= 0) {
             throw new StillframeException(
                     ErrorCode.ERR, "a client needs at least one address, and a timeout and a byte limit above zero");

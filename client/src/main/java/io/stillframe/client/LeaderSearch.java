@@ -23,6 +23,9 @@ final class LeaderSearch {
 
     private static final long REFRESH_NANOS = Duration.ofMillis(300).toNanos();
 
+    /** More than an election takes. */
+    private static final int REFRESHES_PER_SOURCE = 8;
+
     private final Dispatcher dispatcher;
     private final CachedRange range;
     private final Key key;
@@ -38,6 +41,7 @@ final class LeaderSearch {
     private boolean asked;
     private long askedNanos;
     private long refreshDueNanos;
+    private int refreshes;
     private boolean blocking;
     private boolean lookingUp;
 
@@ -111,6 +115,9 @@ final class LeaderSearch {
             refreshDueNanos = askedNanos + FIRST_REFRESH_NANOS;
         } else if (askedNanos - refreshDueNanos >= 0) {
             refreshDueNanos = askedNanos + REFRESH_NANOS;
+            if (++refreshes % REFRESHES_PER_SOURCE == 0) {
+                dispatcher.nodes.moveOn();
+            }
             askDirectory();
         }
     }

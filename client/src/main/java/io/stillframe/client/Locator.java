@@ -112,6 +112,9 @@ final class Locator {
                         .toList())
                 .whenComplete((unused, failure) -> {
                     explainWait(failure);
+                    if (failure == null && isMissing(keys.getFirst())) {
+                        nodes.moveOn();
+                    }
                     if (wereMissing && keys.stream().noneMatch(this::isMissing)) {
                         loop.execute(() -> goOn(Math.min(2 * keys.size(), CALLS_PER_ROUND_MAX)));
                     } else {

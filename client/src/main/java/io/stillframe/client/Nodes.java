@@ -58,12 +58,15 @@ final class Nodes {
         return connection;
     }
 
-    void learn(Map<Integer, String> found) {
+    /** Returns whether any address was news. */
+    boolean learn(Map<Integer, String> found) {
+        boolean news = !addresses.entrySet().containsAll(found.entrySet());
         new TreeMap<>(found).forEach((id, address) -> {
             if (addresses.put(id, address) == null) {
                 ids.add(id);
             }
         });
+        return news;
     }
 
     /**
@@ -78,9 +81,14 @@ final class Nodes {
                 failuresInARow = 0;
             } else if (preferred == asked) {
                 failuresInARow++;
-                preferred = (preferred + 1) % (seeds.size() + ids.size());
+                moveOn();
             }
         });
+    }
+
+    /** Puts the next question to another node. One that is cut off from its peers answers, but has no news. */
+    void moveOn() {
+        preferred = (preferred + 1) % (seeds.size() + ids.size());
     }
 
     /** Makes one try at a call to one node, unless that is not known to be answering. */
@@ -121,8 +129,8 @@ final class Nodes {
         FindNodes call = new FindNodes(List.copyOf(unknown));
         unknown.clear();
         ask(call).whenComplete((reply, failure) -> {
-            if (failure == null) {
-                learn(reply.addresses());
+            if (failure == null && !learn(reply.addresses())) {
+                moveOn();
             }
             loop.schedule(LOOKUP_PAUSE, () -> lookingUp = false);
         });

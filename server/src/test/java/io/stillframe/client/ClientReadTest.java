@@ -12,6 +12,7 @@ import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,6 +41,23 @@ class ClientReadTest extends ModelTestBase {
         await(client.get(KEY));
 
         assertThat(since(startNanos)).isLessThan(Duration.ofMillis(500));
+    }
+
+    @Test
+    void aNodeThatHasNoNewsIsNotAskedForEver() {
+        cluster.cutOff = Set.of(2);
+        for (int i = 0; i < 10; i++) {
+            AsyncClient fresh = new AsyncClient(process, process.newLoop("fresh"), ClientOptions.of("n2:7000", "n3:7000"));
+
+            assertThat(await(fresh.get(KEY)).key()).isEqualTo(KEY);
+        }
+    }
+
+    @Test
+    void aTimeoutMayBeForEver() {
+        client = new AsyncClient(process, process.newLoop("patient"), OPTIONS.withTimeout(Duration.ofMillis(Long.MAX_VALUE)));
+
+        assertThat(await(client.put(KEY, bytes("v")))).isPositive();
     }
 
     @Test

@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -51,6 +52,10 @@ final class ModelCluster {
 
     Interceptor interceptor = (node, request, reply) -> reply.accept(answer(node, request));
     boolean directoryUp = true;
+
+    /** Nodes that answer, but know only their own address. */
+    Set<Integer> cutOff = Set.of();
+
     long clockOffsetNanos = 1_000_000_000_000L;
     long directoryDelayNanos;
     int locateCalls;
@@ -205,6 +210,10 @@ final class ModelCluster {
         return reply;
     }
 
+    private Map<Integer, String> addressesKnownTo(int id) {
+        return cutOff.contains(id) ? Map.of(id, addresses.get(id)) : addresses;
+    }
+
     private CompletableFuture<FindLeaders.Reply> findLeaders(FindLeaders call) {
         surveys++;
         return completedFuture(new FindLeaders.Reply(
@@ -220,9 +229,10 @@ final class ModelCluster {
                     received.add(request);
                     interceptor.serve(id, request, reply);
                 })
-                .onCall(Locate.class, Role.READ, this::locate)
+                .onCall(Locate.class, Role.READ, call -> locate(call).thenApply(
+                        reply -> new Locate.Reply(reply.routes(), addressesKnownTo(id))))
                 .onCall(FindLeaders.class, Role.READ, this::findLeaders)
-                .onCall(FindNodes.class, Role.READ, _ -> completedFuture(new FindNodes.Reply(addresses)))
+                .onCall(FindNodes.class, Role.READ, _ -> completedFuture(new FindNodes.Reply(addressesKnownTo(id))))
                 .onCall(Now.class, Role.READ, _ -> {
                     nowCalls++;
                     return completedFuture(new Now.Reply(now()));

@@ -15,7 +15,10 @@ record Fields(Map<String, byte[]> byName) {
 
     static Fields of(Map<String, ByteIterator> values) {
         Map<String, byte[]> byName = new HashMap<>();
-        values.forEach((name, value) -> byName.put(name, value.toArray()));
+        values.forEach((name, value) -> {
+            byName.put(name, value.toArray());
+            value.reset(); // YCSB retries an insert with the same iterators.
+        });
         return new Fields(byName);
     }
 
