@@ -47,7 +47,8 @@ class ClientReadTest extends ModelTestBase {
     void aNodeThatHasNoNewsIsNotAskedForEver() {
         cluster.cutOff = Set.of(2);
         for (int i = 0; i < 10; i++) {
-            AsyncClient fresh = new AsyncClient(process, process.newLoop("fresh"), ClientOptions.of("n2:7000", "n3:7000"));
+            AsyncClient fresh =
+                    new AsyncClient(process, process.newLoop("fresh"), ClientOptions.of("n2:7000", "n3:7000"));
 
             assertThat(await(fresh.get(KEY)).key()).isEqualTo(KEY);
         }
@@ -55,7 +56,8 @@ class ClientReadTest extends ModelTestBase {
 
     @Test
     void aTimeoutMayBeForEver() {
-        client = new AsyncClient(process, process.newLoop("patient"), OPTIONS.withTimeout(Duration.ofMillis(Long.MAX_VALUE)));
+        client = new AsyncClient(
+                process, process.newLoop("patient"), OPTIONS.withTimeout(Duration.ofMillis(Long.MAX_VALUE)));
 
         assertThat(await(client.put(KEY, bytes("v")))).isPositive();
     }

@@ -229,8 +229,10 @@ final class ModelCluster {
                     received.add(request);
                     interceptor.serve(id, request, reply);
                 })
-                .onCall(Locate.class, Role.READ, call -> locate(call).thenApply(
-                        reply -> new Locate.Reply(reply.routes(), addressesKnownTo(id))))
+                .onCall(
+                        Locate.class,
+                        Role.READ,
+                        call -> locate(call).thenApply(reply -> new Locate.Reply(reply.routes(), addressesKnownTo(id))))
                 .onCall(FindLeaders.class, Role.READ, this::findLeaders)
                 .onCall(FindNodes.class, Role.READ, _ -> completedFuture(new FindNodes.Reply(addressesKnownTo(id))))
                 .onCall(Now.class, Role.READ, _ -> {
