@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
 import picocli.CommandLine;
@@ -26,6 +27,8 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        // Programs read what is written here, so its digits and letters must be the same on every machine.
+        Locale.setDefault(Locale.ROOT);
         WarmUp.begin(args);
         System.exit(parserFor(args).execute(args));
     }

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -36,6 +37,7 @@ import org.slf4j.LoggerFactory;
  * <p>Only the lowest address of a join list ever forms a cluster, and only after a majority of the list have said that
  * they are in none. Writing its own identity file is the one step that decides it; everyone else, the other founders
  * included, learns by asking. So {@code init} can be repeated, raced or interrupted, and one list gives one cluster.
+ * A cluster that has outlived all the nodes of its list still {@linkplain JoinList calls} their addresses.
  */
 final class Enrolment {
     private static final Logger LOG = LoggerFactory.getLogger(Enrolment.class);
@@ -57,15 +59,26 @@ final class Enrolment {
     private final boolean wasMemberBefore;
     private final SequencedSet<String> askers = new LinkedHashSet<>();
     private final CompletableFuture<NodeFiles.Saved> enrolled = new CompletableFuture<>();
+    private final CompletableFuture<Void> noticed;
+    private @Nullable String inviter;
     private Identity identity;
     private boolean decided;
     private CompletableFuture<Admin.Formed> forming = CompletableFuture.failedFuture(new IllegalStateException());
     private volatile String waitingFor = "`stillframe init`, or a cluster at one of the --join addresses";
 
-    /** Asks a node whether it is in a cluster. */
-    record Probe(String from) implements Call<Standing> {}
+    /**
+     * Asks a node whether it is in a cluster.
+     *
+     * @param join a member's join list, which invites an empty node with the same list into the member's cluster
+     */
+    record Probe(String from, @Nullable List<String> join) implements Call<Standing> {
+        Probe(String from) {
+            this(from, null);
+        }
+    }
 
-    record Standing(Candidate node, @Nullable Founding founding, int release) {}
+    /** Releases up to 0.5.0 give no id. */
+    record Standing(Candidate node, @Nullable Founding founding, int release, int nodeId) {}
 
     record FormCluster() implements Call<Admin.Formed> {}
 
@@ -80,14 +93,18 @@ final class Enrolment {
         random = config.environment().newRandom();
         identity = saved.identity();
         self = new Candidate(identity.token(), config.address(), config.zone(), random.nextLong());
-        wasMemberBefore = saved.view() != null;
-        Stream<String> formerPeers = Optional.ofNullable(saved.view()).stream()
+        // A list that begins with this very disk is from an `init` that was cut short here, and that decided nothing.
+        Optional<ClusterView> formerView = Optional.ofNullable(saved.view())
+                .filter(view -> view.members().stream().limit(1).noneMatch(first -> first.token().equals(self.token())));
+        wasMemberBefore = formerView.isPresent();
+        Stream<String> formerPeers = formerView.stream()
                 .flatMap(view -> view.members().stream())
                 .filter(member -> member.state().mayReturn())
                 .map(Member::address);
         contacts = Stream.concat(config.join().stream().sorted(), formerPeers)
                 .distinct()
                 .toList();
+        noticed = Futures.delay(loop, config.join().isEmpty() ? Duration.ZERO : JoinList.NOTICE);
         decided = identity.founding() != null;
         if (decided) {
             enrolled.complete(saved);
@@ -102,6 +119,10 @@ final class Enrolment {
         return enrolled;
     }
 
+    Candidate self() {
+        return self;
+    }
+
     String waitingFor() {
         return waitingFor;
     }
@@ -110,7 +131,10 @@ final class Enrolment {
         if (!decided && askers.size() < ASKERS_REMEMBERED) {
             askers.add(probe.from());
         }
-        return new Standing(self, identity.founding(), Release.CURRENT);
+        if (!decided && probe.join() != null && Set.copyOf(probe.join()).equals(Set.copyOf(config.join()))) {
+            inviter = probe.from();
+        }
+        return new Standing(self, identity.founding(), Release.CURRENT, identity.nodeId());
     }
 
     /** Tries for a moment, since a node that has just begun to listen may still be remembered as unreachable. */
@@ -138,11 +162,26 @@ final class Enrolment {
                     new Admin.Formed(Objects.requireNonNull(identity.founding()).clusterId(), true));
         }
         if (forming.isDone()) {
-            List<String> others =
-                    Stream.concat(contacts.stream(), askers.stream()).distinct().toList();
-            forming = existingCluster(probeAll(others), answers -> found(answers, gated));
+            forming = existingCluster(noticed.thenCompose(_ -> probeEveryone()), answers -> found(answers, gated));
         }
         return forming;
+    }
+
+    private CompletableFuture<Map<String, Standing>> probeEveryone() {
+        List<String> welcome = Stream.concat(contacts.stream(), inviters().stream()).toList();
+        return probeAll(Stream.concat(welcome.stream(), askers.stream()).toList()).thenApply(answers -> {
+            List<String> members = answers.keySet().stream()
+                    .filter(address -> Objects.requireNonNull(answers.get(address)).founding() != null)
+                    .toList();
+            if (!decided && !members.isEmpty() && Collections.disjoint(members, welcome)) {
+                throw new StillframeException(
+                        ErrorCode.ERR,
+                        ("%s is in a cluster that counts %s among its nodes or its --join addresses; add it to this"
+                                        + " node's --join list to join that cluster, or form a new one at other addresses")
+                                .formatted(members.getFirst(), self.address()));
+            }
+            return answers;
+        });
     }
 
     private CompletableFuture<Admin.Formed> existingCluster(
@@ -199,9 +238,7 @@ final class Enrolment {
         if (decided || contacts.isEmpty()) {
             return;
         }
-        // A long list is mostly asked at its start, where the node that forms the cluster is.
-        List<String> some = new ArrayList<>(contacts.subList(0, Math.min(CONTACTS_PER_POLL, contacts.size())));
-        some.add(contacts.get(random.nextInt(contacts.size())));
+        List<String> some = Stream.concat(someOf(contacts, random).stream(), someOf(inviters(), random).stream()).toList();
         probeAll(some).thenCompose(this::joinAny).whenComplete((_, failure) -> {
             if (failure != null && !Futures.messageOf(failure).equals(waitingFor)) {
                 waitingFor = Futures.messageOf(failure);
@@ -209,6 +246,21 @@ final class Enrolment {
             }
             loop.schedule(POLL_PAUSE, this::poll);
         });
+    }
+
+    /** The callers whose cluster this node may join. A former member's list of peers may be too old to name any. */
+    private List<String> inviters() {
+        return wasMemberBefore ? List.copyOf(askers) : Stream.ofNullable(inviter).toList();
+    }
+
+    /** A long list is mostly asked at its start, where the node that forms the cluster is. */
+    static List<String> someOf(List<String> addresses, RandomGenerator random) {
+        if (addresses.size() <= CONTACTS_PER_POLL) {
+            return addresses;
+        }
+        List<String> some = new ArrayList<>(addresses.subList(0, CONTACTS_PER_POLL));
+        some.add(addresses.get(random.nextInt(addresses.size())));
+        return some;
     }
 
     private CompletableFuture<Void> joinAny(Map<String, Standing> answers) {

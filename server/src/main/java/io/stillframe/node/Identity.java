@@ -24,6 +24,9 @@ record Identity(
         boolean replicasToCreate) {
     static final int FORMAT = 1;
 
+    /** The same fields, in a cluster whose nodes have all had release 0.6.0. Earlier releases refuse to run on it. */
+    static final int FORMAT_AFTER_UPGRADE = 2;
+
     static Identity blank(RandomGenerator random, String address) {
         return new Identity(FORMAT, randomName(random), address, RangeDescriptor.NO_NODE, null, false);
     }
@@ -43,6 +46,10 @@ record Identity(
     /** Whether the row gives this node's id to another disk, or its disk another id. */
     boolean isContradictedBy(Member member) {
         return (member.id() == nodeId) != member.token().equals(token);
+    }
+
+    Identity inFormat(int other) {
+        return new Identity(other, token, address, nodeId, founding, replicasToCreate);
     }
 
     Identity withReplicasCreated() {

@@ -57,6 +57,7 @@ public final class Node implements Self {
     private final CompletableFuture<Void> serving = new CompletableFuture<>();
     private volatile @Nullable Identity identity;
     private volatile @Nullable Replicas replicas;
+    private volatile @Nullable JoinList joinList;
     private volatile boolean stopping;
 
     /** Hears of the cluster on the control loop, before the node can lead, and of served writes on any thread. */
@@ -134,6 +135,7 @@ public final class Node implements Self {
         server.close();
         caller.close();
         services.thenAcceptAsync(Services::close, loop);
+        services.thenRunAsync(() -> Objects.requireNonNull(joinList).close(), loop);
         // Queued behind any opening that is under way, so that nothing opens after it.
         Futures.await(files.run(() -> this));
         Replicas open = replicas;
@@ -167,6 +169,10 @@ public final class Node implements Self {
     }
 
     private @Nullable String waitingFor() {
+        JoinList list = joinList;
+        if (!stopping && list != null && list.waitingFor() != null) {
+            return list.waitingFor();
+        }
         if (stopping || serving.isDone()) {
             return stopping ? "its stop" : null;
         }
@@ -248,6 +254,7 @@ public final class Node implements Self {
         }
         Services started = new Services(config, loop, files, server, caller, this, open, watcher.onWrite());
         watcher.onJoined().accept(started.agent().forJobs());
+        joinList = new JoinList(config, loop, caller, enrolment.resultNow().self(), open, started.agent());
         services.complete(started);
         Futures.withTimeout(loop, started.agent().firstNews(), FIRST_CONTACT_TIMEOUT, "finding the metadata leader")
                 .whenComplete((_, _) -> {

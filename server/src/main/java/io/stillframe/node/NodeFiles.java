@@ -2,6 +2,7 @@ package io.stillframe.node;
 
 import io.stillframe.meta.ClusterView;
 import io.stillframe.meta.Founding;
+import io.stillframe.meta.Release;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.clock.Charter;
@@ -27,6 +28,10 @@ final class NodeFiles {
     private @Nullable ClusterView unsavedView;
     private boolean savingView;
     private volatile List<Charter> timelinesAtStart = List.of();
+
+    // These belong to the worker.
+    private @Nullable Identity identityOnDisk;
+    private int format = Identity.FORMAT;
 
     /** The identity file is not what was written. */
     static final class DamagedIdentityException extends IOException {
@@ -75,6 +80,8 @@ final class NodeFiles {
         return run(() -> {
             byte[] content = disk.read(NodeDisk.Item.IDENTITY);
             Identity identity = content == null ? null : parseIdentity(content);
+            identityOnDisk = identity;
+            format = identity == null ? format : identity.format();
             SavedView peers = readIfSound(NodeDisk.Item.PEERS, SavedView.class, "peers");
             ClusterView view = peers == null ? null : peers.view();
             if (identity == null
@@ -86,6 +93,9 @@ final class NodeFiles {
             } else if (content != null && !CheckedFile.hasChecksum(content)) {
                 requireOwnId(identity, view);
                 write(identity);
+            }
+            if (view != null) {
+                shutOutEarlierReleases(view);
             }
             SavedTimelines timelines = readIfSound(NodeDisk.Item.TIMELINES, SavedTimelines.class, "timelines");
             timelinesAtStart = timelines == null ? List.of() : timelines.timelines();
@@ -104,7 +114,8 @@ final class NodeFiles {
 
     /** Blocks. */
     void write(Identity identity) throws IOException {
-        disk.write(NodeDisk.Item.IDENTITY, CheckedFile.encode(identity));
+        disk.write(NodeDisk.Item.IDENTITY, CheckedFile.encode(identity.inFormat(format)));
+        identityOnDisk = identity;
     }
 
     /** Saves the view soon. If several come during one write, only the last is saved. */
@@ -141,7 +152,17 @@ final class NodeFiles {
                 .thenAccept(_ -> {});
     }
 
+    /** Once the cluster uses what is new in this release, a node on an earlier one would misread it. */
+    private void shutOutEarlierReleases(ClusterView view) throws IOException {
+        if (view.release() >= Release.V0_6 && format < Identity.FORMAT_AFTER_UPGRADE) {
+            Identity identity = Objects.requireNonNull(identityOnDisk);
+            disk.write(NodeDisk.Item.IDENTITY, CheckedFile.encode(identity.inFormat(Identity.FORMAT_AFTER_UPGRADE)));
+            format = Identity.FORMAT_AFTER_UPGRADE;
+        }
+    }
+
     private ClusterView write(ClusterView view) throws IOException {
+        shutOutEarlierReleases(view);
         disk.write(NodeDisk.Item.PEERS, CheckedFile.encode(new SavedView(Identity.FORMAT, view)));
         return view;
     }
@@ -182,11 +203,11 @@ final class NodeFiles {
         } catch (IOException malformed) {
             throw new DamagedIdentityException(malformed);
         }
-        if (identity.format() != Identity.FORMAT) {
+        if (identity.format() < Identity.FORMAT || identity.format() > Identity.FORMAT_AFTER_UPGRADE) {
             throw new StillframeException(
                     ErrorCode.ERR,
-                    "the data directory has format %d, and this Stillframe reads format %d; run the version that wrote it"
-                            .formatted(identity.format(), Identity.FORMAT));
+                    "the data directory has format %d, and this Stillframe reads up to %d; run the version that wrote it"
+                            .formatted(identity.format(), Identity.FORMAT_AFTER_UPGRADE));
         }
         return identity;
     }

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.meta.Admin;
+import io.stillframe.meta.Founding;
+import io.stillframe.protocol.Json;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -103,6 +106,21 @@ class FormationTest {
 
         assertThat(cluster.status().clusterId()).isEqualTo(clusterId);
         assertThat(cluster.status().nodes()).hasSize(3);
+    }
+
+    @Test
+    void anInitThatWasCutShortBeforeItsDecisionCanBeRepeated() {
+        TestCluster cluster = waiting(1);
+        TestNode first = cluster.nodes.getFirst();
+        first.kill();
+        String token = Json.fromBytes(first.disk.read(NodeDisk.Item.IDENTITY), Identity.class).token();
+        Founding lost = new Founding("lost", Candidate.founders(List.of(new Candidate(token, first.address, "", 1))), false);
+        first.disk.write(NodeDisk.Item.PEERS, CheckedFile.encode(Map.of("format", 1, "view", lost.firstView())));
+        cluster.nodes.forEach(TestNode::start);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.call(new Admin.Init()).alreadyFormed()).isFalse();
+        cluster.awaitAllOn(1, 2, 3);
     }
 
     @Test

@@ -91,7 +91,12 @@ final class Story {
     }
 
     private void form(List<String> zones) {
-        cluster = TestCluster.inZones(zones.toArray(String[]::new));
+        int founders = Math.min(3, zones.size());
+        cluster = TestCluster.inZones(zones.subList(0, founders).toArray(String[]::new));
+        for (String zone : zones.subList(founders, zones.size())) {
+            cluster.add(zone).start();
+            cluster.awaitServing();
+        }
         cluster.nodes.forEach(node -> nodes.put(node.id(), node));
     }
 

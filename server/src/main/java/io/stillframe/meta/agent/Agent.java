@@ -98,7 +98,7 @@ public final class Agent implements Cluster, AutoCloseable {
         }
         LOG.info("Leading the metadata group in term {}", lease.term());
         Leader started = new Leader(this, jobs, lease, config.founding());
-        LeaderCalls calls = new LeaderCalls(this, started, config.founding(), ranges);
+        LeaderCalls calls = new LeaderCalls(this, started, config.founding(), ranges, config.caller());
         calls.register();
         started.addWarnings(timekeeper::warnings);
         started.addWarnings(started::reportedWarnings);
@@ -134,6 +134,10 @@ public final class Agent implements Cluster, AutoCloseable {
 
     private void introduce(Member member, int to) {
         call(to, new Internal.Introduce(member), INTRODUCTION_TIMEOUT);
+    }
+
+    public boolean hasLeader() {
+        return link.hasLeader();
     }
 
     /** An id above that of every range made so far. */

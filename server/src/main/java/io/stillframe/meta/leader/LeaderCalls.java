@@ -18,6 +18,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Locate;
 import io.stillframe.protocol.Route;
 import io.stillframe.range.Ranges;
+import io.stillframe.rpc.RpcCaller;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
@@ -35,13 +36,15 @@ public final class LeaderCalls {
     private final Founding founding;
     private final Ranges ranges;
     private final Directory directory;
+    private final AddressClaims claims;
 
-    public LeaderCalls(Cluster cluster, Leader leader, Founding founding, Ranges ranges) {
+    public LeaderCalls(Cluster cluster, Leader leader, Founding founding, Ranges ranges, RpcCaller caller) {
         this.cluster = cluster;
         this.leader = leader;
         this.founding = founding;
         this.ranges = ranges;
         this.directory = leader.catalog.directory();
+        this.claims = new AddressClaims(leader.members, caller);
     }
 
     /** Makes a node accept the calls that come from outside the cluster. */
@@ -75,15 +78,12 @@ public final class LeaderCalls {
     }
 
     public void register() {
-        answer(Internal.Report.class, this::hear);
+        leader.handle(Internal.Report.class, report -> claims.check(report).thenApply(_ -> hear(report)));
         answer(Internal.CheckReplicas.class, call -> leader.catalog.newerThan(call.replicas()));
         leader.handle(
                 Internal.TakeRangeId.class, _ -> leader.catalog.newRangeId().thenApply(Internal.RangeId::new));
         answer(Locate.class, this::locate);
-        answer(Join.class, call -> {
-            leader.upgrade.admit(call);
-            return new Join.Joined(leader.members.join(call).id(), founding, view(0));
-        });
+        leader.handle(Join.class, call -> claims.check(call).thenApply(_ -> join(call)));
         leader.handle(Admin.GetStatus.class, _ -> leader.jobReports.fetch().thenApply(this::status));
         answer(Admin.ListNodes.class, _ -> new Admin.Nodes(leader.nodes()));
         answer(Admin.ListRanges.class, call -> leader.rangeCommands.list(call.from()));
@@ -117,6 +117,11 @@ public final class LeaderCalls {
 
     private <R, C extends Call<R>> void answerOnFreshReports(Class<C> type, Function<C, R> handler) {
         leader.handle(type, call -> nudgeAll().thenApply(_ -> handler.apply(call)));
+    }
+
+    private Join.Joined join(Join call) {
+        leader.upgrade.admit(call);
+        return new Join.Joined(leader.members.join(call).id(), founding, view(0));
     }
 
     private Internal.News hear(Internal.Report report) {

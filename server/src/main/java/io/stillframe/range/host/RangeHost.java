@@ -150,6 +150,11 @@ public final class RangeHost implements Ranges, AutoCloseable {
         node.loop().execute(() -> vouching.hear(news));
     }
 
+    /** See {@link Vouching#hearOfAllNodes}. */
+    public void hearOfAllNodes(List<Integer> nodes) {
+        node.loop().execute(() -> vouching.hearOfAllNodes(nodes));
+    }
+
     /** Whether the disk has been in doubt since {@link #noteNewRangeId} was last called. */
     public CompletableFuture<Boolean> needsNewRangeId() {
         return CompletableFuture.supplyAsync(vouching.doubts()::needsNewRangeId, node.loop());

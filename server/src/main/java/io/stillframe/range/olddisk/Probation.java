@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  *       over. That leader has every write, and no later one exists.
  * </ul>
  *
+ * <p>A replica that is its range's only voter may stem from the days when the cluster had one node. It needs the word of
+ * every other node that can be found.
+ *
  * <p>A peer that crashed may have forgotten, so either way the log stays in doubt until it has caught up.
  */
 public final class Probation {
@@ -47,7 +50,7 @@ public final class Probation {
     /** The same, after a fresh look at what the peers have said. */
     public boolean review() {
         if (!over) {
-            over = inDoubt ? awaited().isEmpty() || mayRejoin() : isVouchedForByMajority();
+            over = inDoubt ? hasEveryWord() || mayRejoin() : isVouchedForByMajority();
         }
         return over;
     }
@@ -95,8 +98,22 @@ public final class Probation {
         return over ? List.of() : voters();
     }
 
+    private boolean hasEveryWord() {
+        if (standsAlone()) {
+            if (node.allNodes().isEmpty()) {
+                return false;
+            }
+            node.allNodes().forEach(node::track);
+        }
+        return awaited().isEmpty();
+    }
+
+    private boolean standsAlone() {
+        return voters().equals(List.of(node.self));
+    }
+
     private List<Integer> awaited() {
-        return needed(voters()).stream()
+        return needed(standsAlone() ? node.allNodes() : voters()).stream()
                 .filter(voter -> !node.check.isFollowedBy(voter))
                 .toList();
     }

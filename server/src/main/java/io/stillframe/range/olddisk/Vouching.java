@@ -31,6 +31,7 @@ public final class Vouching {
     private final long startNanos;
     private final Map<Long, Probation> unsettled = new LinkedHashMap<>();
     private PeerNews news = PeerNews.NONE;
+    private List<Integer> allNodes = List.of();
 
     /** Whether the disk may be old, and some replica has yet to be let in or to catch up. */
     private boolean diskInDoubt;
@@ -96,6 +97,16 @@ public final class Vouching {
     public void hear(PeerNews latest) {
         news = latest;
         latest.helpers().forEach(this::track);
+    }
+
+    /** Takes the cluster's nodes, this one included, once the node has looked for those that its disk may not know. */
+    public void hearOfAllNodes(List<Integer> nodes) {
+        allNodes = nodes;
+    }
+
+    /** Empty until they are known. */
+    List<Integer> allNodes() {
+        return allNodes;
     }
 
     public boolean isLost(int node) {

@@ -26,6 +26,10 @@ import java.util.Set;
  *
  * <p>A promise that has lapsed comes back in a new epoch, since its giver may have voted meanwhile. A restarted node
  * has forgotten its promises, and so waits one out before it votes. See {@code journal/raft-core.md}.
+ *
+ * <p>Answers go to a node's address, so only the process there can hold a promise. One that {@linkplain #isStranger is
+ * not known to be there} may run on a copy of the node's directory. It is promised nothing, or it would keep a dead
+ * leader's followers bound.
  */
 public final class Liveness implements Promises, Heartbeats {
     public static final Duration TICK = Duration.ofMillis(50);
@@ -154,12 +158,30 @@ public final class Liveness implements Promises, Heartbeats {
         peers.all().forEach(peer -> peer.sharesRanges &= nodes.contains(peer.id));
     }
 
+    /**
+     * Whether the sender may be a second process with its node's id. A run shows that it is at the node's address by
+     * answering a heartbeat, or by giving its log's position, which it does only once it has had an answer.
+     */
+    public boolean isStranger(PeerFrame frame) {
+        boolean unanswered = frame.logPosition() == 0 && diskCheck.witnessed(frame.from(), frame.incarnation()) > 0;
+        return (unanswered || isSuperseded(frame))
+                && frame.messages().stream().noneMatch(message -> message instanceof Promise);
+    }
+
+    private boolean isSuperseded(PeerFrame frame) {
+        long former = peers.get(frame.from()).formerIncarnation;
+        return former != 0 && frame.incarnation() == former;
+    }
+
     /** Takes in what every frame says of its sender. */
     public void onFrame(PeerFrame frame) {
         Peer peer = peers.get(frame.from());
         clock.observe(frame.clock());
         timeExchange.onFrame(frame);
         diskCheck.onPosition(peer.id, frame.incarnation(), frame.logPosition());
+        if (isStranger(frame)) {
+            return;
+        }
         peer.confirmedBytes = frame.receivedBytes();
         if (frame.sentBytes() > 0) {
             peer.receivedBytes = frame.sentBytes();
@@ -168,6 +190,7 @@ public final class Liveness implements Promises, Heartbeats {
             if (peer.incarnation != 0) {
                 noteComingOrGoing(peer);
             }
+            peer.formerIncarnation = peer.incarnation;
             peer.incarnation = frame.incarnation();
             listener.onPeerChanged(peer.id, true);
         }
@@ -175,6 +198,14 @@ public final class Liveness implements Promises, Heartbeats {
 
     public void onHeartbeat(PeerFrame frame, Heartbeat heartbeat) {
         Peer peer = peers.get(frame.from());
+        if (isStranger(frame)) {
+            answer(frame, heartbeat, NO_EPOCH);
+            if (isSuperseded(frame)) {
+                // Frames of two runs can arrive out of order, and the answer shows which one is at the address.
+                sendHeartbeat(peer);
+            }
+            return;
+        }
         long now = environment.steadyNanos();
         if (peer.away || (heartbeat.refusesLeases() && !peer.refusesLeases)) {
             noteComingOrGoing(peer);
@@ -187,14 +218,18 @@ public final class Liveness implements Promises, Heartbeats {
         peer.wallOffsetNanos = heartbeat.wallNanos() - now;
         peer.asksForHeartbeats = heartbeat.sharesRanges();
         peer.refusesLeases = heartbeat.refusesLeases();
-        long witnessed = diskCheck.witnessed(peer.id, frame.incarnation());
-        Promise promise = new Promise(frame.incarnation(), heartbeat.sentNanos(), peer.givenEpoch, witnessed);
-        outbox.sendNow(peer.id, Lane.HEARTBEAT, timeExchange.withReadings(frame, promise));
+        answer(frame, heartbeat, peer.givenEpoch);
         if (renewed) {
             followWallClocks(now);
             sendHeartbeat(peer);
             listener.onPeerChanged(peer.id, false);
         }
+    }
+
+    private void answer(PeerFrame frame, Heartbeat heartbeat, long epoch) {
+        long witnessed = diskCheck.witnessed(frame.from(), frame.incarnation());
+        Promise promise = new Promise(frame.incarnation(), heartbeat.sentNanos(), epoch, witnessed);
+        outbox.sendNow(frame.from(), Lane.HEARTBEAT, timeExchange.withReadings(frame, promise));
     }
 
     public void onPromise(PeerFrame frame, Promise promise) {

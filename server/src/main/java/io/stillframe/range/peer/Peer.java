@@ -22,6 +22,9 @@ final class Peer {
 
     long incarnation;
 
+    /** The run that the present one took over from. */
+    long formerIncarnation;
+
     /** Whether it fell silent while it shared a range with this node, and has not been heard from since. */
     boolean away;
 

@@ -48,6 +48,7 @@ public final class RocksEngine implements Engine {
     public static RocksEngine open(Path directory, long memoryBytes) {
         RocksLibrary.load();
         boolean create = holdsNoData(directory);
+        ManifestCheck.run(directory);
         RocksTuning tuning = new RocksTuning(memoryBytes);
         List<ColumnFamilyDescriptor> descriptors = Arrays.stream(Table.values())
                 .map(table -> new ColumnFamilyDescriptor(familyName(table), tuning.table(table)))

@@ -1,0 +1,186 @@
+package io.stillframe.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.KnownIssue;
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
+import io.stillframe.sim.SimDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A node finds its cluster through its join list, and a cluster the nodes on it. */
+class JoinListTest {
+    private TestCluster cluster = new TestCluster();
+
+    static IntStream seeds() {
+        return OneProcessPerIdTest.seeds();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aDiskFromTheDaysOfOneNodeGivesNoOldAnswerAtANewAddress(int seed) {
+        SimDisk old = growFromOneNode(seed).copy();
+
+        TestNode successor = start(4, old, 1, 2, 3);
+
+        assertGivesNoOldAnswer(successor);
+        cluster.eventually("its new id", () -> successor.id() == 4);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void norDoesItAtItsOldAddressWithoutAJoinList(int seed) {
+        SimDisk old = growFromOneNode(seed);
+        TestNode first = cluster.nodes.getFirst();
+        first.disk = old;
+
+        first.start();
+
+        assertGivesNoOldAnswer(first);
+        cluster.eventually("its new id", () -> first.id() == 4);
+    }
+
+    @Test
+    void norWhileTheOthersAreDown() {
+        SimDisk old = growFromOneNode(1).copy();
+        cluster.nodes.stream().filter(TestNode::isUp).forEach(TestNode::kill);
+
+        TestNode successor = start(4, old, 1, 2, 3);
+
+        assertGivesNoOldAnswer(successor);
+        assertThat(successor.node.describe().waitingFor()).contains("n1:7400, n2:7400, n3:7400 of its --join list");
+    }
+
+    @Test
+    void norAtANewAddressWithoutAJoinList() {
+        TestNode successor = start(4, growFromOneNode(1).copy());
+
+        KnownIssue.expectedToFail("the answer of the old disk", () -> assertGivesNoOldAnswer(successor));
+    }
+
+    @Test
+    void aLoneNodeServesAfterARebootOnceItsJoinListKnowsNothingMore() {
+        TestNode first = formAlone();
+        first.cutPower();
+
+        start(4, first.disk, 4, 2);
+        start(2, TestNode.emptyDisk(), 4, 2);
+
+        assertThat(cluster.result(cluster.newClient(cluster.nodes.get(1)).get(Key.of("k"))).value()).asString().isEqualTo("old");
+    }
+
+    @Test
+    void initFormsNothingAtTheAddressesOfALivingClusterAndTheirNodesJoinIt() {
+        String clusterId = outliveTheJoinList();
+        List<TestNode> listed = cluster.nodes.subList(0, 3);
+
+        listed.forEach(TestNode::start);
+        cluster.runFor(Duration.ofMillis(10));
+
+        assertThat(cluster.call(new Admin.Init())).isEqualTo(new Admin.Formed(clusterId, true));
+        cluster.awaitServing();
+        assertThat(listed).extracting(TestNode::id).containsExactlyInAnyOrder(7, 8, 9);
+    }
+
+    @Test
+    void aNodeThereWithAnotherJoinListIsNeitherTakenInNorFormsACluster() {
+        outliveTheJoinList();
+        TestNode first = cluster.nodes.getFirst();
+        Node.start(new NodeConfig(
+                first.machine.start(), first.disk, first.address, first.address, List.of(first.address), "", List.of(), _ -> new MemoryDestination(), first));
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThatThrownBy(() -> cluster.result(cluster.send(first, new Admin.Init())))
+                .hasMessageContaining("counts n1:7400 among its nodes or its --join addresses");
+        assertThat(cluster.result(cluster.send(first, new Admin.Describe())).clusterId()).isNull();
+    }
+
+    @Test
+    void aNodeThatWasAwayWhileAllOthersMovedFindsThem() {
+        cluster = TestCluster.of(4);
+        TestNode away = cluster.withId(4);
+        away.kill();
+        for (int id = 1; id <= 3; id++) {
+            TestNode moving = cluster.withId(id);
+            moving.kill();
+            awaitLive(start(10 + id, moving.disk, 11, 12, 13));
+            cluster.runFor(Duration.ofSeconds(3));
+        }
+
+        awaitLive(start(14, away.disk, 11, 12, 13));
+    }
+
+    private void awaitLive(TestNode node) {
+        cluster.eventually(
+                node.address + " to be live",
+                () -> cluster.status().nodes().stream().anyMatch(shown -> shown.live() && shown.addr().equals(node.address)));
+    }
+
+    /** Leaves the first three machines stopped and empty, and returns the id of the cluster on the other three. */
+    private String outliveTheJoinList() {
+        cluster = TestCluster.of(6);
+        for (TestNode node : cluster.nodes.subList(0, 3)) {
+            int id = node.id();
+            node.kill();
+            node.disk = TestNode.emptyDisk();
+            cluster.runFor(Duration.ofSeconds(10));
+            cluster.call(new Admin.RemoveNode(id));
+            cluster.runFor(Duration.ofSeconds(20));
+        }
+        cluster.awaitAllOn(4, 5, 6);
+        return cluster.status().clusterId();
+    }
+
+    private TestNode formAlone() {
+        TestNode first = start(1, TestNode.emptyDisk());
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.call(new Admin.Init());
+        cluster.put("k", "old");
+        return first;
+    }
+
+    /** Returns a snapshot of the first node's disk from before the growth. That node is dead. */
+    private SimDisk growFromOneNode(int seed) {
+        cluster = new TestCluster(seed);
+        TestNode first = formAlone();
+        cluster.runFor(Duration.ofSeconds(2));
+        SimDisk snapshot = first.disk.snapshot();
+        start(2, TestNode.emptyDisk(), 1, 2, 3);
+        start(3, TestNode.emptyDisk(), 1, 2, 3);
+        cluster.awaitAllOn(1, 2, 3);
+        cluster.put("k", "new");
+        cluster.runFor(Duration.ofSeconds(2));
+        first.cutPower();
+        cluster.runFor(Duration.ofMillis(seed * 137L % 5000));
+        return snapshot;
+    }
+
+    private void assertGivesNoOldAnswer(TestNode node) {
+        for (int attempt = 0; attempt < 100; attempt++) {
+            CompletableFuture<Version> read = cluster.newClient(node).get(Key.of("k"));
+            cluster.runFor(Duration.ofMillis(200));
+            if (read.isDone() && !read.isCompletedExceptionally()) {
+                assertThat(new String(read.resultNow().value(), UTF_8)).as("the answer of the old disk").isEqualTo("new");
+            }
+        }
+    }
+
+    private TestNode start(int number, SimDisk disk, int... join) {
+        List<String> list = IntStream.of(join).mapToObj(TestNode::addressOf).toList();
+        TestNode node = new TestNode(cluster.simulator, number, "", list, new MemoryDestination());
+        cluster.nodes.add(node);
+        node.disk = disk;
+        node.start();
+        return node;
+    }
+}
