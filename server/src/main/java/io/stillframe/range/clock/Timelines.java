@@ -42,7 +42,7 @@ public final class Timelines {
     private long floor;
     private long newestLogged;
     private @Nullable ClockMemo memo;
-    private long resumed = Charter.NONE;
+    private boolean resumed;
 
     public Timelines(int self, Environment environment, ClusterClock clock) {
         this.self = self;
@@ -58,15 +58,15 @@ public final class Timelines {
         if (kept != null && timeline != null && timeline.charter().members().contains(self)) {
             timeline.setOwnClock(kept.clock());
             establish(timeline.charter(), kept.floor());
-            resumed = kept.timeline();
+            resumed = true;
         }
         memo = newMemo;
         remember();
     }
 
-    /** Whether this node's clock in the established timeline dates from before its process. */
+    /** Whether this node's clock in the established timeline stems from one that it kept through its restart. */
     public boolean isResumed() {
-        return resumed == established && ownClock() != null;
+        return resumed && ownClock() != null;
     }
 
     /** For good. Once a majority of a timeline's members have no clock, its {@link #HOLDOVER} begins. */
