@@ -95,7 +95,9 @@ final class Enrolment {
         self = new Candidate(identity.token(), config.address(), config.zone(), random.nextLong());
         // A list that begins with this very disk is from an `init` that was cut short here, and that decided nothing.
         Optional<ClusterView> formerView = Optional.ofNullable(saved.view())
-                .filter(view -> view.members().stream().limit(1).noneMatch(first -> first.token().equals(self.token())));
+                .filter(view -> view.members().stream()
+                        .limit(1)
+                        .noneMatch(first -> first.token().equals(self.token())));
         wasMemberBefore = formerView.isPresent();
         Stream<String> formerPeers = formerView.stream()
                 .flatMap(view -> view.members().stream())
@@ -168,20 +170,23 @@ final class Enrolment {
     }
 
     private CompletableFuture<Map<String, Standing>> probeEveryone() {
-        List<String> welcome = Stream.concat(contacts.stream(), inviters().stream()).toList();
-        return probeAll(Stream.concat(welcome.stream(), askers.stream()).toList()).thenApply(answers -> {
-            List<String> members = answers.keySet().stream()
-                    .filter(address -> Objects.requireNonNull(answers.get(address)).founding() != null)
-                    .toList();
-            if (!decided && !members.isEmpty() && Collections.disjoint(members, welcome)) {
-                throw new StillframeException(
-                        ErrorCode.ERR,
-                        ("%s is in a cluster that counts %s among its nodes or its --join addresses; add it to this"
-                                        + " node's --join list to join that cluster, or form a new one at other addresses")
-                                .formatted(members.getFirst(), self.address()));
-            }
-            return answers;
-        });
+        List<String> welcome =
+                Stream.concat(contacts.stream(), inviters().stream()).toList();
+        return probeAll(Stream.concat(welcome.stream(), askers.stream()).toList())
+                .thenApply(answers -> {
+                    List<String> members = answers.keySet().stream()
+                            .filter(address ->
+                                    Objects.requireNonNull(answers.get(address)).founding() != null)
+                            .toList();
+                    if (!decided && !members.isEmpty() && Collections.disjoint(members, welcome)) {
+                        throw new StillframeException(
+                                ErrorCode.ERR,
+                                ("%s is in a cluster that counts %s among its nodes or its --join addresses; add it to this"
+                                                + " node's --join list to join that cluster, or form a new one at other addresses")
+                                        .formatted(members.getFirst(), self.address()));
+                    }
+                    return answers;
+                });
     }
 
     private CompletableFuture<Admin.Formed> existingCluster(
@@ -238,7 +243,8 @@ final class Enrolment {
         if (decided || contacts.isEmpty()) {
             return;
         }
-        List<String> some = Stream.concat(someOf(contacts, random).stream(), someOf(inviters(), random).stream()).toList();
+        List<String> some = Stream.concat(someOf(contacts, random).stream(), someOf(inviters(), random).stream())
+                .toList();
         probeAll(some).thenCompose(this::joinAny).whenComplete((_, failure) -> {
             if (failure != null && !Futures.messageOf(failure).equals(waitingFor)) {
                 waitingFor = Futures.messageOf(failure);
@@ -250,7 +256,9 @@ final class Enrolment {
 
     /** The callers whose cluster this node may join. A former member's list of peers may be too old to name any. */
     private List<String> inviters() {
-        return wasMemberBefore ? List.copyOf(askers) : Stream.ofNullable(inviter).toList();
+        return wasMemberBefore
+                ? List.copyOf(askers)
+                : Stream.ofNullable(inviter).toList();
     }
 
     /** A long list is mostly asked at its start, where the node that forms the cluster is. */

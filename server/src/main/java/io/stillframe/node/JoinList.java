@@ -151,7 +151,9 @@ final class JoinList {
             return CompletableFuture.completedFuture(null);
         }
         return caller.call(address, new Internal.FindLeader(), TIMEOUT).thenAccept(hint -> {
-            hint.metaVoters().stream().filter(voter -> voter.id() != agent.nodeId()).forEach(roster::hint);
+            hint.metaVoters().stream()
+                    .filter(voter -> voter.id() != agent.nodeId())
+                    .forEach(roster::hint);
             if (standing.nodeId() != RangeDescriptor.NO_NODE) {
                 roster.hint(new Member(
                         standing.nodeId(), node.token(), node.address(), node.zone(), NodeStatus.State.ACTIVE, 0));

@@ -44,7 +44,8 @@ class EveryFileTest {
     @Test
     void aLoneNodeAnswersRightlyOrSetsItsDataAside() throws IOException {
         Path image = crashedCluster(1);
-        for (Map.Entry<String, Harm> harm : harmsTo(image.resolve("node-1"), FLIPS_IN_A_FILE).entrySet()) {
+        for (Map.Entry<String, Harm> harm :
+                harmsTo(image.resolve("node-1"), FLIPS_IN_A_FILE).entrySet()) {
             try (Running running = start(image, 1, harm.getValue())) {
                 running.assertLoneNodeIsRightOrAside(harm.getKey());
             }
@@ -62,7 +63,8 @@ class EveryFileTest {
         try (Running running = start(crashedCluster(1), 1, harm)) {
             running.cluster.runFor(Duration.ofSeconds(10));
 
-            assertThat(running.cluster.nodes.getFirst().node.describe().clusterId()).isNull();
+            assertThat(running.cluster.nodes.getFirst().node.describe().clusterId())
+                    .isNull();
         }
     }
 
@@ -90,7 +92,9 @@ class EveryFileTest {
         for (String name : filesOf(third)) {
             Path twin = image.resolve("node-2").resolve(name);
             if (Files.exists(twin)) {
-                harms.put(name + " cloned", node -> Files.copy(twin, node.resolve(name), StandardCopyOption.REPLACE_EXISTING));
+                harms.put(
+                        name + " cloned",
+                        node -> Files.copy(twin, node.resolve(name), StandardCopyOption.REPLACE_EXISTING));
             }
         }
         for (Map.Entry<String, Harm> harm : harms.entrySet()) {
@@ -119,12 +123,17 @@ class EveryFileTest {
     }
 
     private static int lastUsed(byte[] content) {
-        return IntStream.range(0, content.length).filter(at -> content[at] != 0).max().orElse(0);
+        return IntStream.range(0, content.length)
+                .filter(at -> content[at] != 0)
+                .max()
+                .orElse(0);
     }
 
     private static List<String> filesOf(Path node) throws IOException {
         try (Stream<Path> paths = Files.walk(node)) {
-            return paths.filter(Files::isRegularFile).map(path -> node.relativize(path).toString()).toList();
+            return paths.filter(Files::isRegularFile)
+                    .map(path -> node.relativize(path).toString())
+                    .toList();
         }
     }
 
@@ -161,7 +170,8 @@ class EveryFileTest {
 
         Running(Path root, int size) throws IOException {
             this.root = root;
-            List<String> join = IntStream.rangeClosed(1, size).mapToObj(TestNode::addressOf).toList();
+            List<String> join =
+                    IntStream.rangeClosed(1, size).mapToObj(TestNode::addressOf).toList();
             for (int number = 1; number <= size; number++) {
                 TestNode node = new TestNode(cluster.simulator, number, "", join, new MemoryDestination());
                 cluster.nodes.add(node);
@@ -186,7 +196,9 @@ class EveryFileTest {
                 cluster.eventually("an answer after " + harm, read::isDone);
                 assertThat(node.stopReason).as(harm).isNull();
                 if (node.id() != 0) {
-                    assertThat(new String(read.join().value(), StandardCharsets.UTF_8)).as(harm).isEqualTo("new");
+                    assertThat(new String(read.join().value(), StandardCharsets.UTF_8))
+                            .as(harm)
+                            .isEqualTo("new");
                 }
             }
         }
@@ -196,7 +208,10 @@ class EveryFileTest {
             cluster.eventually("the node's return after " + harm, third::isServing);
             cluster.runFor(Duration.ofSeconds(5));
             cluster.eventually("the node's return after " + harm, third::isServing);
-            assertThat(cluster.nodes.subList(0, 2)).as(harm).extracting(TestNode::id).containsExactly(1, 2);
+            assertThat(cluster.nodes.subList(0, 2))
+                    .as(harm)
+                    .extracting(TestNode::id)
+                    .containsExactly(1, 2);
             cluster.awaitAllOn(1, 2, third.id());
             cluster.nodes.getFirst().kill();
             KEYS.forEach(key -> assertThat(cluster.get(key)).as(harm).isEqualTo("new"));

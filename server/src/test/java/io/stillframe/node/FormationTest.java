@@ -113,8 +113,10 @@ class FormationTest {
         TestCluster cluster = waiting(1);
         TestNode first = cluster.nodes.getFirst();
         first.kill();
-        String token = Json.fromBytes(first.disk.read(NodeDisk.Item.IDENTITY), Identity.class).token();
-        Founding lost = new Founding("lost", Candidate.founders(List.of(new Candidate(token, first.address, "", 1))), false);
+        String token = Json.fromBytes(first.disk.read(NodeDisk.Item.IDENTITY), Identity.class)
+                .token();
+        Founding lost =
+                new Founding("lost", Candidate.founders(List.of(new Candidate(token, first.address, "", 1))), false);
         first.disk.write(NodeDisk.Item.PEERS, CheckedFile.encode(Map.of("format", 1, "view", lost.firstView())));
         cluster.nodes.forEach(TestNode::start);
         cluster.runFor(Duration.ofSeconds(1));

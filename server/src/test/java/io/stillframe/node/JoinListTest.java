@@ -76,7 +76,10 @@ class JoinListTest {
         start(4, first.disk, 4, 2);
         start(2, TestNode.emptyDisk(), 4, 2);
 
-        assertThat(cluster.result(cluster.newClient(cluster.nodes.get(1)).get(Key.of("k"))).value()).asString().isEqualTo("old");
+        assertThat(cluster.result(cluster.newClient(cluster.nodes.get(1)).get(Key.of("k")))
+                        .value())
+                .asString()
+                .isEqualTo("old");
     }
 
     @Test
@@ -97,12 +100,21 @@ class JoinListTest {
         outliveTheJoinList();
         TestNode first = cluster.nodes.getFirst();
         Node.start(new NodeConfig(
-                first.machine.start(), first.disk, first.address, first.address, List.of(first.address), "", List.of(), _ -> new MemoryDestination(), first));
+                first.machine.start(),
+                first.disk,
+                first.address,
+                first.address,
+                List.of(first.address),
+                "",
+                List.of(),
+                _ -> new MemoryDestination(),
+                first));
         cluster.runFor(Duration.ofSeconds(5));
 
         assertThatThrownBy(() -> cluster.result(cluster.send(first, new Admin.Init())))
                 .hasMessageContaining("counts n1:7400 among its nodes or its --join addresses");
-        assertThat(cluster.result(cluster.send(first, new Admin.Describe())).clusterId()).isNull();
+        assertThat(cluster.result(cluster.send(first, new Admin.Describe())).clusterId())
+                .isNull();
     }
 
     @Test
@@ -123,7 +135,8 @@ class JoinListTest {
     private void awaitLive(TestNode node) {
         cluster.eventually(
                 node.address + " to be live",
-                () -> cluster.status().nodes().stream().anyMatch(shown -> shown.live() && shown.addr().equals(node.address)));
+                () -> cluster.status().nodes().stream()
+                        .anyMatch(shown -> shown.live() && shown.addr().equals(node.address)));
     }
 
     /** Leaves the first three machines stopped and empty, and returns the id of the cluster on the other three. */
@@ -170,7 +183,9 @@ class JoinListTest {
             CompletableFuture<Version> read = cluster.newClient(node).get(Key.of("k"));
             cluster.runFor(Duration.ofMillis(200));
             if (read.isDone() && !read.isCompletedExceptionally()) {
-                assertThat(new String(read.resultNow().value(), UTF_8)).as("the answer of the old disk").isEqualTo("new");
+                assertThat(new String(read.resultNow().value(), UTF_8))
+                        .as("the answer of the old disk")
+                        .isEqualTo("new");
             }
         }
     }

@@ -87,7 +87,10 @@ class OneProcessPerIdTest {
         third.start();
         cluster.runFor(Duration.ofSeconds(20));
 
-        assertThat(cluster.status().nodes()).filteredOn(NodeStatus::live).extracting(NodeStatus::id).containsExactly(1, 2, 4);
+        assertThat(cluster.status().nodes())
+                .filteredOn(NodeStatus::live)
+                .extracting(NodeStatus::id)
+                .containsExactly(1, 2, 4);
     }
 
     @Test

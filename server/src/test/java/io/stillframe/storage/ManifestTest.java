@@ -38,7 +38,8 @@ class ManifestTest {
                 engine.flush();
             }
         }
-        manifest = directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
+        manifest =
+                directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
         content = Files.readAllBytes(manifest);
     }
 
@@ -55,7 +56,10 @@ class ManifestTest {
             Files.write(manifest, flipped);
 
             assertThatThrownBy(this::open).as("bit %d", bit).isInstanceOf(DamagedStoreException.class);
-            assertThat(directory.toFile().listFiles()).extracting(File::getName).filteredOn(name -> name.endsWith(".sst")).hasSize(2);
+            assertThat(directory.toFile().listFiles())
+                    .extracting(File::getName)
+                    .filteredOn(name -> name.endsWith(".sst"))
+                    .hasSize(2);
         }
     }
 
@@ -72,7 +76,8 @@ class ManifestTest {
     @Test
     void norIsALastWriteWhoseNewBlocksReadAsZeros() throws IOException {
         try (RocksEngine engine = open()) {
-            manifest = directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
+            manifest = directory.resolve(
+                    Files.readString(directory.resolve("CURRENT")).strip());
             long synced = Files.size(manifest);
             Engine.Writes writes = engine.writes();
             byte[] longKey = new byte[3000];

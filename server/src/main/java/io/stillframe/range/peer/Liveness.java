@@ -239,9 +239,14 @@ public final class Liveness implements Promises, Heartbeats {
             return;
         }
         peer.pace.onRoundTrip(environment.steadyNanos() - promise.sentNanos());
+        boolean wasVouched = diskCheck.isVouchedBy(from);
         diskCheck.onAnswer(from, frame.incarnation(), promise.witnessed());
         if (!diskCheck.isVouchedBy(from)) {
             return;
+        }
+        if (promise.epoch() == NO_EPOCH && !wasVouched) {
+            // The peer took this run for a stranger, and the next heartbeat shows that it is none.
+            sendHeartbeat(peer);
         }
         long until = promise.sentNanos() + PROMISE_NANOS - MARGIN_NANOS;
         if (peer.held.epoch() == NO_EPOCH || until - peer.held.untilNanos() > 0) {
