@@ -256,9 +256,10 @@ final class Enrolment {
 
     /** The callers whose cluster this node may join. A former member's list of peers may be too old to name any. */
     private List<String> inviters() {
-        return wasMemberBefore
-                ? List.copyOf(askers)
-                : Stream.ofNullable(inviter).toList();
+        if (wasMemberBefore) {
+            return List.copyOf(askers);
+        }
+        return inviter == null ? List.of() : List.of(inviter);
     }
 
     /** A long list is mostly asked at its start, where the node that forms the cluster is. */

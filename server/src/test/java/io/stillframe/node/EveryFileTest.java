@@ -56,7 +56,7 @@ class EveryFileTest {
     @ValueSource(strings = {"data/log", "data/store", "data/log data/store"})
     void aLoneNodeDoesNotTakeALostFolderForANewOne(String lost) throws IOException {
         Harm harm = node -> {
-            for (String name : lost.split(" ")) {
+            for (String name : lost.split(" ", -1)) {
                 Files.move(node.resolve(name), node.resolve(name + ".lost"));
             }
         };

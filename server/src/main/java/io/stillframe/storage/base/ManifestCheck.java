@@ -64,7 +64,8 @@ final class ManifestCheck {
                 if (Byte.toUnsignedInt(block.get(at + TYPE_AT)) > TYPE_MAX || isWholeAtAnotherLength(block, at)) {
                     throw new DamagedStoreException(path + " has a record with a wrong length or type", null);
                 }
-                if (isZeroFrom(start + (Math.min(end, block.limit()) - 1) / SECTOR_BYTES * SECTOR_BYTES)) {
+                long last = start + Math.min(end, block.limit()) - 1;
+                if (isZeroFrom(last - last % SECTOR_BYTES)) {
                     file.truncate(start + at).force(true);
                 }
                 return;
@@ -100,7 +101,7 @@ final class ManifestCheck {
 
     private static boolean isWholeUpTo(ByteBuffer block, int record, int end) {
         CRC32C checksum = new CRC32C();
-        checksum.update(block.array(), record + TYPE_AT, end - record - TYPE_AT);
+        checksum.update(block.slice(record + TYPE_AT, end - record - TYPE_AT));
         return asStored(checksum) == block.getInt(record);
     }
 
