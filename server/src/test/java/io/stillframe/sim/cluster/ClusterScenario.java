@@ -3,6 +3,7 @@ package io.stillframe.sim.cluster;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import io.stillframe.sim.Simulator;
+import io.stillframe.storage.Store;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -71,6 +72,7 @@ public final class ClusterScenario {
         requireService();
         schedules.ifPresent(Schedules::finish);
         operator.finish();
+        restartEveryNode();
         replicas.requireNoMismatchFound();
         world.history().check(Keyspace.CLIENT_SPANS);
     }
@@ -80,6 +82,19 @@ public final class ClusterScenario {
         world.shape().settings().forEach((name, value) -> terminal.call(new Admin.SetSetting(name, value)));
         replicas.awaitAgreement();
         simulator.log(() -> "FORMED");
+    }
+
+    /** Each must open whatever it has stored, and then agree with the others. */
+    private void restartEveryNode() {
+        for (Host host : hosts) {
+            Store store = host.disk().store();
+            if (host.process().isAlive() && store != null) {
+                store.flush();
+            }
+            host.process().kill();
+        }
+        simulator.after(0, () -> hosts.forEach(Host::startIfDown));
+        requireService();
     }
 
     private void requireService() {

@@ -22,6 +22,7 @@ import io.stillframe.sim.history.History;
 import io.stillframe.sim.history.WriteCall;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +40,7 @@ final class User {
             EnumSet.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.UNKNOWN);
     private static final Set<ErrorCode> BAD_TIMES = EnumSet.of(ErrorCode.TOOOLD, ErrorCode.FUTURE, ErrorCode.RESTORING);
     private static final int OUTSTANDING_MAX = 6;
+    private static final int LARGE_VALUE_BYTES = 17 << 10;
 
     final SimMachine machine;
 
@@ -52,6 +54,7 @@ final class User {
     private final Map<Key, Long> knownVersions = new HashMap<>();
     private long newestSeen;
     private int outstanding;
+    private int largeValuesLeft;
     private boolean stopped;
     private List<User> others = List.of();
 
@@ -61,6 +64,11 @@ final class User {
         history = world.history();
         keys = world.keys();
         shape = world.shape();
+        largeValuesLeft = switch (shape.settings().get("export.rate")) {
+            case "unlimited" -> 50;
+            case "32KiB" -> 2;
+            default -> 0;
+        };
         machine = simulator.newMachine(name);
         SimProcess process = machine.start();
         loop = process.newLoop("client");
@@ -104,7 +112,7 @@ final class User {
     private void makeRequest() {
         Key register = simulator.pick(keys.registers);
         Key counter = simulator.pick(keys.counters);
-        switch (random.nextInt(18)) {
+        switch (random.nextInt(20)) {
             case 0, 1 -> write(List.of(), Step.put(register, newValue()));
             case 2 -> write(List.of(), Step.delete(random.nextBoolean() ? register : counter));
             case 3 -> write(List.of(unchanged(register)), Step.put(register, newValue()));
@@ -119,6 +127,8 @@ final class User {
             case 14 -> scan(random.nextBoolean() ? Request.LATEST : someTimestamp());
             case 15 -> watch(simulator.pick(keys.groups));
             case 16 -> flicker(simulator.pick(keys.groups).get(2));
+            case 17 -> incrementText(register);
+            case 18 -> swapLargeValue(register);
             default -> now();
         }
     }
@@ -154,6 +164,22 @@ final class User {
             }
             write(List.of(new Condition.UnchangedSince(watched, since)), newIncrement(group.get(0)));
         });
+    }
+
+    /** It fails while the key holds text. A retry after the delete would succeed, were it applied again. */
+    private void incrementText(Key register) {
+        write(List.of(), newIncrement(register));
+        if (random.nextBoolean()) {
+            write(List.of(), Step.delete(register));
+        }
+    }
+
+    /** The second write returns more than a receipt keeps. */
+    private void swapLargeValue(Key register) {
+        if (largeValuesLeft-- > 0) {
+            write(List.of(), Step.put(register, Arrays.copyOf(newValue(), LARGE_VALUE_BYTES)));
+        }
+        write(List.of(), new Step.Set(register, newValue(), Step.When.ALWAYS, null, true));
     }
 
     private void flicker(Key key) {
@@ -228,7 +254,9 @@ final class User {
                 User other = simulator.pick(others);
                 other.loop.execute(other::react);
             }
-            if (code != null && !OUTAGES.contains(code) && !(usesTimestamp && BAD_TIMES.contains(code))) {
+            // The history judges whether a write had reason to fail.
+            boolean failedWrite = code == ErrorCode.ERR && kind.equals("writes");
+            if (code != null && !failedWrite && !OUTAGES.contains(code) && !(usesTimestamp && BAD_TIMES.contains(code))) {
                 simulator.fail(
                         machine.name() + "'s " + kind + " must not fail with " + Futures.messageOf(failure), failure);
             }

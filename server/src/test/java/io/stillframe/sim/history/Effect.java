@@ -8,6 +8,7 @@ import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StepResult;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,11 +16,13 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** What a write must do if it runs at a timestamp. Written from the interface, and sharing no code with the server. */
-record Effect(boolean applied, List<StepResult> results, List<Version> versions) {
+record Effect(boolean applied, boolean fails, List<StepResult> results, List<Version> versions) {
+    private static final Effect FAILURE = new Effect(false, true, List.of(), List.of());
+
     static Effect of(Write write, long timestamp, Ledger ledger) {
         for (Condition condition : write.conditions()) {
             if (!holds(condition, ledger.at(condition.key(), timestamp - 1))) {
-                return new Effect(false, List.of(), List.of());
+                return new Effect(false, false, List.of(), List.of());
             }
         }
         Map<Key, Version> changed = new TreeMap<>();
@@ -31,8 +34,14 @@ record Effect(boolean applied, List<StepResult> results, List<Version> versions)
             switch (step) {
                 case Step.Read _ -> results.add(new StepResult(StepResult.Status.DONE, before));
                 case Step.Increment increment -> {
-                    long sum = (before == null ? 0 : Long.parseLong(new String(before, UTF_8))) + increment.delta();
-                    byte[] value = Long.toString(sum).getBytes(UTF_8);
+                    String text = before == null ? "0" : new String(before, UTF_8);
+                    BigInteger sum = text.matches("-?[0-9]+")
+                            ? new BigInteger(text).add(BigInteger.valueOf(increment.delta()))
+                            : null;
+                    if (sum == null || sum.bitLength() >= Long.SIZE) {
+                        return FAILURE;
+                    }
+                    byte[] value = sum.toString().getBytes(UTF_8);
                     changed.put(key, new Version(key, timestamp, value));
                     results.add(new StepResult(StepResult.Status.DONE, value));
                 }
@@ -46,7 +55,7 @@ record Effect(boolean applied, List<StepResult> results, List<Version> versions)
                 }
             }
         }
-        return new Effect(true, results, List.copyOf(changed.values()));
+        return new Effect(true, false, results, List.copyOf(changed.values()));
     }
 
     boolean hasResults(List<StepResult> others) {

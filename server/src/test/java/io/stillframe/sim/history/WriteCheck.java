@@ -11,6 +11,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import io.stillframe.protocol.ErrorCode;
 
 /** Gives every version in the ledger the one write that made it. */
 final class WriteCheck {
@@ -34,6 +36,8 @@ final class WriteCheck {
                 checkAnswered(call, call.answer);
             } else if (call.isUnsettled()) {
                 unsettled.add(call);
+            } else if (call.refusal == ErrorCode.ERR) {
+                checkFailed(call);
             }
         }
         // Only deletes can be mistaken for one another. A choosier one is tried first, since it fits fewer versions.
@@ -49,9 +53,19 @@ final class WriteCheck {
         return authors;
     }
 
+    /** A failure tells no timestamp, so it must be right at some moment after the write began. */
+    private void checkFailed(WriteCall call) {
+        Stream<Long> changes = call.write.steps().stream()
+                .flatMap(step -> ledger.versionsOf(step.key()).tailMap(call.floor, false).keySet().stream());
+        boolean hadReason = Stream.concat(Stream.of(call.floor), changes)
+                .anyMatch(moment -> Effect.of(call.write, moment + 1, ledger).fails());
+        require(hadReason, "failed without a reason", call);
+    }
+
     private void checkAnswered(WriteCall call, Response.Written answer) {
         Effect effect = Effect.of(call.write, answer.timestamp(), ledger);
         require(answer.timestamp() > call.floor, "is stamped below " + call.floor + ", which was seen before", call);
+        require(!effect.fails(), "should have failed", call);
         if (!answer.applied() && watchesExpiredHistory(call, answer.timestamp())) {
             return;
         }
