@@ -239,7 +239,7 @@ public final class ReplicaAudit implements AutoCloseable {
     private CompletableFuture<Long> goOn(Inquest open, Ranges.LeaseTime leases) {
         if (!open.range.equals(ledRange(open.lead, leases))) {
             inquest = null;
-            return lookAgain(open.range, open.lead).thenApply(_ -> 0L);
+            return lookAgain(cluster, open.range, open.lead).thenApply(_ -> 0L);
         }
         return compare(open.range, open.rest(), leases.timestamp(), open.pageBytes())
                 .thenCompose(page -> {
@@ -268,8 +268,8 @@ public final class ReplicaAudit implements AutoCloseable {
         // One is rebuilt at a time. If that fails, or another is wrong too, the difference is found again.
         int wrong = ended.wrongAt().firstKey();
         return CompletableFuture.allOf(report(ended, wrong, List.of(wrong)), rebuild(ended, wrong))
-                .whenComplete((_, _) ->
-                        lookAgain(ended.range, ended.wrongAt().lastEntry().getValue()));
+                .whenComplete((_, _) -> lookAgain(
+                        cluster, ended.range, ended.wrongAt().lastEntry().getValue()));
     }
 
     private CompletableFuture<?> report(Inquest ended, int wrong, Collection<Integer> suspects) {
@@ -296,7 +296,7 @@ public final class ReplicaAudit implements AutoCloseable {
     }
 
     /** Has whichever voter leads the key now compare it next. Its own walk might not get there for weeks. */
-    private CompletableFuture<?> lookAgain(RangeDescriptor range, Key key) {
+    public static CompletableFuture<?> lookAgain(Cluster cluster, RangeDescriptor range, Key key) {
         return Futures.all(range.voters().stream()
                 .map(voter -> cluster.call(voter, new LookAt(key), TIMEOUT).exceptionally(_ -> new Call.Ok()))
                 .toList());

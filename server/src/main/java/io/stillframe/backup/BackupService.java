@@ -9,6 +9,7 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.continuous.ChangeSurvey;
 import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.export.Exporter;
+import io.stillframe.backup.export.SecondOpinions;
 import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.readback.PartChecker;
@@ -81,6 +82,7 @@ public final class BackupService implements AutoCloseable {
                 limits(cluster.settings()));
         exporter = new Exporter(
                 ranges.sealedData(),
+                new SecondOpinions(environment, cluster, ranges),
                 admission,
                 transfers,
                 environment.memory().budget(Share.UPLOADS),

@@ -80,6 +80,35 @@ class ReplicaAuditTest {
                 .endsWith("take a full backup: " + show(job).id());
     }
 
+    /** The extra key has been deleted since, so the replicas' present state shows nothing. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void noExportTakesAPageFromAReplicaThatDiffers(int victim) {
+        cluster.set("export.from", "leaders");
+        cluster.set("placement.balance", "off");
+        cluster.call(new Admin.MoveLease(Key.of(KEY), victim));
+        cluster.runFor(Duration.ofSeconds(5));
+        long asOf = cluster.put("last", "write");
+        String right = fingerprintAt(1, asOf);
+        Store.Batch batch = cluster.withId(victim).disk.store().batch();
+        batch.put(new Version(Key.of("k001/extra"), asOf - 1, "wrong".getBytes(UTF_8)));
+        batch.put(new Version(Key.of("k001/extra"), asOf + 1, null));
+        batch.commit();
+
+        long job = cluster.call(new JobCalls.CreateBackup(2, "/backups", null, false, asOf, false))
+                .job();
+        cluster.eventually("the backup", () -> show(job).state() == JobState.COMPLETE);
+
+        assertThat(show(job).versions()).isEqualTo(show(1).keys());
+        assertThat(fingerprintAt(3, asOf)).isEqualTo(right);
+    }
+
+    private String fingerprintAt(long request, long asOf) {
+        long job = cluster.call(new JobCalls.StartFingerprint(request, asOf)).job();
+        cluster.eventually("the fingerprint", () -> show(job).state() == JobState.COMPLETE);
+        return show(job).fingerprint();
+    }
+
     @Test
     void theWarningNamesContinuousRounds() {
         long schedule = cluster.call(

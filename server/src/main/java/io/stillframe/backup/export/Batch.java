@@ -10,6 +10,7 @@ import io.stillframe.mvcc.Pack;
 import io.stillframe.mvcc.SpareBuffers;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ final class Batch implements AutoCloseable {
     private @Nullable Extent open;
 
     private int extents;
+    private CompletableFuture<Void> confirmed = CompletableFuture.completedFuture(null);
     private Totals totals = Totals.NONE;
 
     Batch(Sink sink, Reservation memory, long nowNanos) {
@@ -62,6 +64,15 @@ final class Batch implements AutoCloseable {
         totals = totals.plus(new Totals(0, 0, scannedBytes, 0));
         // A page always takes one value, however large.
         memory.resize(Math.max(memory.bytes(), sink.bytes()));
+    }
+
+    void awaitAlso(CompletableFuture<Void> confirmation) {
+        confirmed = CompletableFuture.allOf(confirmed, confirmation);
+    }
+
+    /** Completes once other replicas have confirmed all its pages. */
+    CompletableFuture<Void> confirmed() {
+        return confirmed;
     }
 
     int pageBytesMax() {

@@ -97,6 +97,9 @@ final class ExportWorker implements Worker {
         if (node.isOutOfMemory()) {
             return "memory, which other uploads hold";
         }
+        if (admission.waiting(assignment.job()) == 0 && lanes.stream().anyMatch(Lane::awaitsConfirmation)) {
+            return "other replicas to confirm what it has read";
+        }
         if (admission.waiting(assignment.job()) == 0) {
             return lanes.stream().anyMatch(Lane::isSealing) ? "its replicas to catch up with the timestamp" : null;
         }
@@ -151,6 +154,13 @@ final class ExportWorker implements Worker {
         return selection;
     }
 
+    /** If another replica does not confirm the page, this node gives up its share, and so all that it has not reported. */
+    CompletableFuture<Void> confirm(Extent extent, PageChecksum read, Runnable onEnd) {
+        CompletableFuture<Void> confirmed = node.secondOpinions().confirm(extent, selection, read);
+        watch(confirmed.whenComplete((_, _) -> onEnd.run()));
+        return confirmed;
+    }
+
     boolean needs(Lane lane) {
         return lanes.indexOf(lane) < lanesWanted();
     }
@@ -171,12 +181,12 @@ final class ExportWorker implements Worker {
                 : new Batch(sinks.get(), memory, node.loop().nanoTime());
     }
 
-    /** Stores the batch, and reports it only once it is durable. False if too many are being stored already. */
+    /** Stores the batch, and reports it only once it is durable and confirmed. False if too many are being stored already. */
     boolean tryStore(Batch batch) {
         if (!uploads.hasRoom(assignment.job())) {
             return false;
         }
-        watch(uploads.store(assignment, batch).thenAccept(output -> {
+        watch(uploads.store(assignment, batch).thenAcceptBoth(batch.confirmed(), (output, _) -> {
             timesheet.addSaved(output.totals().logicalBytes());
             assignment.finish(output);
         }));

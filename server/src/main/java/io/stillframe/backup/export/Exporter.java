@@ -30,6 +30,7 @@ public final class Exporter {
     private static final String NO_COLLECTION = "";
 
     private final SealedData data;
+    private final SecondOpinions secondOpinions;
     private final Admission admission;
     private final Archives archives;
     private final LingeringArchives lingering;
@@ -39,8 +40,14 @@ public final class Exporter {
     private final List<ExportWorker> workers = new ArrayList<>();
 
     public Exporter(
-            SealedData data, Admission admission, Archives archives, MemoryBudget memory, RandomGenerator random) {
+            SealedData data,
+            SecondOpinions secondOpinions,
+            Admission admission,
+            Archives archives,
+            MemoryBudget memory,
+            RandomGenerator random) {
         this.data = data;
+        this.secondOpinions = secondOpinions;
         this.admission = admission;
         this.archives = archives;
         this.lingering = new LingeringArchives(archives);
@@ -96,6 +103,10 @@ public final class Exporter {
 
     SealedData data() {
         return data;
+    }
+
+    SecondOpinions secondOpinions() {
+        return secondOpinions;
     }
 
     Admission admission() {

@@ -1,5 +1,7 @@
 package io.stillframe.backup.export;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stillframe.backup.admission.Permit;
 import io.stillframe.backup.work.Assignment;
 import io.stillframe.backup.work.Extent;
@@ -25,8 +27,15 @@ final class Lane {
     /** An extent that has lasted this long is worth sharing with an idle lane or node. */
     private static final Duration HALVE_AFTER = Duration.ofMillis(100);
 
+    /** Pages are confirmed while the next are read, but the other replicas must not be left behind. */
+    private static final int UNCONFIRMED_BYTES_MAX = 2 << 20;
+
+    private static final int UNCONFIRMED_BYTES_PER_PAGE = 64 << 10;
+
     /** What is left of an extent after a page, and a key that divides that about evenly, if one was asked for. */
-    private record Rest(@Nullable Extent extent, @Nullable Key middle) {}
+    private record Rest(@Nullable Extent extent, @Nullable Key middle, Done done) {}
+
+    private record Done(Extent extent, PageChecksum checksum, long scannedBytes) {}
 
     private final ExportWorker worker;
     private final Exporter node;
@@ -46,6 +55,7 @@ final class Lane {
     private boolean sealing;
     private boolean advancedSinceSeal;
     private long halveAtNanos;
+    private long unconfirmedBytes;
 
     /** Lanes fill files at the same pace. Their first files differ in size, so that they do not all upload at once. */
     private double shareOfFile;
@@ -65,6 +75,10 @@ final class Lane {
         return sealing;
     }
 
+    boolean awaitsConfirmation() {
+        return unconfirmedBytes > UNCONFIRMED_BYTES_MAX;
+    }
+
     boolean isIdle() {
         return extent == null && batch == null;
     }
@@ -80,7 +94,7 @@ final class Lane {
         if (batch != null && (extent == null || batch.isDue(now(), shareOfFile)) && !endBatch(batch)) {
             return;
         }
-        if (extent == null || sealing) {
+        if (extent == null || sealing || awaitsConfirmation()) {
             return;
         }
         if (sealed == null || !sealed.contains(extent.start().key())) {
@@ -156,15 +170,15 @@ final class Lane {
     /** Runs on a worker. */
     private Rest readPage(Permit permit, Extent from, Batch into, boolean halve) {
         Page read = permit.read(from.start(), from.span().end(), worker.selection());
-        List<Pack> packs = from.end().afterTimestamp() == 0
-                ? read.packs()
-                : read.versions().stream().filter(from::endsAfter).map(Pack::of).toList();
+        List<Pack> packs = from.packsIn(read);
         Cursor resume = read.resume();
         // Only the end marker finishes an extent: an empty page may well have more behind it.
         Extent rest = resume != null && from.endsAfter(resume) ? from.withStart(resume) : null;
         Key middle = halve && rest != null ? node.data().middleKey(rest.span()) : null;
-        into.add(rest == null ? from : from.withEnd(rest.start()), packs, read.scannedBytes());
-        return new Rest(rest, middle);
+        Done done =
+                new Done(rest == null ? from : from.withEnd(rest.start()), PageChecksum.of(packs), read.scannedBytes());
+        into.add(done.extent(), packs, read.scannedBytes());
+        return new Rest(rest, middle, done);
     }
 
     private void onPage(Extent from, @Nullable Rest rest, @Nullable Throwable failure) {
@@ -175,11 +189,19 @@ final class Lane {
             onFailure(from, failure);
         } else if (rest != null) {
             advancedSinceSeal = true;
+            confirm(rest.done());
             extent = rest.extent();
             halve(rest.middle());
         }
         advance();
         worker.noteActivity();
+    }
+
+    private void confirm(Done done) {
+        long bytes = done.scannedBytes() + UNCONFIRMED_BYTES_PER_PAGE;
+        unconfirmedBytes += bytes;
+        requireNonNull(batch)
+                .awaitAlso(worker.confirm(done.extent(), done.checksum(), () -> unconfirmedBytes -= bytes));
     }
 
     private void halve(@Nullable Key middle) {

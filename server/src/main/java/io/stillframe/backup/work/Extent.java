@@ -2,10 +2,13 @@ package io.stillframe.backup.work;
 
 import io.stillframe.archive.format.Piece;
 import io.stillframe.mvcc.Cursor;
+import io.stillframe.mvcc.Pack;
+import io.stillframe.mvcc.Page;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import java.util.Comparator;
+import java.util.List;
 
 /**
  * The versions from one cursor up to another: a span of keys whose bounds may fall inside a key's history. An end at
@@ -35,6 +38,13 @@ public record Extent(Cursor start, Cursor end) {
 
     public boolean endsAfter(Version version) {
         return endsAfter(new Cursor(version.key(), version.timestamp() - 1));
+    }
+
+    /** Of a page that was read from inside the extent up to the end of its {@link #span()}. */
+    public List<Pack> packsIn(Page page) {
+        return end.afterTimestamp() == 0
+                ? page.packs()
+                : page.versions().stream().filter(this::endsAfter).map(Pack::of).toList();
     }
 
     public boolean endsBefore(Extent other) {

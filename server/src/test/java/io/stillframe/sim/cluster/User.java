@@ -256,7 +256,10 @@ final class User {
             }
             // The history judges whether a write had reason to fail.
             boolean failedWrite = code == ErrorCode.ERR && kind.equals("writes");
-            if (code != null && !failedWrite && !OUTAGES.contains(code) && !(usesTimestamp && BAD_TIMES.contains(code))) {
+            if (code != null
+                    && !failedWrite
+                    && !OUTAGES.contains(code)
+                    && !(usesTimestamp && BAD_TIMES.contains(code))) {
                 simulator.fail(
                         machine.name() + "'s " + kind + " must not fail with " + Futures.messageOf(failure), failure);
             }

@@ -1,6 +1,7 @@
 package io.stillframe.sim.history;
 
 import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
@@ -12,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import io.stillframe.protocol.ErrorCode;
 
 /** Gives every version in the ledger the one write that made it. */
 final class WriteCheck {
