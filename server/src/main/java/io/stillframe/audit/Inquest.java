@@ -43,6 +43,10 @@ final class Inquest {
         this.pageBytes = pageBytes;
         this.sound = new TreeSet<>(range.voters());
         this.next = range.span().start();
+        // The key may be overwritten before it is compared again, but backups may have read it by then.
+        if (!first.right().isEmpty()) {
+            note(first);
+        }
     }
 
     Span rest() {
@@ -64,6 +68,15 @@ final class Inquest {
             pageBytes = Math.max(1, pageBytes / NARROWING);
             return true;
         }
+        note(page);
+        pageBytes = Math.min(usualPageBytes, 2 * pageBytes);
+        over = page.endsRange() || undecided;
+        next = page.span().end();
+        return true;
+    }
+
+    private void note(ComparedPage page) {
+        List<Integer> right = page.right();
         differedAt = page.differs() ? page.asOf() : differedAt;
         undecided |= right.isEmpty();
         complete &= page.isComplete();
@@ -73,10 +86,6 @@ final class Inquest {
                 wrongAt.putIfAbsent(node, page.span().start());
             }
         }
-        pageBytes = undecided ? usualPageBytes : Math.min(usualPageBytes, 2 * pageBytes);
-        over = page.endsRange() || undecided;
-        next = page.span().end();
-        return true;
     }
 
     boolean isOver() {
