@@ -3,6 +3,7 @@ package io.stillframe.range;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -91,6 +92,21 @@ class RetryTest {
         assertThat(((Response.Written) first).results().getFirst().value()).hasSameSizeAs(large.getBytes(UTF_8));
         assertThat(cluster.ask(swap)).usingRecursiveComparison().isEqualTo(first);
         assertThat(cluster.get("z")).isEqualTo("later");
+    }
+
+    @Test
+    void aRetryGetsItsLargeReplyEvenOnceThatHistoryHasExpired() {
+        cluster.put("z", "v".repeat(20_000));
+        Request.Attempt swap = cluster.attempt(new Step.Set(Key.of("z"), new byte[1], Step.When.ALWAYS, null, true));
+        long timestamp = ((Response.Written) cluster.ask(swap)).timestamp();
+        cluster.put("z", "later");
+        cluster.leader("z").store.raiseGcThreshold(timestamp);
+
+        Response retried = cluster.ask(swap);
+
+        assertThat(cluster.get("z")).isEqualTo("later");
+        KnownIssue.expectedToFail(
+                "no longer kept", () -> assertThat(retried).isInstanceOf(Response.Written.class));
     }
 
     @Test

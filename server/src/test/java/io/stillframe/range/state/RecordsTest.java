@@ -1,0 +1,156 @@
+package io.stillframe.range.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.ByteWriter;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.range.peer.PeerCodec;
+import io.stillframe.range.peer.PeerFrame;
+import io.stillframe.range.peer.PeerMessage;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.ParameterizedType;
+import java.util.Comparator;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A record that lies inside another must end by itself, whatever follows it. The kinds are found by reflection, so a new one
+ * is tested too.
+ */
+class RecordsTest {
+    private static final int ROUNDS = 20;
+
+    private final Random random = new Random(0);
+
+    @RepeatedTest(ROUNDS)
+    void everyPeerMessageLeavesTheNextOneUnread(RepetitionInfo round) {
+        random.setSeed(round.getCurrentRepetition());
+        List<PeerMessage> messages = Stream.concat(oneOfEach(PeerMessage.class), oneOfEach(PeerMessage.class))
+                .toList();
+        PeerFrame frame = new PeerFrame(1, 2, 3, 4, 5, 6, messages, List.of(7L));
+        ByteWriter out = new ByteWriter(0);
+
+        PeerCodec.write(out, frame);
+
+        assertThat(PeerCodec.read(out.toBytes())).usingRecursiveComparison().isEqualTo(frame);
+    }
+
+    @RepeatedTest(ROUNDS)
+    void everyCommandIgnoresTheBytesBehindIt(RepetitionInfo round) {
+        random.setSeed(round.getCurrentRepetition());
+        oneOfEach(LogCommand.class).forEach(command -> {
+            byte[] encoded = command.encode();
+            byte[] followed = Arrays.copyOf(encoded, encoded.length + 9);
+            Arrays.fill(followed, encoded.length, followed.length, (byte) 1);
+
+            assertThat(LogCommand.decode(followed).encode()).isEqualTo(encoded);
+        });
+    }
+
+    @RepeatedTest(ROUNDS)
+    void everyPartOfAStateLeavesTheBytesBehindItUnread(RepetitionInfo round) {
+        random.setSeed(round.getCurrentRepetition());
+        Sessions sessions = new Sessions();
+        oneOfEach(Response.class).forEach(outcome -> {
+            Receipt receipt = new Receipt(random.nextInt(3), random.nextInt(1000), 0, 1, outcome, null);
+            requireRoundTrip(receipt, Receipt::write, Receipt::read);
+            sessions.add(receipt, 1);
+        });
+
+        requireRoundTrip(sessions.half(Span.ALL, 1), Sessions::write, Sessions::read);
+        requireRoundTrip(sessions, Sessions::writeFlat, Sessions::readFlat);
+        requireRoundTrip((RangeShape) any(RangeShape.class), RangeShape::write, RangeShape::read);
+        requireRoundTrip((LogPosition) any(LogPosition.class), LogPosition::write, LogPosition::read);
+    }
+
+    @Test
+    void aRecordOfUnknownKindIsRefused() {
+        byte[] unknown = new byte[32];
+        unknown[0] = 99;
+        ByteWriter frame = new ByteWriter(0);
+        PeerCodec.write(frame, new PeerFrame(1, 2, 3, 4, 5, 6, List.of(new PeerMessage.TimeQuery(0)), List.of()));
+        // The message's tag comes before its eight bytes and the empty list of timelines.
+        frame.array()[frame.size() - 10] = 99;
+
+        for (Runnable read : List.<Runnable>of(
+                () -> LogCommand.decode(unknown),
+                () -> MergeRole.read(new ByteReader(unknown)),
+                () -> PeerCodec.read(frame.toBytes()))) {
+            assertThatThrownBy(read::run).isInstanceOf(StillframeException.class).hasMessageContaining("unknown");
+        }
+    }
+
+    private <T> void requireRoundTrip(T value, BiConsumer<T, ByteWriter> write, Function<ByteReader, T> read) {
+        ByteWriter out = new ByteWriter(0);
+        write.accept(value, out);
+        byte[] alone = out.toBytes();
+        long behind = random.nextLong();
+        ByteReader in = new ByteReader(out.writeLong(behind).toBytes());
+
+        ByteWriter again = new ByteWriter(0);
+        write.accept(read.apply(in), again);
+
+        assertThat(again.toBytes()).isEqualTo(alone);
+        assertThat(in.readLong()).isEqualTo(behind);
+    }
+
+    private <T> Stream<T> oneOfEach(Class<T> type) {
+        return kindsOf(type).map(kind -> type.cast(any(kind))).toList().stream();
+    }
+
+    private static Stream<Class<?>> kindsOf(Class<?> type) {
+        return type.isSealed() && !type.isEnum()
+                ? Stream.of(type.getPermittedSubclasses()).flatMap(RecordsTest::kindsOf)
+                : Stream.of(type);
+    }
+
+    private Object any(Type type) {
+        if (type instanceof ParameterizedType collection) {
+            Object item = any(collection.getActualTypeArguments()[0]);
+            return collection.getRawType() == Set.class ? Set.of(item) : List.of(item);
+        }
+        List<Class<?>> kinds = kindsOf((Class<?>) type).toList();
+        Class<?> kind = kinds.get(random.nextInt(kinds.size()));
+        if (kind.isEnum()) {
+            return kind.getEnumConstants()[random.nextInt(kind.getEnumConstants().length)];
+        }
+        byte[] bytes = new byte[random.nextInt(1, 5)];
+        random.nextBytes(bytes);
+        return switch (kind.getSimpleName()) {
+            case "long", "Long" -> Long.valueOf(random.nextLong(1, Long.MAX_VALUE) >>> random.nextInt(40));
+            case "int", "Integer" -> Integer.valueOf(random.nextInt(1, 1000));
+            case "boolean" -> Boolean.valueOf(random.nextBoolean());
+            case "byte[]" -> bytes;
+            case "long[]" -> new long[] {random.nextLong()};
+            case "String" -> "text";
+            case "Key" -> Key.of(bytes);
+            default -> construct(kind);
+        };
+    }
+
+    private Object construct(Class<?> kind) {
+        Constructor<?> widest = Stream.of(kind.getDeclaredConstructors())
+                .max(Comparator.comparingInt(Constructor::getParameterCount))
+                .orElseThrow();
+        try {
+            widest.setAccessible(true);
+            return widest.newInstance(Stream.of(widest.getGenericParameterTypes()).map(this::any).toArray());
+        } catch (ReflectiveOperationException failure) {
+            throw new AssertionError("cannot make a " + kind, failure);
+        }
+    }
+}
