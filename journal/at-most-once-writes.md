@@ -24,6 +24,8 @@ receipt can go at that same moment. An expired session counts as absent whether 
 that sweep at different times give the same answers. The client's estimate of the time need not be right: a wrong one
 only gets the write refused.
 
+[A later fix](bugs/splitting-after-a-load-stops-the-cluster.md) bounds the receipts of a whole node.
+
 ## Order on one key
 
 Allowing one write in flight for each key would keep a connection's order, and would cap a hot key at one write a round

@@ -16,6 +16,9 @@ These were reasoned about, not measured.
 It compares each key's newest version. Older versions are left out, since nodes collect them at different moments and
 they are gone within hours. The metadata group's rows and clients' receipts are not compared either.
 
+Later fixes added [a comparison after the upgrade and a safer repair](bugs/restart-drops-a-receipt-and-a-retry-applies-twice.md),
+and [a second replica's word on each page of a backup](bugs/backup-from-a-replica-that-differs-is-complete.md).
+
 ## What the first version got wrong
 
 - It read through the export queue. A low `export.rate` or a hung job then stopped it, and its pages counted as exports

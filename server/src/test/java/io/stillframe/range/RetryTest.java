@@ -105,8 +105,7 @@ class RetryTest {
         Response retried = cluster.ask(swap);
 
         assertThat(cluster.get("z")).isEqualTo("later");
-        KnownIssue.expectedToFail(
-                "no longer kept", () -> assertThat(retried).isInstanceOf(Response.Written.class));
+        KnownIssue.expectedToFail("no longer kept", () -> assertThat(retried).isInstanceOf(Response.Written.class));
     }
 
     @Test

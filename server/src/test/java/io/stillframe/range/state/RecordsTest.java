@@ -14,9 +14,9 @@ import io.stillframe.range.peer.PeerFrame;
 import io.stillframe.range.peer.PeerMessage;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
-import java.util.Comparator;
 import java.lang.reflect.Type;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -90,7 +90,9 @@ class RecordsTest {
                 () -> LogCommand.decode(unknown),
                 () -> MergeRole.read(new ByteReader(unknown)),
                 () -> PeerCodec.read(frame.toBytes()))) {
-            assertThatThrownBy(read::run).isInstanceOf(StillframeException.class).hasMessageContaining("unknown");
+            assertThatThrownBy(read::run)
+                    .isInstanceOf(StillframeException.class)
+                    .hasMessageContaining("unknown");
         }
     }
 
@@ -148,9 +150,10 @@ class RecordsTest {
                 .orElseThrow();
         try {
             widest.setAccessible(true);
-            return widest.newInstance(Stream.of(widest.getGenericParameterTypes()).map(this::any).toArray());
+            return widest.newInstance(
+                    Stream.of(widest.getGenericParameterTypes()).map(this::any).toArray());
         } catch (ReflectiveOperationException failure) {
-            throw new AssertionError("cannot make a " + kind, failure);
+            throw new LinkageError("cannot make a " + kind, failure);
         }
     }
 }
