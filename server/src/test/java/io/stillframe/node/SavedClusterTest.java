@@ -31,7 +31,12 @@ class SavedClusterTest {
     private TestCluster cluster;
 
     @ParameterizedTest
-    @CsvSource({"data-format-1.zip, 1, false", "data-format-2.zip, 3, true", "data-format-3.zip, 3, true"})
+    @CsvSource({
+        "data-format-1.zip, 1, false",
+        "data-format-2.zip, 3, true",
+        "data-format-3.zip, 3, true",
+        "data-format-4.zip, 3, true"
+    })
     void dataDirectoriesOfEveryEarlierVersionOpenWhole(
             String fixture, long pausedJob, boolean restored, @TempDir Path folder) throws IOException {
         try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources", fixture))) {
