@@ -80,6 +80,7 @@ final class NodeStartCommand extends Action {
 
     @Override
     void run() throws InterruptedException {
+        System.setErr(LogOutput.inFrontOf(System.err));
         Path absoluteDir = dir.toAbsolutePath();
         NodeProcess node = NodeProcess.start(new NodeOptions(
                 absoluteDir,

@@ -6,24 +6,22 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.stillframe.flow.MemoryBudget;
-import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Connects over TCP, with mutual TLS if there are certificates. A frame is a four-byte length and then its bytes. */
 public final class Dialler implements Network {
     private static final int CONNECT_MILLIS_MAX = 2_000;
-    private static final int RESOLVER_THREADS = 4;
 
-    private final Executor resolver;
+    private final Resolver resolver;
     private final @Nullable Tls tls;
     private final MemoryBudget halfReceived;
 
     /** Large frames of which only a part has arrived are counted in {@code halfReceived}. */
     public Dialler(Threads threads, @Nullable Tls tls, MemoryBudget halfReceived) {
-        this.resolver = threads.newWorkers("resolver", RESOLVER_THREADS);
+        this.resolver = new Resolver(threads, Addresses::resolve);
         this.tls = tls;
         this.halfReceived = halfReceived;
     }
@@ -32,14 +30,13 @@ public final class Dialler implements Network {
     public Connection connect(String address, Loop loop, Receiver receiver) {
         NettyLoop nettyLoop = (NettyLoop) loop;
         NettyConnection connection = NettyConnection.dialled(nettyLoop, receiver);
-        resolver.execute(() -> {
-            try {
-                InetSocketAddress resolved = Addresses.resolve(address);
-                loop.execute(() -> dial(resolved, nettyLoop, connection));
-            } catch (StillframeException e) {
-                connection.close(e.getMessage());
+        resolver.resolve(address).whenComplete((resolved, failure) -> loop.execute(() -> {
+            if (failure == null) {
+                dial(resolved, nettyLoop, connection);
+            } else {
+                connection.close(Futures.messageOf(failure));
             }
-        });
+        }));
         return connection;
     }
 

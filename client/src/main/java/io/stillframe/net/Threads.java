@@ -51,6 +51,12 @@ public final class Threads implements AutoCloseable {
         return group;
     }
 
+    /** Gives each task a thread at once, so the caller must bound them. Closing does not wait for these. */
+    Executor newThreadPerTask(String name) {
+        ThreadFactory factory = Thread.ofPlatform().name(name + "-", 1).daemon().factory();
+        return task -> factory.newThread(NettyLoop.guarded(task, onFailure)).start();
+    }
+
     public Executor newWorkers(String name, int threads) {
         return newWorkers(
                 threads, Thread.ofPlatform().name(name + "-", 1).daemon().factory());
