@@ -56,6 +56,44 @@ class OldDiskTest {
     }
 
     @Test
+    void disksThatAllWentBackWithoutARebootServeNothing() {
+        cluster.put("k", "old");
+        List<SimDisk> snapshots = cluster.nodes.stream().map(node -> node.disk.snapshot()).toList();
+        cluster.put("k", "new");
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.nodes.forEach(TestNode::kill);
+
+        for (int i = 0; i < snapshots.size(); i++) {
+            TestNode node = cluster.nodes.get(i);
+            snapshots.get(i).keepMemoOf(node.disk);
+            node.disk = snapshots.get(i);
+            node.start();
+        }
+
+        assertThat(isServed("k")).isFalse();
+    }
+
+    @Test
+    void aStoreThatWentBackBehindItsLogIsRebuilt() {
+        cluster.put("k", "old");
+        SimDisk mixed = third.disk.snapshot();
+        for (int round = 0; round < 2; round++) {
+            for (int i = 0; i < 100; i++) {
+                cluster.put("large", "x".repeat(100_000));
+            }
+            cluster.runFor(Duration.ofSeconds(round == 0 ? 70 : 1));
+        }
+        third.kill();
+        mixed.log.files().clear();
+        mixed.log.files().putAll(third.disk.log.files());
+        third.disk = mixed;
+
+        third.start();
+
+        cluster.eventually("its new id", () -> third.id() == 4);
+    }
+
+    @Test
     void restartedProcessesNeedOnlyAMajority() {
         cluster.put("k", "v");
         cluster.nodes.forEach(TestNode::kill);

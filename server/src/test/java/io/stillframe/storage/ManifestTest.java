@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.disk.DamagedStoreException;
+import io.stillframe.disk.DiskFailureException;
 import io.stillframe.storage.base.Engine;
 import io.stillframe.storage.base.RocksEngine;
 import io.stillframe.storage.base.Table;
@@ -94,6 +95,16 @@ class ManifestTest {
         try (RocksEngine engine = open()) {
             assertThat(engine.live().get(Table.SYSTEM, new byte[] {2})).containsExactly(2);
         }
+    }
+
+    @Test
+    void norIsAListedTableThatCannotBeLookedAt() throws IOException {
+        Path table = directory.toFile().listFiles((_, name) -> name.endsWith(".sst"))[0].toPath();
+        // Permissions do not stop root, but a loop of links stops anyone.
+        Files.delete(table);
+        Files.createSymbolicLink(table, table);
+
+        assertThatThrownBy(this::open).isInstanceOf(DiskFailureException.class);
     }
 
     private RocksEngine open() {
