@@ -49,10 +49,11 @@ class OneProcessPerIdTest {
         cluster.runFor(Duration.ofSeconds(1));
         successor.disk = original.disk.copy();
         successor.start();
-        cluster.runFor(Duration.ofSeconds(30));
+        cluster.runFor(Duration.ofSeconds(45));
+        // Any other metadata leader would give the id back to the first process, which would then find its disk old.
+        makeThirdLeadTheMetadata(cluster);
         cluster.call(new Admin.MoveLease(Key.of("k"), 3));
         cluster.put("k", "new");
-        cluster.runFor(Duration.ofSeconds(15));
 
         successor.kill();
 
@@ -120,6 +121,22 @@ class OneProcessPerIdTest {
         cluster.put("k", "old");
         cluster.runFor(Duration.ofSeconds(5));
         return cluster;
+    }
+
+    /** Leaves the other follower an entry behind, and stops the leader for a while. */
+    private static void makeThirdLeadTheMetadata(TestCluster cluster) {
+        int leaderId = cluster.status().metaLeader();
+        if (leaderId != 3) {
+            TestNode leader = cluster.withId(leaderId);
+            cluster.simulator.network().block(leader.machine, cluster.withId(3 - leaderId).machine);
+            cluster.send(leader, new Admin.SetSetting("history.retention", "5h"));
+            cluster.runFor(Duration.ofMillis(300));
+            leader.freeze(Duration.ofSeconds(6));
+            cluster.runFor(Duration.ofSeconds(5));
+            cluster.simulator.network().heal();
+            cluster.runFor(Duration.ofSeconds(10));
+        }
+        assertThat(cluster.status().metaLeader()).isEqualTo(3);
     }
 
     private static TestNode leaderOfAll(TestCluster cluster) {

@@ -55,16 +55,11 @@ final class RocksHandle {
     static RuntimeException translate(RocksDBException e) {
         Status status = e.getStatus();
         String what = String.valueOf(e.getMessage());
-        if (status != null && status.getCode() == Status.Code.Corruption && !isOnlyOutOfReach(what)) {
+        if (status != null && status.getCode() == Status.Code.Corruption) {
             return new DamagedStoreException(what, e);
         }
         Matcher read = FAILED_READ.matcher(what);
         return new DiskFailureException(what, read.find() ? new FailedReadException(Path.of(read.group(1)), e) : e);
-    }
-
-    /** RocksDB also says "Corruption" of a listed file that it could not look at, as for want of permission. */
-    private static boolean isOnlyOutOfReach(String message) {
-        return message.contains("IO error") && !message.contains("No such file");
     }
 
     ColumnFamilyHandle family(Table table) {

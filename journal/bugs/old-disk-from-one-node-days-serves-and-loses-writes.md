@@ -1,0 +1,23 @@
+# An old disk from a cluster's one-node days served, and lost writes
+
+**Found by** the tester of membership, disks and clocks, in 0.5.0.
+
+**How it showed.** A cluster grew from one node to three. A successor of the first machine started on a snapshot from before
+that, gave old values, and acknowledged writes that the cluster never had.
+
+**Cause.** A replica on a disk in doubt waits for its other voters, and this one had none. A member never asked its `--join`
+list.
+
+**Fix.** An only voter in doubt waits for every node that can be found. It first hears from its whole `--join` list, or from
+one member on it, and waits three seconds for members to introduce themselves.
+
+**Tests.** `JoinListTest`.
+
+**Wrong guesses.** Once it had set its data aside, a node without `--join` knew no peer to rejoin through. A former member
+now also asks those who call it.
+
+**Left.** At a new address and without `--join`, or at its old one while no member can call it, nothing tells such a disk
+that the cluster grew. `JoinListTest` has the first as a known issue.
+
+**Cost.** A cluster that began with one node and still has one serves about two seconds later after a reboot, and not until
+the other addresses of its `--join` list answer.
