@@ -23,7 +23,7 @@ class JoinListTest {
     private TestCluster cluster = new TestCluster();
 
     static IntStream seeds() {
-        return OneProcessPerIdTest.seeds();
+        return IntStream.rangeClosed(1, Integer.getInteger("seeds", 10));
     }
 
     @ParameterizedTest

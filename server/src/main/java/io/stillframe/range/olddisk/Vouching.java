@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ public final class Vouching {
     private final Runnable onSettled;
     private final long startNanos;
     private final Map<Long, Probation> unsettled = new LinkedHashMap<>();
+    private final Set<Integer> callers = new TreeSet<>();
     private PeerNews news = PeerNews.NONE;
     private List<Integer> allNodes = List.of();
 
@@ -69,6 +71,9 @@ public final class Vouching {
 
     /** Hears of a heartbeat, or of messages about ranges, and returns whether those may be acted on. */
     public boolean dealsWith(int node, long incarnation) {
+        if (diskInDoubt) {
+            callers.add(node);
+        }
         return lockouts.letIn(node, incarnation) && check.isVouchedBy(node);
     }
 
@@ -104,9 +109,11 @@ public final class Vouching {
         allNodes = nodes;
     }
 
-    /** Empty until they are known. */
+    /** Empty until they are known. A node that calls counts even before its address is. */
     List<Integer> allNodes() {
-        return allNodes;
+        return allNodes.isEmpty()
+                ? allNodes
+                : Stream.concat(allNodes.stream(), callers.stream()).distinct().toList();
     }
 
     public boolean isLost(int node) {
