@@ -12,4 +12,7 @@ public interface Heartbeats {
 
     /** Sends the node a heartbeat now, without waiting for its turn. */
     void beatNow(int node);
+
+    /** Whether this run of the node is the one that was last known to be at its address. */
+    boolean isPresentRun(int node, long incarnation);
 }

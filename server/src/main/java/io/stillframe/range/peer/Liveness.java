@@ -145,6 +145,11 @@ public final class Liveness implements Promises, Heartbeats {
     }
 
     @Override
+    public boolean isPresentRun(int node, long incarnation) {
+        return peers.get(node).incarnation == incarnation;
+    }
+
+    @Override
     public void track(int node) {
         Peer peer = peers.get(node);
         if (!peer.sharesRanges) {
@@ -162,7 +167,7 @@ public final class Liveness implements Promises, Heartbeats {
      * Whether the sender may be a second process with its node's id. A run shows that it is at the node's address by
      * answering a heartbeat, or by giving its log's position, which it does only once it has had an answer.
      */
-    public boolean isStranger(PeerFrame frame) {
+    private boolean isStranger(PeerFrame frame) {
         boolean unanswered = frame.logPosition() == 0 && diskCheck.witnessed(frame.from(), frame.incarnation()) > 0;
         return (unanswered || isSuperseded(frame))
                 && frame.messages().stream().noneMatch(message -> message instanceof Promise);
