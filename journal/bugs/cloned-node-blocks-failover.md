@@ -16,5 +16,7 @@ promise ends earlier than before, and earlier releases read the empty one as non
 
 **Wrong guesses.** The test for a process that wakes after its id has moved first passed without the fix, because a metadata
 leader on another node gave the id back.
+Once it was stricter, and ran on 200 seeds, it showed that the first fix was not enough: a stranger's Raft messages broke an
+invariant of the leader, and an idle link still led to the old address. Both are mended.
 
 **Cost.** A restarted node needs one more round trip for its first promise.

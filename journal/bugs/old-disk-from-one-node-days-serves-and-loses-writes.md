@@ -15,6 +15,7 @@ one member on it, and waits three seconds for members to introduce themselves.
 
 **Wrong guesses.** Once it had set its data aside, a node without `--join` knew no peer to rejoin through. A former member
 now also asks those who call it.
+Introductions alone came too late in 8 of 200 seeds, so a node whose heartbeat arrives is awaited too.
 
 **Left.** At a new address and without `--join`, or at its old one while no member can call it, nothing tells such a disk
 that the cluster grew. `JoinListTest` has the first as a known issue.

@@ -27,8 +27,11 @@ class LogOutputTest {
             log.println(line);
         }
 
-        try (BufferedReader reader = new BufferedReader(new InputStreamReader(Channels.newInputStream(pipe.source()), UTF_8))) {
-            List<String> kept = reader.lines().takeWhile(read -> !read.contains("were dropped")).toList();
+        try (BufferedReader reader =
+                new BufferedReader(new InputStreamReader(Channels.newInputStream(pipe.source()), UTF_8))) {
+            List<String> kept = reader.lines()
+                    .takeWhile(read -> !read.contains("were dropped"))
+                    .toList();
             assertThat(kept).startsWith("first", line).hasSizeLessThan(lines);
             log.println("last");
             assertThat(reader.lines().filter("last"::equals).findFirst()).isPresent();

@@ -30,13 +30,14 @@ public final class Dialler implements Network {
     public Connection connect(String address, Loop loop, Receiver receiver) {
         NettyLoop nettyLoop = (NettyLoop) loop;
         NettyConnection connection = NettyConnection.dialled(nettyLoop, receiver);
-        resolver.resolve(address).whenComplete((resolved, failure) -> loop.execute(() -> {
-            if (failure == null) {
-                dial(resolved, nettyLoop, connection);
-            } else {
-                connection.close(Futures.messageOf(failure));
-            }
-        }));
+        resolver.resolve(address)
+                .whenComplete((resolved, failure) -> loop.execute(() -> {
+                    if (failure == null) {
+                        dial(resolved, nettyLoop, connection);
+                    } else {
+                        connection.close(Futures.messageOf(failure));
+                    }
+                }));
         return connection;
     }
 

@@ -27,7 +27,8 @@ class ResolverTest {
                     .mapToObj(attempt -> resolver.resolve("dead" + attempt % 20 + ":7400"))
                     .toList();
 
-            assertThat(resolver.resolve("live:7400").get(1, TimeUnit.MINUTES).getHostString()).isEqualTo("live");
+            assertThat(resolver.resolve("live:7400").get(1, TimeUnit.MINUTES).getHostString())
+                    .isEqualTo("live");
 
             nameServer.complete(null);
             stuck.forEach(CompletableFuture::join);

@@ -58,7 +58,8 @@ class OldDiskTest {
     @Test
     void disksThatAllWentBackWithoutARebootServeNothing() {
         cluster.put("k", "old");
-        List<SimDisk> snapshots = cluster.nodes.stream().map(node -> node.disk.snapshot()).toList();
+        List<SimDisk> snapshots =
+                cluster.nodes.stream().map(node -> node.disk.snapshot()).toList();
         cluster.put("k", "new");
         cluster.runFor(Duration.ofSeconds(1));
         cluster.nodes.forEach(TestNode::kill);

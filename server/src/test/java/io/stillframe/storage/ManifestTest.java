@@ -99,7 +99,10 @@ class ManifestTest {
 
     @Test
     void norIsAListedTableThatCannotBeLookedAt() throws IOException {
-        Path table = directory.toFile().listFiles((_, name) -> name.endsWith(".sst"))[0].toPath();
+        Path table = directory
+                .toFile()
+                .listFiles((_, name) -> name.endsWith(".sst"))[0]
+                .toPath();
         // Permissions do not stop root, but a loop of links stops anyone.
         Files.delete(table);
         Files.createSymbolicLink(table, table);

@@ -74,7 +74,9 @@ public final class Vouching {
         if (diskInDoubt) {
             callers.add(node);
         }
-        return heartbeats.isPresentRun(node, incarnation) && lockouts.letIn(node, incarnation) && check.isVouchedBy(node);
+        return heartbeats.isPresentRun(node, incarnation)
+                && lockouts.letIn(node, incarnation)
+                && check.isVouchedBy(node);
     }
 
     /** Whether the node may get no vote or acknowledgement, not even one that it asked for earlier. */

@@ -20,11 +20,13 @@ public final class PeerLinks implements AutoCloseable {
     private final Loop loop;
     private final Self self;
     private final IntFunction<@Nullable String> addressOf;
-    private final Map<Target, PeerLink> links = new ConcurrentHashMap<>();
+    private final Map<Target, Dialled> links = new ConcurrentHashMap<>();
     private final Loop.Timer ticker;
     private volatile boolean closed;
 
     private record Target(int node, int lane) {}
+
+    private record Dialled(String address, PeerLink link) {}
 
     /** {@code addressOf} is asked on any thread, and gives null for a node that is unknown or has left. */
     public PeerLinks(Environment environment, Loop loop, Self self, IntFunction<@Nullable String> addressOf) {
@@ -38,9 +40,9 @@ public final class PeerLinks implements AutoCloseable {
 
     /** Sends a frame, which must not be empty, or drops it. It never blocks. */
     public void send(int node, int lane, byte[] frame) {
-        PeerLink link = closed ? null : links.computeIfAbsent(new Target(node, lane), this::open);
-        if (link != null) {
-            link.send(frame);
+        Dialled dialled = closed ? null : links.computeIfAbsent(new Target(node, lane), this::open);
+        if (dialled != null) {
+            dialled.link.send(frame);
         }
     }
 
@@ -48,20 +50,22 @@ public final class PeerLinks implements AutoCloseable {
     public void close() {
         closed = true;
         ticker.cancel();
-        links.values().forEach(PeerLink::close);
+        links.values().forEach(dialled -> dialled.link.close());
     }
 
-    /** Returns false once the link has ended. A node that has left the cluster loses even the links that it had. */
-    private boolean tick(Target target, PeerLink link) {
-        if (addressOf.apply(target.node) == null) {
-            link.close();
+    /** Returns false once the link has ended. One to an address that its node has left ends, whoever answers there. */
+    private boolean tick(Target target, Dialled dialled) {
+        if (!dialled.address.equals(addressOf.apply(target.node))) {
+            dialled.link.close();
             return false;
         }
-        return link.tick();
+        return dialled.link.tick();
     }
 
-    private @Nullable PeerLink open(Target target) {
+    private @Nullable Dialled open(Target target) {
         String address = addressOf.apply(target.node);
-        return address == null ? null : new PeerLink(network, loop, address, Hello.of(self, target.node));
+        return address == null
+                ? null
+                : new Dialled(address, new PeerLink(network, loop, address, Hello.of(self, target.node)));
     }
 }
