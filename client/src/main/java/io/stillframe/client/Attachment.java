@@ -35,7 +35,7 @@ record Attachment(
         RpcCaller data = new RpcCaller(environment, loop, self, pin);
         RpcCaller control = data.withCheck(pin.orUnformed());
         Dispatcher dispatcher =
-                new Dispatcher(loop, data, pin, environment.newRandom().nextLong(), options, highestSeen);
+                new Dispatcher(loop, data, pin, environment.newRandom().nextLong(), options, highestSeen, environment.gatheredReads());
         return new Attachment(pin, data, control, dispatcher, new SnapshotClock(dispatcher), formerTime);
     }
 

@@ -35,6 +35,7 @@ final class Dispatcher {
     final SearchPace searchPace;
     final Session session;
     final Duration timeout;
+    final MemoryBudget gathered;
 
     final AtomicLong highestSeen;
     private final ClusterPin pin;
@@ -58,7 +59,9 @@ final class Dispatcher {
             ClusterPin pin,
             long sessionId,
             ClientOptions options,
-            AtomicLong highestSeen) {
+            AtomicLong highestSeen,
+            MemoryBudget gathered) {
+        this.gathered = gathered;
         this.highestSeen = highestSeen;
         this.loop = loop;
         this.caller = caller;

@@ -64,20 +64,24 @@ final class MultiGet {
         return readAll(Request.LATEST, 0)
                 .thenCompose(first -> first.cameFromOneRequest()
                         ? CompletableFuture.completedFuture(first)
-                        : readAll(Request.LATEST, 0).thenCompose(second -> settle(first, second, startTime)))
+                        : readAgain(first, startTime))
                 .exceptionallyCompose(failure -> Futures.codeOf(failure) == ErrorCode.TOOOLD && triesLeft > 1
                         ? readLatest(triesLeft - 1)
                         : CompletableFuture.failedFuture(failure));
     }
 
+    private CompletableFuture<ReadRound> readAgain(ReadRound first, long startTime) {
+        first.dropValues();
+        return readAll(Request.LATEST, 0).thenCompose(second -> settle(first, second, startTime));
+    }
+
     private CompletableFuture<ReadRound> settle(ReadRound first, ReadRound second, long startTime) {
-        if (dispatcher.caller.clusterTime() - startTime > AGREEMENT_NANOS_MAX) {
-            return readAtClockTime();
-        }
-        if (agree(first.versions, second.versions)) {
+        boolean slow = dispatcher.caller.clusterTime() - startTime > AGREEMENT_NANOS_MAX;
+        if (!slow && agree(first.versions, second.versions)) {
             return CompletableFuture.completedFuture(second);
         }
-        return readAll(Math.max(newest(first), newest(second)), 0);
+        second.dropValues();
+        return slow ? readAtClockTime() : readAll(Math.max(newest(first), newest(second)), 0);
     }
 
     /** Asks only the keys' own ranges for the time, since one that lies between them may be down. */

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Fills one page of a scan, from as many ranges as that takes, within limits on its size and time. */
 final class PageScan {
@@ -21,12 +22,14 @@ final class PageScan {
     private final long startNanos;
     private final List<Version> rows = new ArrayList<>();
     private final CompletableFuture<ScanPage> page = new CompletableFuture<>();
+    private final HeldRows held;
     private long bytes;
 
     PageScan(Dispatcher dispatcher, long asOf, int limit) {
         this.dispatcher = dispatcher;
         this.asOf = asOf;
         this.limit = limit;
+        held = new HeldRows(dispatcher.gathered);
         startNanos = dispatcher.loop.nanoTime();
     }
 
@@ -37,6 +40,7 @@ final class PageScan {
                 .thenAccept(found -> add(span, found))
                 .whenComplete((unused, failure) -> {
                     if (failure != null) {
+                        held.release();
                         page.completeExceptionally(failure);
                     }
                 });
@@ -50,11 +54,20 @@ final class PageScan {
         }
         Key resume = found.resume();
         if (resume == null || !span.endsAfter(resume)) {
-            page.complete(new ScanPage(asOf, rows, null));
-        } else if (rows.size() >= limit || bytes >= BYTES_MAX || dispatcher.loop.nanoTime() - startNanos >= NANOS_MAX) {
-            page.complete(new ScanPage(asOf, rows, resume));
+            end(null);
+        } else if (isFull() || !held.tryHold(rows.size(), bytes)) {
+            end(resume);
         } else {
             read(span.withStart(resume));
         }
+    }
+
+    private boolean isFull() {
+        return rows.size() >= limit || bytes >= BYTES_MAX || dispatcher.loop.nanoTime() - startNanos >= NANOS_MAX;
+    }
+
+    private void end(@Nullable Key resume) {
+        held.release();
+        page.complete(new ScanPage(asOf, rows, resume));
     }
 }

@@ -1,6 +1,8 @@
 package io.stillframe.client;
 
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Request;
@@ -9,6 +11,7 @@ import io.stillframe.protocol.Validation;
 import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Futures;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,14 +22,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads each key of a {@link MultiGet} once, in as few requests as it can. Each request sees one snapshot. */
 final class ReadRound {
+    private static final String NO_ROOM = "too many large reads are waiting for their other ranges; retry after a pause";
+
     /** In the order of the keys. */
     final Version[] versions;
 
     private final Dispatcher dispatcher;
     private final long asOf;
     private final long usersTimestamp;
+    private final HeldRows held;
     private int answers;
+    private int rows;
     private long bytes;
+
+    /** Why the round cannot succeed. It keeps no rows then, but still ends only with its last request. */
+    private @Nullable StillframeException refusal;
 
     /** The keys of one request, with their places among all. */
     private static final class Part {
@@ -50,6 +60,7 @@ final class ReadRound {
         this.asOf = asOf;
         this.usersTimestamp = usersTimestamp;
         versions = new Version[keyCount];
+        held = new HeldRows(dispatcher.gathered);
     }
 
     /** A read of the past goes range by range, since each range may have to wait for its own seal. */
@@ -59,7 +70,22 @@ final class ReadRound {
             all.add(sorted.get(place), place);
         }
         boolean byNode = asOf == Request.LATEST && sorted.size() <= Limits.ORDINARY_KEYS_MAX;
-        return new ReadRound(dispatcher, sorted.size(), asOf, usersTimestamp).divideAndRead(all, byNode);
+        ReadRound round = new ReadRound(dispatcher, sorted.size(), asOf, usersTimestamp);
+        return round.divideAndRead(all, byNode)
+                .whenComplete((unused, unusedFailure) -> round.held.release())
+                .thenApply(ReadRound::requireWhole);
+    }
+
+    /** Keeps only the timestamps, for a round that is to be compared with another. */
+    void dropValues() {
+        Arrays.setAll(versions, place -> versions[place].outline());
+    }
+
+    private ReadRound requireWhole() {
+        if (refusal != null) {
+            throw refusal;
+        }
+        return this;
     }
 
     boolean cameFromOneRequest() {
@@ -103,12 +129,25 @@ final class ReadRound {
 
     /** Each node limits only the size of its own answer. */
     private ReadRound add(Part part, List<Version> found) {
+        if (refusal != null) {
+            return this;
+        }
         for (int i = 0; i < found.size(); i++) {
             bytes += found.get(i).logicalBytes();
-            Validation.checkReply(bytes);
             versions[part.places.get(i)] = found.get(i);
         }
         answers++;
+        rows += found.size();
+        try {
+            Validation.checkReply(bytes);
+            if (rows < versions.length && !held.tryHold(rows, bytes)) {
+                throw new StillframeException(ErrorCode.OVERLOADED, NO_ROOM);
+            }
+        } catch (StillframeException refused) {
+            refusal = refused;
+            Arrays.fill(versions, null);
+            held.release();
+        }
         return this;
     }
 }

@@ -1,5 +1,6 @@
 package io.stillframe.environment;
 
+import io.stillframe.flow.MemoryBudget;
 import io.stillframe.net.ClientEnvironment;
 import io.stillframe.runtime.Loop;
 import java.util.concurrent.Executor;
@@ -35,6 +36,11 @@ public interface Environment extends ClientEnvironment, Tuning {
 
     /** The budgets from which everything that buffers must draw. */
     NodeMemory memory();
+
+    @Override
+    default MemoryBudget gatheredReads() {
+        return memory().gatheredReads();
+    }
 
     /** Stops the process at once: an invariant is broken, or the disk has failed. */
     void halt(Throwable cause);

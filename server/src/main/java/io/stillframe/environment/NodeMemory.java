@@ -65,12 +65,16 @@ public final class NodeMemory {
     private final long heapBytes;
     private final Map<Share, MemoryBudget> budgets = new EnumMap<>(Share.class);
 
+    private final MemoryBudget gatheredReads;
+
     public NodeMemory(long heapBytes) {
         this.heapBytes = heapBytes;
         for (Share share : Share.values()) {
             String name = share.name().toLowerCase(Locale.ROOT);
             budgets.put(share, new MemoryBudget(name, heapBytes / 100 * share.percent));
         }
+        MemoryBudget replies = budget(Share.REPLIES);
+        gatheredReads = replies.branch("gathered reads", replies.limitBytes() / 2);
     }
 
     public static NodeMemory ofThisProcess() {
@@ -99,6 +103,11 @@ public final class NodeMemory {
 
     public MemoryBudget budget(Share share) {
         return Objects.requireNonNull(budgets.get(share));
+    }
+
+    /** The part of the replies' budget for the rows of reads that still wait for other ranges. */
+    public MemoryBudget gatheredReads() {
+        return gatheredReads;
     }
 
     public List<MemoryBudget> budgets() {

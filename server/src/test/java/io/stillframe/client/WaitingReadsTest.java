@@ -1,0 +1,82 @@
+package io.stillframe.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.flow.MemoryBudget;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Reads of a client inside a node that have large values from one range, and wait for another. */
+class WaitingReadsTest extends ModelTestBase {
+    private static final int READS = 100;
+    private static final List<Key> KEYS = List.of(Key.of("large"), Key.of("z"));
+
+    private final List<Runnable> heldBack = new ArrayList<>();
+    private MemoryBudget budget;
+
+    @BeforeEach
+    void holdBackTheLastRange() {
+        budget = process.memory().gatheredReads();
+        cluster.split("m", 2);
+        cluster.put("large", "x".repeat(1 << 20));
+        cluster.put("z", "last");
+        await(client.multiGet(KEYS));
+        cluster.interceptor = (node, request, reply) -> {
+            Runnable answer = () -> reply.accept(cluster.answer(node, request));
+            if (node == 2 && !(request instanceof Request.Time)) {
+                heldBack.add(answer);
+            } else {
+                answer.run();
+            }
+        };
+    }
+
+    @Test
+    void multiGetsAreRefusedOnceTheirBudgetIsFull() {
+        List<CompletableFuture<List<Version>>> reads = new ArrayList<>();
+        while (reads.size() < READS) {
+            reads.add(client.multiGet(KEYS));
+            simulator.runFor(Duration.ofMillis(5));
+        }
+        assertThat(budget.heldBytes()).isBetween(budget.limitBytes() / 2, budget.limitBytes());
+
+        letGo();
+
+        assertThat(await(reads.getFirst())).extracting(Version::key).isEqualTo(KEYS);
+        assertThat(refusalOf(reads.getLast())).isEqualTo(ErrorCode.OVERLOADED);
+        simulator.await("all reads to end", Duration.ofMinutes(1), () -> reads.stream().allMatch(CompletableFuture::isDone));
+        assertThat(budget.heldBytes()).isZero();
+    }
+
+    @Test
+    void scansEndTheirPagesEarlyOnceTheirBudgetIsFull() {
+        List<CompletableFuture<ScanPage>> scans = new ArrayList<>();
+        while (scans.size() < READS) {
+            scans.add(client.scan(Span.ALL, 10));
+            simulator.runFor(Duration.ofMillis(5));
+        }
+        assertThat(budget.heldBytes()).isBetween(budget.limitBytes() / 2, budget.limitBytes());
+        assertThat(await(scans.getLast()).resume()).isEqualTo(Key.of("m"));
+
+        letGo();
+
+        assertThat(await(scans.getFirst()).rows()).extracting(Version::key).isEqualTo(KEYS);
+        scans.forEach(this::await);
+        assertThat(budget.heldBytes()).isZero();
+    }
+
+    private void letGo() {
+        cluster.interceptor = (node, request, reply) -> reply.accept(cluster.answer(node, request));
+        heldBack.forEach(Runnable::run);
+    }
+}
