@@ -10,6 +10,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.stream.Stream;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -56,6 +58,21 @@ class LocalClusterTest {
             cli.json("node", "remove", cluster.id(0));
             assertThat(cli.json("node", "list").get("nodes")).hasSize(3);
             assertThat(cli.run("get", "key").out()).isEqualTo("value\n");
+        }
+    }
+
+    @Test
+    void otherUsersCanReadNeitherTheDataNorItsBackups() throws IOException {
+        try (ProcessCluster cluster = ProcessCluster.start(dir, 1)) {
+            cluster.cli().json("put", "key", "value");
+            cluster.cli().json("backup", "create", dir.resolve("backups"));
+        }
+
+        try (Stream<Path> files = Files.walk(dir)) {
+            assertThat(files.filter(file -> file.endsWith("data") || file.endsWith("backups")))
+                    .hasSizeGreaterThanOrEqualTo(2)
+                    .allSatisfy(folder -> assertThat(Files.getPosixFilePermissions(folder))
+                            .doesNotContain(PosixFilePermission.OTHERS_READ, PosixFilePermission.OTHERS_EXECUTE));
         }
     }
 

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.Principal;
+import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Comparator;
@@ -139,15 +140,29 @@ public final class Tls {
         return directory.resolve(name + ".key");
     }
 
+    /** Of the certificates in a file, the one that belongs to the key. */
+    public static X509Certificate certificateOf(PrivateKey key, Path file) throws IOException, GeneralSecurityException {
+        for (X509Certificate certificate : Pem.certificates(file)) {
+            if (TlsFiles.fits(key, certificate)) {
+                return certificate;
+            }
+        }
+        throw new GeneralSecurityException("no certificate in " + file + " belongs to the key beside it");
+    }
+
     /** The subject of a certificate with this name. */
     public static X500Principal subjectOf(String name) {
         return new X500Principal("CN=" + name + ",O=Stillframe");
     }
 
-    /** The other end's role. Throws NOPERM if it showed no certificate, or one that names no role. */
+    /** The other end's role. Throws NOPERM if it showed no certificate, one that has expired, or one that names no role. */
     public static Role roleOf(SSLSession session) {
         try {
             Principal subject = session.getPeerPrincipal();
+            // A handshake that resumes a session checks no certificate.
+            if (TlsFiles.expiryOf((X509Certificate) session.getPeerCertificates()[0]).isBefore(Instant.now())) {
+                throw new StillframeException(ErrorCode.NOPERM, "the certificate of " + subject + " has expired");
+            }
             for (Role role : Role.values()) {
                 if (subjectOf(nameOf(role)).equals(subject)) {
                     return role;

@@ -65,7 +65,7 @@ record TlsFiles(List<X509Certificate> authorities, List<X509Certificate> chain, 
                 chain.stream().filter(link -> !authorities.contains(link)).toList();
         CertPathValidator.getInstance("PKIX")
                 .validate(CertificateFactory.getInstance("X.509").generateCertPath(path), trusted);
-        if (!keyFitsCertificate()) {
+        if (!fits(key, chain.getFirst())) {
             throw new GeneralSecurityException("the key is not the certificate's");
         }
     }
@@ -74,7 +74,10 @@ record TlsFiles(List<X509Certificate> authorities, List<X509Certificate> chain, 
         return certificate.getNotAfter().toInstant();
     }
 
-    private boolean keyFitsCertificate() throws GeneralSecurityException {
+    static boolean fits(PrivateKey key, X509Certificate certificate) throws GeneralSecurityException {
+        if (!key.getAlgorithm().equals(certificate.getPublicKey().getAlgorithm())) {
+            return false;
+        }
         Signature signature = Signature.getInstance(
                 switch (key.getAlgorithm()) {
                     case "EC" -> "SHA256withECDSA";
@@ -83,7 +86,7 @@ record TlsFiles(List<X509Certificate> authorities, List<X509Certificate> chain, 
                 });
         signature.initSign(key);
         byte[] signed = signature.sign();
-        signature.initVerify(chain.getFirst().getPublicKey());
+        signature.initVerify(certificate.getPublicKey());
         return signature.verify(signed);
     }
 

@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
@@ -30,10 +32,14 @@ record Credential(X509CertificateHolder certificate, PrivateKey key) {
         return Files.exists(keyFile);
     }
 
-    static Credential read(Path directory, String name) throws IOException {
-        return new Credential(
-                readPem(Tls.certificateFile(directory, name), X509CertificateHolder.class),
-                new JcaPEMKeyConverter().getPrivateKey(readPem(Tls.keyFile(directory, name), PrivateKeyInfo.class)));
+    /** While one authority replaces another, the file holds the certificates of both. */
+    static Credential read(Path directory, String name) throws IOException, GeneralSecurityException {
+        Path certificates = Tls.certificateFile(directory, name);
+        if (!Files.exists(certificates)) {
+            throw unusable(certificates);
+        }
+        PrivateKey key = readKey(Tls.keyFile(directory, name));
+        return new Credential(new JcaX509CertificateHolder(Tls.certificateOf(key, certificates)), key);
     }
 
     List<Path> write(Path directory, String name) throws IOException {
@@ -42,16 +48,19 @@ record Credential(X509CertificateHolder certificate, PrivateKey key) {
                 writePem(Tls.certificateFile(directory, name), "rw-r--r--", certificate));
     }
 
-    private static <T> T readPem(Path file, Class<T> type) throws IOException {
+    private static PrivateKey readKey(Path file) throws IOException {
         if (Files.exists(file)) {
             try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
-                Object content = parser.readObject();
-                if (type.isInstance(content)) {
-                    return type.cast(content);
+                if (parser.readObject() instanceof PrivateKeyInfo key) {
+                    return new JcaPEMKeyConverter().getPrivateKey(key);
                 }
             }
         }
-        throw new StillframeException(
+        throw unusable(file);
+    }
+
+    private static StillframeException unusable(Path file) {
+        return new StillframeException(
                 ErrorCode.ERR, file + " is missing or damaged; new certificates need the CA that signed the others");
     }
 

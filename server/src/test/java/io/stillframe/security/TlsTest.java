@@ -20,6 +20,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.lang.reflect.Proxy;
+import java.math.BigInteger;
+import java.security.KeyPairGenerator;
+import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
+import java.util.Date;
+import javax.net.ssl.SSLSession;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -156,6 +166,35 @@ class TlsTest {
         assertThat(Certificates.create(certs, List.of()))
                 .containsExactly(certs.resolve("admin.key"), certs.resolve("admin.crt"));
         assertThat(echo(node, Tls.load(certs))).isNotEmpty();
+    }
+
+    @Test
+    void ofTwoAuthoritiesTheOneWithTheKeySigns() throws Exception {
+        Certificates.create(otherCerts, List.of());
+        String other = Files.readString(otherCerts.resolve("ca.crt"));
+        Files.writeString(certs.resolve("ca.crt"), other + Files.readString(certs.resolve("ca.crt")));
+        Files.delete(certs.resolve("admin.crt"));
+        Files.delete(certs.resolve("admin.key"));
+
+        Certificates.create(certs, List.of());
+        assertThat(echo(serve(Tls.load(certs, Role.NODE)), Tls.load(certs, Role.ADMIN))).isNotEmpty();
+
+        Files.writeString(certs.resolve("ca.crt"), other);
+        Files.delete(certs.resolve("admin.crt"));
+        Files.delete(certs.resolve("admin.key"));
+        assertThatThrownBy(() -> Certificates.create(certs, List.of())).hasMessageContaining("belongs to the key");
+    }
+
+    /** A resumed session shows the certificate of its first handshake, which nothing has checked since. */
+    @Test
+    void aSessionWhoseCertificateHasExpiredHasNoRole() throws Exception {
+        Credential root = Credential.read(certs, Tls.CA_NAME);
+        X509Certificate expired = new JcaX509CertificateConverter().getCertificate(new JcaX509v3CertificateBuilder(Tls.subjectOf(Tls.CA_NAME), BigInteger.ONE, Date.from(Instant.EPOCH), Date.from(Instant.EPOCH.plusSeconds(1)), Tls.subjectOf("write"), KeyPairGenerator.getInstance("EC").generateKeyPair().getPublic())
+                .build(new JcaContentSignerBuilder("SHA256withECDSA").build(root.key())));
+        SSLSession resumed = (SSLSession) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {SSLSession.class},
+                (_, method, _) -> method.getName().equals("getPeerPrincipal") ? expired.getSubjectX500Principal() : new Certificate[] {expired});
+
+        assertThatThrownBy(() -> Tls.roleOf(resumed)).hasMessageContaining("has expired");
     }
 
     @Test
