@@ -24,6 +24,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -160,7 +161,15 @@ public final class AsyncClient implements AutoCloseable {
 
     /** See {@link StillframeClient#write}. */
     public CompletableFuture<Response.Written> write(Write write) {
-        return write(write, Response.Written.class::cast);
+        return writeWhile(Operation.ALWAYS, write);
+    }
+
+    /**
+     * For a proxy, whose own caller may go away. A write that is no longer wanted is dropped, unless a leader may have
+     * it already. Unlike cancelling, this leaves the future open until the client has let go of the write.
+     */
+    public CompletableFuture<Response.Written> writeWhile(BooleanSupplier wanted, Write write) {
+        return write(write, wanted, Response.Written.class::cast);
     }
 
     /** See {@link StillframeClient#now}. */
@@ -205,10 +214,10 @@ public final class AsyncClient implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> write(List<Condition> conditions, Step step, Function<Response, T> toResult) {
-        return write(new Write(conditions, List.of(step), false), toResult);
+        return write(new Write(conditions, List.of(step), false), Operation.ALWAYS, toResult);
     }
 
-    private <T> CompletableFuture<T> write(Write write, Function<Response, T> toResult) {
+    private <T> CompletableFuture<T> write(Write write, BooleanSupplier wanted, Function<Response, T> toResult) {
         Attachment attachment = attachments.current();
         return Futures.attempt(() -> {
             for (Condition condition : write.conditions()) {
@@ -217,7 +226,9 @@ public final class AsyncClient implements AutoCloseable {
                 }
             }
             Dispatcher dispatcher = attachment.dispatcher();
-            return dispatcher.submit(new WriteOperation<>(dispatcher, inNode ? write : WriteCopy.of(write), toResult));
+            Operation<T> operation = new WriteOperation<>(dispatcher, inNode ? write : WriteCopy.of(write), toResult);
+            operation.wanted = wanted;
+            return dispatcher.submit(operation);
         });
     }
 

@@ -11,6 +11,7 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.rpc.RpcConnection;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 abstract class Operation<T> implements RpcConnection.Listener {
     /** An answer this late may mean that the range has a new leader, even if the old one still answers pings. */
     static final long OVERDUE_NANOS = Duration.ofMillis(400).toNanos();
+
+    static final BooleanSupplier ALWAYS = () -> true;
 
     /** A node that answers other requests is more likely to be merely slow. */
     private static final long OVERDUE_ON_BUSY_NODE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -42,6 +45,8 @@ abstract class Operation<T> implements RpcConnection.Listener {
 
     /** The latest reason for the delay, for the error message if the deadline passes. */
     String problem = "the range has no leader that answers; check `stillframe status`";
+
+    BooleanSupplier wanted = ALWAYS;
 
     @Nullable
     LeaderSearch search;
@@ -120,9 +125,9 @@ abstract class Operation<T> implements RpcConnection.Listener {
         return unsettled;
     }
 
-    /** Whether its caller has ended the future, and no attempt is left to account for. */
+    /** Whether its caller has ended the future or gone, and no attempt is left to account for. */
     final boolean isUnwanted() {
-        return result.isDone() && !isInFlight() && !unsettled;
+        return (result.isDone() || !wanted.getAsBoolean()) && !isInFlight() && !unsettled;
     }
 
     /** Whether it has waited so long for its node that the range may have a new leader. */

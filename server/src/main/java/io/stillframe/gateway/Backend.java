@@ -8,6 +8,7 @@ import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** The store, as one network loop sees it. Calls are made on that loop, and complete on it. */
@@ -33,6 +34,11 @@ interface Backend {
      */
     default <T> CompletableFuture<T> aside(Function<Backend, CompletableFuture<T>> work) {
         return work.apply(this);
+    }
+
+    /** The same for one connection. Once that has closed, writes that no leader has been given yet are dropped. */
+    default Backend forConnection(BooleanSupplier isOpen) {
+        return this;
     }
 
     /** Says that large commands are being refused, so that those that only wait for their nodes give up soon. */

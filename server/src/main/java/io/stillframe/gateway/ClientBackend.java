@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,8 @@ record ClientBackend(
         Loop loop,
         LocalReads local,
         AtomicLong highestSeen,
-        @Nullable ClientBackend large) implements Backend {
+        @Nullable ClientBackend large,
+        BooleanSupplier wanted) implements Backend {
     static ClientBackend open(
             Environment environment, Loop loop, Loop largeLoop, ClientOptions cluster, Self self, LocalReads local) {
         AtomicLong highestSeen = new AtomicLong();
@@ -42,9 +44,14 @@ record ClientBackend(
                 largeLoop,
                 local,
                 highestSeen,
-                null);
+                null, () -> true);
         return new ClientBackend(
-                new AsyncClient(environment, loop, cluster, self, highestSeen), loop, local, highestSeen, large);
+                new AsyncClient(environment, loop, cluster, self, highestSeen), loop, local, highestSeen, large, () -> true);
+    }
+
+    @Override
+    public ClientBackend forConnection(BooleanSupplier isOpen) {
+        return new ClientBackend(client, loop, local, highestSeen, large == null ? null : large.forConnection(isOpen), isOpen);
     }
 
     @Override
@@ -73,7 +80,7 @@ record ClientBackend(
 
     @Override
     public CompletableFuture<Response.Written> write(Write write) {
-        return client.write(write);
+        return client.writeWhile(wanted, write);
     }
 
     @Override

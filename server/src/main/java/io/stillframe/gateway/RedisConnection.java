@@ -45,7 +45,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         this.channel = channel;
         memory = session.memory();
         this.session = session;
-        scheduler = new Sequencer(backend);
+        scheduler = new Sequencer(backend.forConnection(channel::isOpen));
         this.backend = backend;
         parser = new RequestParser(bytes -> memory.gather(session.heldBytes() + bytes));
         long periodNanos = gateway.limits().stallTimeout().toNanos() / CHECKS_PER_STALL_TIMEOUT;

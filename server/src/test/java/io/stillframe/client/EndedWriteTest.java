@@ -6,8 +6,11 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Write;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +72,21 @@ class EndedWriteTest extends ModelTestBase {
         simulator.runFor(Duration.ofSeconds(2));
 
         assertThat(cluster.history).map(ModelTestBase::text).containsExactly("ada");
+    }
+
+    @Test
+    void aWriteWhoseCallerHasGoneBeforeAnyLeaderTookItIsDropped() {
+        cluster.interceptor = (_, _, reply) -> reply.accept(new Response.Redirect(null));
+        AtomicBoolean connected = new AtomicBoolean(true);
+        CompletableFuture<Response.Written> put =
+                client.writeWhile(connected::get, new Write(List.of(), List.of(Step.put(KEY, bytes("old"))), false));
+        simulator.runFor(Duration.ofMillis(500));
+
+        connected.set(false);
+        cluster.interceptor = (node, request, reply) -> reply.accept(cluster.answer(node, request));
+
+        assertThat(refusalOf(put)).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(cluster.history).isEmpty();
     }
 
     @Test
