@@ -8,7 +8,7 @@ public sealed interface Condition {
     record HasVersion(Key key, long timestamp) implements Condition {}
 
     /**
-     * The key has no version, not even a delete, after this timestamp. For a key that has no version, pass a time as of
+     * The key has no version, not even a delete, after this timestamp. For a key that has no value, pass a time as of
      * which it was read: the condition then also fails once the history since then has expired. With 0 it sees only the
      * history that is retained.
      */

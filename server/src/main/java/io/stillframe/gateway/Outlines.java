@@ -42,23 +42,26 @@ final class Outlines {
     }
 
     /**
-     * For each key, a timestamp after which it has no version yet. A key without any gets a time as of which it was
-     * read, since only that tells whether a later delete could have been collected.
+     * For each key, a timestamp after which it has no version yet. A key without a value gets a time as of which it
+     * was read, since only that tells whether a later delete could have been collected. The time of an old delete would
+     * not do: once that is collected, it looks like a watch that has outlasted the history.
      */
     static CompletableFuture<long[]> unchangedSince(Backend backend, List<Key> keys) {
         return newest(backend, keys).thenCompose(versions -> {
-            long[] timestamps = versions.stream().mapToLong(Version::timestamp).toArray();
-            List<Key> unwritten = versions.stream()
-                    .filter(version -> version.timestamp() == 0)
+            long[] timestamps = versions.stream()
+                    .mapToLong(version -> version.isLive() ? version.timestamp() : 0)
+                    .toArray();
+            List<Key> absent = versions.stream()
+                    .filter(version -> !version.isLive())
                     .map(Version::key)
                     .toList();
-            if (unwritten.isEmpty()) {
+            if (absent.isEmpty()) {
                 return CompletableFuture.completedFuture(timestamps);
             }
             // The read keeps a write that is still on its way from landing, unseen, below that time.
-            return backend.now(unwritten)
-                    .thenCompose(now -> new Outlines(backend, unwritten, now)
-                            .readRest(unwritten.size())
+            return backend.now(absent)
+                    .thenCompose(now -> new Outlines(backend, absent, now)
+                            .readRest(absent.size())
                             .thenApply(_ -> Arrays.stream(timestamps)
                                     .map(timestamp -> timestamp == 0 ? now : timestamp)
                                     .toArray()));

@@ -2,6 +2,7 @@ package io.stillframe.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
@@ -16,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class WatchCommandTest {
@@ -46,8 +49,9 @@ class WatchCommandTest {
         }
     }
 
-    @Test
-    void aKeyWithoutVersionsIsWatchedFromTheTimeOfItsRead() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKeyWithoutAValueIsWatchedFromTheTimeOfItsRead(boolean deleted) throws IOException {
         List<Condition> sent = new CopyOnWriteArrayList<>();
         Backend recording = new MemoryBackend() {
             @Override
@@ -58,6 +62,10 @@ class WatchCommandTest {
         };
         try (TestGateway server = new TestGateway(recording, GatewayLimits.defaults(), null);
                 RawClient client = server.connect()) {
+            if (deleted) {
+                client.call("SET", "a", "old");
+                client.call("DEL", "a");
+            }
             client.call("SET", "other", "1");
             long now = recording.now().join();
             client.call("WATCH", "a");
@@ -88,6 +96,10 @@ class WatchCommandTest {
 
             client.send("WATCH" + keys + "DEL {t}absent\r\nMULTI\r\nEXEC\r\n");
             assertThat(replies(client, 4)).containsExactly("+OK", ":1", "+OK", "*-1");
+
+            client.send("MULTI\r\nEXISTS" + keys + "EXEC\r\n");
+            String queued = replies(client, 3).getLast();
+            KnownIssue.expectedToFail("TOOLARGE", () -> assertThat(queued).isEqualTo("*[:31]"));
         }
     }
 

@@ -3,6 +3,9 @@ package io.stillframe.range;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.stillframe.KnownIssue;
+import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.Write;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.PageLimits;
 import io.stillframe.mvcc.Selection;
@@ -78,6 +81,35 @@ class CollectionTest {
         assertThat(cluster.export(cluster.node(2), "m", last))
                 .extracting(Version::key)
                 .containsExactlyElementsOf(keys.stream().map(Key::of).toList());
+    }
+
+    @Test
+    void aWatchNoticesADeleteThatHasBeenCollected() {
+        assertThat(runsAfterACollectedDelete(cluster.put("a", "the time of the watch"))).isFalse();
+    }
+
+    @Test
+    void aWatchFromTimeZeroNoticesADeleteThatHasBeenCollected() {
+        boolean ran = runsAfterACollectedDelete(0);
+
+        KnownIssue.expectedToFail("the write ran", () -> assertThat(ran).as("the write ran").isFalse());
+    }
+
+    private boolean runsAfterACollectedDelete(long since) {
+        Key lock = Key.of("lock");
+        cluster.put("lock", "held");
+        cluster.ask(cluster.attempt(Step.delete(lock)));
+        cluster.run(Duration.ofMinutes(10).toMillis());
+        collectThrough(cluster.put("a", "later"));
+        awaitCollected(2);
+        // No cache of the next leader's has seen the delete.
+        cluster.addVoter("lock", 4);
+        cluster.moveLease("lock", 4);
+        assertThat(cluster.node(4).store.latest(lock)).isEqualTo(Version.absent(lock));
+
+        Write write = new Write(List.of(new Condition.UnchangedSince(lock, since)), List.of(Step.put(lock, new byte[1])), false);
+        Request attempt = new Request.Attempt(8, 1, 0, cluster.node(4).ranges.now(), 0, new long[0], write);
+        return ((Response.Written) cluster.ask(attempt)).applied();
     }
 
     private void collectThrough(long timestamp) {
