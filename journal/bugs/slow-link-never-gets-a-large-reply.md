@@ -9,6 +9,6 @@
 **Fix.** The decoder reports a frame whose bytes keep arriving, and the client counts that as hearing from the node. The same
 mistake lay the other way, where a ping queues behind a large request, so a node now answers such a report with a ping of its own.
 
-**Tests.** `SlowLinkTest` and `FrameDecoderTest`. The node's ping has no test.
+**Tests.** `SlowLinkTest`, `FrameDecoderTest` and `ServerConnectionTest`.
 
 **Cost.** One look at the clock for each read that ends inside a frame.

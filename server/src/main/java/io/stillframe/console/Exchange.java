@@ -21,6 +21,7 @@ import io.stillframe.net.Connection.Role;
 import io.stillframe.net.Tls;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,9 +34,12 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
     private static final String CONTENT_POLICY = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'";
 
     private final Site site;
+    private final BooleanSupplier hasRoom;
     private boolean asked;
 
-    Exchange(Site site) {
+    /** The port is asked for room once the request has come. */
+    Exchange(Site site, BooleanSupplier hasRoom) {
+        this.hasRoom = hasRoom;
         this.site = site;
     }
 
@@ -45,7 +49,9 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
             return;
         }
         asked = true;
-        if (request.decoderResult().isFailure()) {
+        if (!hasRoom.getAsBoolean()) {
+            send(context, HttpAnswer.text(SERVICE_UNAVAILABLE, "Too many requests are in progress."));
+        } else if (request.decoderResult().isFailure()) {
             send(context, HttpAnswer.text(BAD_REQUEST, "The request is malformed or too large."));
         } else if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
             send(context, HttpAnswer.text(METHOD_NOT_ALLOWED, "This port is read-only: use GET."));

@@ -5,6 +5,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.ClientAuth;
 import io.stillframe.machine.NettyEnvironment;
+import io.stillframe.environment.OpenFiles;
+import io.stillframe.machine.Lobby;
 import io.stillframe.machine.Ports;
 import io.stillframe.net.Tls;
 import java.util.concurrent.Future;
@@ -17,7 +19,9 @@ final class HttpPort extends ChannelInitializer<Channel> {
     private static final int CONNECTIONS_MAX = 256;
     private static final int CONNECTION_SECONDS_MAX = 10;
 
-    private final Semaphore connections = new Semaphore(CONNECTIONS_MAX);
+    private final int requestsMax = Math.min(CONNECTIONS_MAX, OpenFiles.HTTP_CLIENTS.max());
+    private final Semaphore requests = new Semaphore(requestsMax);
+    private final Lobby lobby = new Lobby(requestsMax);
     private final @Nullable Tls tls;
     private final Site site;
 
@@ -33,19 +37,22 @@ final class HttpPort extends ChannelInitializer<Channel> {
 
     @Override
     protected void initChannel(Channel channel) {
-        if (!connections.tryAcquire()) {
-            channel.close();
-            return;
-        }
+        lobby.enter(channel);
         Future<?> deadline =
                 channel.eventLoop().schedule(() -> channel.close(), CONNECTION_SECONDS_MAX, TimeUnit.SECONDS);
-        channel.closeFuture().addListener(_ -> {
-            deadline.cancel(false);
-            connections.release();
-        });
+        channel.closeFuture().addListener(_ -> deadline.cancel(false));
         if (tls != null) {
             channel.pipeline().addLast(tls.newServerHandler(channel.alloc(), ClientAuth.OPTIONAL));
         }
-        channel.pipeline().addLast(new HttpServerCodec(), new Exchange(site));
+        channel.pipeline().addLast(new HttpServerCodec(), new Exchange(site, () -> tryAdmit(channel)));
+    }
+
+    private boolean tryAdmit(Channel asking) {
+        if (!requests.tryAcquire()) {
+            return false;
+        }
+        lobby.leave(asking);
+        asking.closeFuture().addListener(_ -> requests.release());
+        return true;
     }
 }

@@ -29,13 +29,11 @@ final class Doorman extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        context.channel().closeFuture().addListener(_ -> gateway.removeConnection());
         SslHandler tls = context.pipeline().get(SslHandler.class);
-        if (!gateway.addConnection()) {
-            refuse(context, "ERR max number of clients reached");
-        } else if (tls == null) {
+        if (tls == null) {
             admit(context, Role.NODE);
         } else {
+            gateway.lobby().enter(context.channel());
             tls.handshakeFuture().addListener(handshake -> {
                 if (handshake.isSuccess()) {
                     admitByCertificate(context, tls);
@@ -65,6 +63,12 @@ final class Doorman extends ChannelInboundHandlerAdapter {
     }
 
     private void admit(ChannelHandlerContext context, Role role) {
+        if (!gateway.clients().tryAdd(role)) {
+            refuse(context, "ERR max number of clients reached");
+            return;
+        }
+        gateway.lobby().leave(context.channel());
+        context.channel().closeFuture().addListener(_ -> gateway.clients().remove());
         String peer = NetUtil.toSocketAddressString(
                 (InetSocketAddress) context.channel().remoteAddress());
         RedisSession session = new RedisSession(gateway, role, peer);

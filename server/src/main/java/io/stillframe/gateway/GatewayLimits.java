@@ -1,6 +1,8 @@
 package io.stillframe.gateway;
 
+import io.stillframe.environment.ClientCount;
 import io.stillframe.environment.NodeMemory;
+import io.stillframe.environment.OpenFiles;
 import java.time.Duration;
 
 /**
@@ -11,11 +13,8 @@ import java.time.Duration;
 record GatewayLimits(int connectionsMax, NodeMemory memory, Duration stallTimeout) {
     private static final int CONNECTIONS_MAX = 20_000;
 
-    /** A connection's own objects, and the tiny command that it may always run, take a small part of this. */
-    private static final int HEAP_BYTES_PER_CONNECTION = 64 << 10;
-
     static GatewayLimits of(NodeMemory memory) {
-        int connectionsMax = (int) Math.min(CONNECTIONS_MAX, memory.heapBytes() / HEAP_BYTES_PER_CONNECTION);
+        int connectionsMax = Math.min(CONNECTIONS_MAX, ClientCount.affordable(memory, OpenFiles.REDIS_CLIENTS));
         return new GatewayLimits(connectionsMax, memory, Duration.ofSeconds(30));
     }
 

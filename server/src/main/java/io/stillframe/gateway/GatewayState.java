@@ -1,9 +1,10 @@
 package io.stillframe.gateway;
 
 import io.stillframe.environment.NodeMemory.Share;
+import io.stillframe.environment.ClientCount;
+import io.stillframe.machine.Lobby;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.net.Connection.Role;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What the connections of all loops share. */
@@ -11,7 +12,8 @@ final class GatewayState {
     private final GatewayLimits limits;
     private final ScanCommand scanCommand;
     private final AtomicLong lastConnectionId = new AtomicLong();
-    private final AtomicInteger connections = new AtomicInteger();
+    private final ClientCount clients;
+    private final Lobby lobby;
     private final CommandBudgets ofWriters;
 
     /** The read role has its own, so that nothing it does gets a write refused. */
@@ -21,6 +23,8 @@ final class GatewayState {
 
     GatewayState(GatewayLimits limits) {
         this.limits = limits;
+        clients = new ClientCount(limits.connectionsMax());
+        lobby = new Lobby(limits.connectionsMax());
         MemoryBudget commands = limits.memory().budget(Share.COMMANDS);
         long percent = commands.limitBytes() / 100;
         scanCommand = new ScanCommand(5 * percent);
@@ -44,16 +48,15 @@ final class GatewayState {
     }
 
     int connections() {
-        return connections.get();
+        return clients.count();
     }
 
-    /** Counts a connection in any case, and returns whether it is within the limit. */
-    boolean addConnection() {
-        return connections.incrementAndGet() <= limits.connectionsMax();
+    ClientCount clients() {
+        return clients;
     }
 
-    void removeConnection() {
-        connections.decrementAndGet();
+    Lobby lobby() {
+        return lobby;
     }
 
     CommandBudgets commands(Role role) {

@@ -12,6 +12,8 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.stillframe.environment.ClientCount;
+import io.stillframe.environment.OpenFiles;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.environment.NodeMemory.Share;
 import io.stillframe.environment.ServerNetwork;
@@ -41,6 +43,7 @@ final class NettyNetwork implements ServerNetwork {
     private final Crowd crowd;
     private final MemoryBudget unsent;
     private final MemoryBudget halfReceived;
+    private final int clientsMax;
 
     NettyNetwork(
             EventLoopGroup serverLoops,
@@ -51,6 +54,7 @@ final class NettyNetwork implements ServerNetwork {
             Consumer<Throwable> onFailure) {
         unsent = memory.budget(Share.REPLIES);
         halfReceived = memory.budget(Share.SOCKET_INPUT);
+        clientsMax = ClientCount.affordable(memory, OpenFiles.NATIVE_CLIENTS);
         this.serverLoops = serverLoops;
         this.dialler = new Dialler(threads, tls, halfReceived);
         this.tls = tls;
@@ -66,13 +70,15 @@ final class NettyNetwork implements ServerNetwork {
     @Override
     public AutoCloseable listen(String address, Function<Connection, Receiver> acceptor) {
         ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
+        Lobby lobby = new Lobby(clientsMax);
         ServerBootstrap bootstrap = serverBootstrap().childHandler(initializer(channel -> {
             channels.add(channel);
+            lobby.enter(channel);
             if (tls != null) {
                 channel.pipeline().addLast(tls.newServerHandler(channel.alloc(), ClientAuth.REQUIRE));
             }
             NettyLoop loop = new NettyLoop(channel.eventLoop(), onFailure);
-            NettyConnection.accepted(loop, unsent, acceptor).attachTo(channel, halfReceived, crowd.newCounter());
+            NettyConnection.accepted(loop, unsent, acceptor).attachTo(channel, halfReceived, onEachFrame(lobby, channel));
         }));
         Channel listener = Ports.listen(bootstrap, address, "the native protocol");
         Loop.Timer reviews = new NettyLoop(listener.eventLoop(), onFailure).repeat(Crowd.REVIEW_PERIOD, crowd::review);
@@ -82,6 +88,23 @@ final class NettyNetwork implements ServerNetwork {
             channels.close();
             if (!LoopThread.isCurrent()) {
                 closed.awaitUninterruptibly(CLOSE_MAX.toMillis());
+            }
+        };
+    }
+
+    /** The first frame is a hello, to which the receiver answers whether there is room. */
+    private Runnable onEachFrame(Lobby lobby, Channel channel) {
+        Runnable counter = crowd.newCounter();
+        return new Runnable() {
+            private boolean heard;
+
+            @Override
+            public void run() {
+                if (!heard) {
+                    heard = true;
+                    lobby.leave(channel);
+                }
+                counter.run();
             }
         };
     }

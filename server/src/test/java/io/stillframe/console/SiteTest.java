@@ -9,6 +9,12 @@ import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.runtime.Futures;
 import io.stillframe.sim.Simulator;
+import io.stillframe.machine.NettyEnvironment;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -23,6 +29,26 @@ class SiteTest {
         assertThat(new String(readiness.body(), UTF_8)).contains("stillframe node lost 1");
         assertThat(new String(site.get("/metrics", Role.READ).join().body(), UTF_8))
                 .contains("stillframe_awaited_nodes 1");
+    }
+
+    @Test
+    void silentSocketsDoNotFailTheHealthCheck() throws IOException {
+        List<Socket> sockets = new ArrayList<>();
+        try (NettyEnvironment environment = NettyEnvironment.forClient(null)) {
+            Site site = siteOf(new Description(2, "cluster", true, null, List.of()));
+            int port = ((InetSocketAddress) HttpPort.open(environment, "127.0.0.1:0", site).localAddress()).getPort();
+            while (sockets.size() < 600) {
+                sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
+            }
+            Socket check = sockets.getLast();
+            check.getOutputStream().write("GET /healthz HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+
+            assertThat(new String(check.getInputStream().readAllBytes(), UTF_8)).startsWith("HTTP/1.1 200");
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
     }
 
     private static Site siteOf(Description node) {

@@ -13,6 +13,7 @@ import io.stillframe.security.Certificates;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -66,6 +67,26 @@ class GatewayTlsTest {
         } finally {
             for (RawClient reader : readers) {
                 reader.close();
+            }
+        }
+    }
+
+    @Test
+    void silentSocketsKeepNoClientOut() throws IOException {
+        server.close();
+        GatewayLimits limits = new GatewayLimits(2, new NodeMemory(1 << 30), Duration.ofMinutes(1));
+        server = new TestGateway(new MemoryBackend(), limits, Tls.load(certs, Role.NODE));
+        List<RawClient> silent = new ArrayList<>();
+        try {
+            while (silent.size() < 300) {
+                silent.add(server.connect());
+            }
+            try (RawClient writer = connect(withCertificate(certs, "write"))) {
+                assertThat(writer.call("SET", "a", "1")).isEqualTo("+OK");
+            }
+        } finally {
+            for (RawClient socket : silent) {
+                socket.close();
             }
         }
     }

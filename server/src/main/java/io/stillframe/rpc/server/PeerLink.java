@@ -2,6 +2,7 @@ package io.stillframe.rpc.server;
 
 import io.stillframe.net.Connection;
 import io.stillframe.net.Network;
+import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.rpc.Frames;
 import io.stillframe.rpc.Hello;
@@ -25,6 +26,7 @@ final class PeerLink {
     private final String address;
     private final Connection connection;
     private final AtomicInteger bytesSinceTick = new AtomicInteger();
+    private volatile boolean warnedOfSize;
 
     // The rest belongs to the loop.
     private final Silence silence = new Silence();
@@ -43,6 +45,10 @@ final class PeerLink {
     void send(byte[] frame) {
         if (connection.send(frame)) {
             bytesSinceTick.addAndGet(frame.length);
+        } else if (frame.length > Limits.FRAME_BYTES_MAX && !warnedOfSize) {
+            // Any other frame that is lost gets through when it is sent again.
+            warnedOfSize = true;
+            LOG.error("A message of {} bytes for {} is too large to send, so its range may be stuck", frame.length, address);
         }
     }
 

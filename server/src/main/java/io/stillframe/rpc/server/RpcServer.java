@@ -1,6 +1,8 @@
 package io.stillframe.rpc.server;
 
 import io.stillframe.environment.Environment;
+import io.stillframe.environment.ClientCount;
+import io.stillframe.environment.OpenFiles;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.environment.ServerNetwork;
 import io.stillframe.net.Connection;
@@ -37,6 +39,7 @@ public final class RpcServer implements AutoCloseable {
     final Self self;
     final NodeMemory memory;
     final Backlogs backlogs;
+    final ClientCount clients;
 
     /** Decodes large requests, and encodes their answers. */
     final Executor largeRequests;
@@ -56,6 +59,7 @@ public final class RpcServer implements AutoCloseable {
         this.self = self;
         memory = environment.memory();
         backlogs = new Backlogs(memory);
+        clients = new ClientCount(ClientCount.affordable(memory, OpenFiles.NATIVE_CLIENTS));
         largeRequests = environment.newWorkers("large-request", 1);
     }
 

@@ -38,6 +38,7 @@ final class ServerConnection implements Network.Receiver {
     private final Connection connection;
     private final Backlogs.Parts backlogs;
     private volatile Phase phase = Phase.GREETING;
+    private boolean counted;
 
     ServerConnection(RpcServer server, Connection connection) {
         this.server = server;
@@ -82,9 +83,21 @@ final class ServerConnection implements Network.Receiver {
         return phase != Phase.PEER_FRAMES;
     }
 
+    /** The caller's pings queue behind its frame, so it would otherwise take this node for dead. */
+    @Override
+    public void onSlowFrame() {
+        if (phase == Phase.REQUESTS || phase == Phase.PEER_FRAMES) {
+            connection.send(Frames.PING);
+        }
+    }
+
     @Override
     public void onClosed(String reason) {
         phase = Phase.CLOSED;
+        if (counted) {
+            counted = false;
+            server.clients.remove();
+        }
     }
 
     private void greet(Hello caller) {
@@ -97,8 +110,25 @@ final class ServerConnection implements Network.Receiver {
             refuse(objection);
             return;
         }
+        if (isApplication(caller)) {
+            counted = server.clients.tryAdd(connection.peerRole());
+            if (!counted) {
+                refuse("the node has no room for more than %d clients; close some, or raise its limit on open files and its heap"
+                        .formatted(server.clients.max()));
+                return;
+            }
+        }
         phase = caller.opensLink() ? Phase.PEER_FRAMES : Phase.REQUESTS;
         connection.send(own.toFrame());
+    }
+
+    /** Nodes and operators get in however many applications there are. */
+    private boolean isApplication(Hello caller) {
+        return switch (connection.peerRole()) {
+            case READ, WRITE -> true;
+            case ADMIN -> false;
+            case NODE -> caller.nodeId() == RangeDescriptor.NO_NODE;
+        };
     }
 
     private void refuse(String reason) {

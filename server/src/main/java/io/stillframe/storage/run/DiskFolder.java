@@ -2,7 +2,6 @@ package io.stillframe.storage.run;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.stillframe.disk.AsyncReader;
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.disk.DirectWriter;
@@ -10,9 +9,9 @@ import io.stillframe.disk.DiskFailureException;
 import io.stillframe.disk.Folders;
 import io.stillframe.disk.PageCache;
 import io.stillframe.disk.RandomReader;
+import io.stillframe.environment.OpenFiles;
 import java.io.EOFException;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -36,9 +35,6 @@ public final class DiskFolder implements SegmentFolder {
     private static final String SUFFIX = ".seg";
     private static final int NAME_DIGITS_MIN = 12;
 
-    /** For a system that does not tell its limit. */
-    private static final int OPEN_FILES_ASSUMED = 1024;
-
     /** A file is synced in slices, so that an fsync of the node's log never queues behind much. */
     private static final int BYTES_PER_SYNC = 2 << 20;
 
@@ -48,7 +44,7 @@ public final class DiskFolder implements SegmentFolder {
 
     /** A store of 2 TB has 130,000 files, and its lookups go to any of them. */
     private final LoadingCache<Opening, RandomReader> readers = Caffeine.newBuilder()
-            .maximumSize(openFilesAllowed() / 2)
+            .maximumSize(OpenFiles.SEGMENTS.max())
             .executor(Runnable::run)
             .<Opening, RandomReader>removalListener(
                     (_, reader, _) -> Objects.requireNonNull(reader).release())
@@ -218,12 +214,6 @@ public final class DiskFolder implements SegmentFolder {
     private Path pathOf(long id) {
         String digits = Long.toString(id);
         return directory.resolve("0".repeat(Math.max(0, NAME_DIGITS_MIN - digits.length())) + digits + SUFFIX);
-    }
-
-    private static long openFilesAllowed() {
-        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-                ? system.getMaxFileDescriptorCount()
-                : OPEN_FILES_ASSUMED;
     }
 
     private static void attempt(Action action) {

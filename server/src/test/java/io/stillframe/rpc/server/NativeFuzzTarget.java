@@ -60,6 +60,7 @@ public final class NativeFuzzTarget {
         // A large request takes two turns of another thread: one to be read, and one to be answered.
         CompletableFuture.runAsync(() -> {}, SERVER.largeRequests).join();
         CompletableFuture.runAsync(() -> {}, SERVER.largeRequests).join();
+        node.onClosed("the input has ended");
         return wire.answers();
     }
 }

@@ -3,6 +3,7 @@ package io.stillframe.rpc.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.environment.OpenFiles;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.net.Connection;
@@ -109,6 +110,36 @@ class ServerConnectionTest implements AutoCloseable {
         environment.close();
     }
 
+    @Example
+    void clientsBeyondTheLimitAreRefusedReadersFirstAndNodesNever() {
+        Hello client = Hello.of(Self.CLIENT, 0);
+        int max = server.clients.max();
+        assertThat(max).isBetween(10, OpenFiles.NATIVE_CLIENTS.max());
+        IntStream.range(0, max - max / 10).forEach(_ -> new Wire(Role.READ).greet(client));
+        assertThatThrownBy(() -> new Wire(Role.READ).greet(client)).hasMessageContaining("no room");
+
+        List<Wire> writers = IntStream.range(0, max / 10).mapToObj(_ -> new Wire(Role.WRITE).greet(client)).toList();
+        assertThatThrownBy(() -> new Wire(Role.WRITE).greet(client)).hasMessageContaining("no room");
+        assertThatThrownBy(() -> new Wire(Role.NODE).greet(client)).hasMessageContaining("no room");
+
+        assertThat(new Wire(Role.ADMIN).greet(client).closed).isFalse();
+        assertThat(new Wire(Role.NODE).greet(Hello.of(new Identity("blue", 2, 99), 1)).closed).isFalse();
+        writers.getFirst().node.onClosed("gone");
+        assertThat(new Wire(Role.WRITE).greet(client).closed).isFalse();
+    }
+
+    @Example
+    void aCallerWhoseFrameIsSlowToArriveHearsFromTheNodeOnceItIsGreeted() {
+        Wire stranger = new Wire(Role.WRITE);
+        Wire caller = client(Role.WRITE);
+
+        stranger.node.onSlowFrame();
+        caller.node.onSlowFrame();
+
+        assertThat(stranger.answers).isEmpty();
+        assertThat(caller.answers).containsExactly(Frames.PING);
+    }
+
     @Provide
     Arbitrary<Request> requests() {
         return Messages.requests();
@@ -122,6 +153,7 @@ class ServerConnectionTest implements AutoCloseable {
         frame[Math.floorMod(at, frame.length)] = value;
 
         wire.deliver(frame);
+        wire.node.onClosed("the test has ended");
 
         assertThat(wire.answers).hasSize(1);
         assertThat(memory.budgets()).allMatch(budget -> budget.heldBytes() == 0);
