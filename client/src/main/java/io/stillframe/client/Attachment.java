@@ -34,8 +34,8 @@ record Attachment(
             long formerTime) {
         RpcCaller data = new RpcCaller(environment, loop, self, pin);
         RpcCaller control = data.withCheck(pin.orUnformed());
-        Dispatcher dispatcher =
-                new Dispatcher(loop, data, pin, environment.newRandom().nextLong(), options, highestSeen, environment.gatheredReads());
+        Dispatcher dispatcher = new Dispatcher(
+                loop, data, pin, environment.newRandom().nextLong(), options, highestSeen, environment.gatheredReads());
         return new Attachment(pin, data, control, dispatcher, new SnapshotClock(dispatcher), formerTime);
     }
 

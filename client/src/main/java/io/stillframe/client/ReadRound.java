@@ -2,11 +2,11 @@ package io.stillframe.client;
 
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Validation;
 import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Futures;
@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads each key of a {@link MultiGet} once, in as few requests as it can. Each request sees one snapshot. */
 final class ReadRound {
-    private static final String NO_ROOM = "too many large reads are waiting for their other ranges; retry after a pause";
+    private static final String NO_ROOM =
+            "too many large reads are waiting for their other ranges; retry after a pause";
 
     /** In the order of the keys. */
     final Version[] versions;

@@ -141,7 +141,8 @@ public final class Tls {
     }
 
     /** Of the certificates in a file, the one that belongs to the key. */
-    public static X509Certificate certificateOf(PrivateKey key, Path file) throws IOException, GeneralSecurityException {
+    public static X509Certificate certificateOf(PrivateKey key, Path file)
+            throws IOException, GeneralSecurityException {
         for (X509Certificate certificate : Pem.certificates(file)) {
             if (TlsFiles.fits(key, certificate)) {
                 return certificate;
@@ -160,7 +161,8 @@ public final class Tls {
         try {
             Principal subject = session.getPeerPrincipal();
             // A handshake that resumes a session checks no certificate.
-            if (TlsFiles.expiryOf((X509Certificate) session.getPeerCertificates()[0]).isBefore(Instant.now())) {
+            if (TlsFiles.expiryOf((X509Certificate) session.getPeerCertificates()[0])
+                    .isBefore(Instant.now())) {
                 throw new StillframeException(ErrorCode.NOPERM, "the certificate of " + subject + " has expired");
             }
             for (Role role : Role.values()) {

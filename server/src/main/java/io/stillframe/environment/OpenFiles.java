@@ -25,9 +25,10 @@ public enum OpenFiles {
     }
 
     public int max() {
-        return of(ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-                ? system.getMaxFileDescriptorCount()
-                : LIMIT_ASSUMED);
+        return of(
+                ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                        ? system.getMaxFileDescriptorCount()
+                        : LIMIT_ASSUMED);
     }
 
     int of(long limit) {

@@ -35,7 +35,8 @@ record ClientBackend(
         LocalReads local,
         AtomicLong highestSeen,
         @Nullable ClientBackend large,
-        BooleanSupplier wanted) implements Backend {
+        BooleanSupplier wanted)
+        implements Backend {
     static ClientBackend open(
             Environment environment, Loop loop, Loop largeLoop, ClientOptions cluster, Self self, LocalReads local) {
         AtomicLong highestSeen = new AtomicLong();
@@ -44,14 +45,21 @@ record ClientBackend(
                 largeLoop,
                 local,
                 highestSeen,
-                null, () -> true);
+                null,
+                () -> true);
         return new ClientBackend(
-                new AsyncClient(environment, loop, cluster, self, highestSeen), loop, local, highestSeen, large, () -> true);
+                new AsyncClient(environment, loop, cluster, self, highestSeen),
+                loop,
+                local,
+                highestSeen,
+                large,
+                () -> true);
     }
 
     @Override
     public ClientBackend forConnection(BooleanSupplier isOpen) {
-        return new ClientBackend(client, loop, local, highestSeen, large == null ? null : large.forConnection(isOpen), isOpen);
+        return new ClientBackend(
+                client, loop, local, highestSeen, large == null ? null : large.forConnection(isOpen), isOpen);
     }
 
     @Override

@@ -1,9 +1,9 @@
 package io.stillframe.gateway;
 
-import io.stillframe.environment.NodeMemory.Share;
 import io.stillframe.environment.ClientCount;
-import io.stillframe.machine.Lobby;
+import io.stillframe.environment.NodeMemory.Share;
 import io.stillframe.flow.MemoryBudget;
+import io.stillframe.machine.Lobby;
 import io.stillframe.net.Connection.Role;
 import java.util.concurrent.atomic.AtomicLong;
 

@@ -13,9 +13,9 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.stillframe.environment.ClientCount;
-import io.stillframe.environment.OpenFiles;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.environment.NodeMemory.Share;
+import io.stillframe.environment.OpenFiles;
 import io.stillframe.environment.ServerNetwork;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.net.Connection;
@@ -78,7 +78,8 @@ final class NettyNetwork implements ServerNetwork {
                 channel.pipeline().addLast(tls.newServerHandler(channel.alloc(), ClientAuth.REQUIRE));
             }
             NettyLoop loop = new NettyLoop(channel.eventLoop(), onFailure);
-            NettyConnection.accepted(loop, unsent, acceptor).attachTo(channel, halfReceived, onEachFrame(lobby, channel));
+            NettyConnection.accepted(loop, unsent, acceptor)
+                    .attachTo(channel, halfReceived, onEachFrame(lobby, channel));
         }));
         Channel listener = Ports.listen(bootstrap, address, "the native protocol");
         Loop.Timer reviews = new NettyLoop(listener.eventLoop(), onFailure).repeat(Crowd.REVIEW_PERIOD, crowd::review);

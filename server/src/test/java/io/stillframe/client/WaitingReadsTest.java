@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -54,7 +53,8 @@ class WaitingReadsTest extends ModelTestBase {
 
         assertThat(await(reads.getFirst())).extracting(Version::key).isEqualTo(KEYS);
         assertThat(refusalOf(reads.getLast())).isEqualTo(ErrorCode.OVERLOADED);
-        simulator.await("all reads to end", Duration.ofMinutes(1), () -> reads.stream().allMatch(CompletableFuture::isDone));
+        simulator.await(
+                "all reads to end", Duration.ofMinutes(1), () -> reads.stream().allMatch(CompletableFuture::isDone));
         assertThat(budget.heldBytes()).isZero();
     }
 

@@ -3,13 +3,13 @@ package io.stillframe.console;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.meta.Admin.Description;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.runtime.Futures;
 import io.stillframe.sim.Simulator;
-import io.stillframe.machine.NettyEnvironment;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -36,7 +36,9 @@ class SiteTest {
         List<Socket> sockets = new ArrayList<>();
         try (NettyEnvironment environment = NettyEnvironment.forClient(null)) {
             Site site = siteOf(new Description(2, "cluster", true, null, List.of()));
-            int port = ((InetSocketAddress) HttpPort.open(environment, "127.0.0.1:0", site).localAddress()).getPort();
+            int port = ((InetSocketAddress)
+                            HttpPort.open(environment, "127.0.0.1:0", site).localAddress())
+                    .getPort();
             while (sockets.size() < 600) {
                 sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
             }

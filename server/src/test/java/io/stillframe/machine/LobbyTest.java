@@ -15,7 +15,8 @@ class LobbyTest {
         Channel client = new EmbeddedChannel();
         lobby.enter(client);
         lobby.leave(client);
-        List<Channel> silent = Stream.<Channel>generate(EmbeddedChannel::new).limit(1000).toList();
+        List<Channel> silent =
+                Stream.<Channel>generate(EmbeddedChannel::new).limit(1000).toList();
 
         silent.forEach(lobby::enter);
 

@@ -4,11 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.stillframe.KnownIssue;
-import io.stillframe.protocol.Condition;
-import io.stillframe.protocol.Write;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.PageLimits;
 import io.stillframe.mvcc.Selection;
+import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -17,6 +16,7 @@ import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -85,14 +85,16 @@ class CollectionTest {
 
     @Test
     void aWatchNoticesADeleteThatHasBeenCollected() {
-        assertThat(runsAfterACollectedDelete(cluster.put("a", "the time of the watch"))).isFalse();
+        assertThat(runsAfterACollectedDelete(cluster.put("a", "the time of the watch")))
+                .isFalse();
     }
 
     @Test
     void aWatchFromTimeZeroNoticesADeleteThatHasBeenCollected() {
         boolean ran = runsAfterACollectedDelete(0);
 
-        KnownIssue.expectedToFail("the write ran", () -> assertThat(ran).as("the write ran").isFalse());
+        KnownIssue.expectedToFail(
+                "the write ran", () -> assertThat(ran).as("the write ran").isFalse());
     }
 
     private boolean runsAfterACollectedDelete(long since) {
@@ -107,7 +109,8 @@ class CollectionTest {
         cluster.moveLease("lock", 4);
         assertThat(cluster.node(4).store.latest(lock)).isEqualTo(Version.absent(lock));
 
-        Write write = new Write(List.of(new Condition.UnchangedSince(lock, since)), List.of(Step.put(lock, new byte[1])), false);
+        Write write = new Write(
+                List.of(new Condition.UnchangedSince(lock, since)), List.of(Step.put(lock, new byte[1])), false);
         Request attempt = new Request.Attempt(8, 1, 0, cluster.node(4).ranges.now(), 0, new long[0], write);
         return ((Response.Written) cluster.ask(attempt)).applied();
     }

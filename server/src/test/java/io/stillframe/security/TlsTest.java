@@ -14,29 +14,29 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.rpc.Self;
 import io.stillframe.rpc.server.RpcServer;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.lang.reflect.Proxy;
-import java.math.BigInteger;
 import java.security.KeyPairGenerator;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
-import java.util.Date;
-import javax.net.ssl.SSLSession;
-import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Date;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.SSLSession;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -177,7 +177,8 @@ class TlsTest {
         Files.delete(certs.resolve("admin.key"));
 
         Certificates.create(certs, List.of());
-        assertThat(echo(serve(Tls.load(certs, Role.NODE)), Tls.load(certs, Role.ADMIN))).isNotEmpty();
+        assertThat(echo(serve(Tls.load(certs, Role.NODE)), Tls.load(certs, Role.ADMIN)))
+                .isNotEmpty();
 
         Files.writeString(certs.resolve("ca.crt"), other);
         Files.delete(certs.resolve("admin.crt"));
@@ -189,10 +190,23 @@ class TlsTest {
     @Test
     void aSessionWhoseCertificateHasExpiredHasNoRole() throws Exception {
         Credential root = Credential.read(certs, Tls.CA_NAME);
-        X509Certificate expired = new JcaX509CertificateConverter().getCertificate(new JcaX509v3CertificateBuilder(Tls.subjectOf(Tls.CA_NAME), BigInteger.ONE, Date.from(Instant.EPOCH), Date.from(Instant.EPOCH.plusSeconds(1)), Tls.subjectOf("write"), KeyPairGenerator.getInstance("EC").generateKeyPair().getPublic())
-                .build(new JcaContentSignerBuilder("SHA256withECDSA").build(root.key())));
-        SSLSession resumed = (SSLSession) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {SSLSession.class},
-                (_, method, _) -> method.getName().equals("getPeerPrincipal") ? expired.getSubjectX500Principal() : new Certificate[] {expired});
+        X509Certificate expired = new JcaX509CertificateConverter()
+                .getCertificate(new JcaX509v3CertificateBuilder(
+                                Tls.subjectOf(Tls.CA_NAME),
+                                BigInteger.ONE,
+                                Date.from(Instant.EPOCH),
+                                Date.from(Instant.EPOCH.plusSeconds(1)),
+                                Tls.subjectOf("write"),
+                                KeyPairGenerator.getInstance("EC")
+                                        .generateKeyPair()
+                                        .getPublic())
+                        .build(new JcaContentSignerBuilder("SHA256withECDSA").build(root.key())));
+        SSLSession resumed = (SSLSession) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {SSLSession.class},
+                (_, method, _) -> method.getName().equals("getPeerPrincipal")
+                        ? expired.getSubjectX500Principal()
+                        : new Certificate[] {expired});
 
         assertThatThrownBy(() -> Tls.roleOf(resumed)).hasMessageContaining("has expired");
     }

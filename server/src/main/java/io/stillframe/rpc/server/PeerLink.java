@@ -48,7 +48,10 @@ final class PeerLink {
         } else if (frame.length > Limits.FRAME_BYTES_MAX && !warnedOfSize) {
             // Any other frame that is lost gets through when it is sent again.
             warnedOfSize = true;
-            LOG.error("A message of {} bytes for {} is too large to send, so its range may be stuck", frame.length, address);
+            LOG.error(
+                    "A message of {} bytes for {} is too large to send, so its range may be stuck",
+                    frame.length,
+                    address);
         }
     }
 

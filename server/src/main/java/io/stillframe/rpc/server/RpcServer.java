@@ -1,9 +1,9 @@
 package io.stillframe.rpc.server;
 
-import io.stillframe.environment.Environment;
 import io.stillframe.environment.ClientCount;
-import io.stillframe.environment.OpenFiles;
+import io.stillframe.environment.Environment;
 import io.stillframe.environment.NodeMemory;
+import io.stillframe.environment.OpenFiles;
 import io.stillframe.environment.ServerNetwork;
 import io.stillframe.net.Connection;
 import io.stillframe.net.Connection.Role;

@@ -113,8 +113,9 @@ final class ServerConnection implements Network.Receiver {
         if (isApplication(caller)) {
             counted = server.clients.tryAdd(connection.peerRole());
             if (!counted) {
-                refuse("the node has no room for more than %d clients; close some, or raise its limit on open files and its heap"
-                        .formatted(server.clients.max()));
+                refuse(
+                        "the node has no room for more than %d clients; close some, or raise its limit on open files and its heap"
+                                .formatted(server.clients.max()));
                 return;
             }
         }

@@ -21,12 +21,16 @@ class CommitWaitTest {
     void pagesThatWaitForClusterTimeStayWithinTheBudget() {
         Simulator simulator = new Simulator(1);
         MemoryBudget replies = new MemoryBudget("replies", 10 << 20);
-        CommitWait wait = new CommitWait(simulator.newMachine("node").start().newLoop("range"), Clocks.withoutBounds(), replies);
+        CommitWait wait =
+                new CommitWait(simulator.newMachine("node").start().newLoop("range"), Clocks.withoutBounds(), replies);
         Response page = new Response.Rows(List.of(new Version(Key.of("k"), 5, new byte[1 << 20])), null);
         List<ErrorCode> refusals = new ArrayList<>();
 
         for (int i = 0; i < 30; i++) {
-            wait.answerRead(new Request.Scan(Span.ALL, 5, 1, Request.NO_JOB), page, answer -> refusals.add(((Response.Failure) answer).code()));
+            wait.answerRead(
+                    new Request.Scan(Span.ALL, 5, 1, Request.NO_JOB),
+                    page,
+                    answer -> refusals.add(((Response.Failure) answer).code()));
         }
         assertThat(refusals).hasSize(20).containsOnly(ErrorCode.OVERLOADED);
 

@@ -3,8 +3,8 @@ package io.stillframe.rpc.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.environment.OpenFiles;
 import io.stillframe.environment.NodeMemory;
+import io.stillframe.environment.OpenFiles;
 import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.net.Connection;
 import io.stillframe.net.Connection.Role;
@@ -118,12 +118,15 @@ class ServerConnectionTest implements AutoCloseable {
         IntStream.range(0, max - max / 10).forEach(_ -> new Wire(Role.READ).greet(client));
         assertThatThrownBy(() -> new Wire(Role.READ).greet(client)).hasMessageContaining("no room");
 
-        List<Wire> writers = IntStream.range(0, max / 10).mapToObj(_ -> new Wire(Role.WRITE).greet(client)).toList();
+        List<Wire> writers = IntStream.range(0, max / 10)
+                .mapToObj(_ -> new Wire(Role.WRITE).greet(client))
+                .toList();
         assertThatThrownBy(() -> new Wire(Role.WRITE).greet(client)).hasMessageContaining("no room");
         assertThatThrownBy(() -> new Wire(Role.NODE).greet(client)).hasMessageContaining("no room");
 
         assertThat(new Wire(Role.ADMIN).greet(client).closed).isFalse();
-        assertThat(new Wire(Role.NODE).greet(Hello.of(new Identity("blue", 2, 99), 1)).closed).isFalse();
+        assertThat(new Wire(Role.NODE).greet(Hello.of(new Identity("blue", 2, 99), 1)).closed)
+                .isFalse();
         writers.getFirst().node.onClosed("gone");
         assertThat(new Wire(Role.WRITE).greet(client).closed).isFalse();
     }
