@@ -2,11 +2,13 @@ package io.stillframe.client;
 
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Now;
+import io.stillframe.protocol.NowIn;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,6 +23,8 @@ final class SnapshotClock {
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
 
+    private static final Duration PATIENCE_WITH_CLUSTER = Duration.ofSeconds(1);
+
     private final Dispatcher dispatcher;
     private @Nullable CompletableFuture<Long> asked;
     private @Nullable CompletableFuture<Long> next;
@@ -32,7 +36,7 @@ final class SnapshotClock {
     CompletableFuture<Long> now(Span span) {
         List<CachedRange> ranges = dispatcher.routes.overlapping(span, RANGES_MAX + 1);
         if (ranges.size() > RANGES_MAX) {
-            return clusterNow();
+            return nowOfManyRanges(span);
         }
         List<CompletableFuture<Long>> parts = new ArrayList<>();
         Span rest = span;
@@ -59,7 +63,7 @@ final class SnapshotClock {
     /** Goes by the bounds in each answer, never the cache's, so that a split cannot hide a range. */
     private CompletableFuture<Long> walk(Span span, int rangesLeft) {
         if (rangesLeft == 0) {
-            return clusterNow();
+            return nowOfManyRanges(span);
         }
         Request time = new Request.Time(span.start());
         return dispatcher
@@ -72,6 +76,33 @@ final class SnapshotClock {
                     return walk(span.withStart(done.range().end()), rangesLeft - 1)
                             .thenApply(later -> Math.max(done.timestamp(), later));
                 });
+    }
+
+    private CompletableFuture<Long> nowOfManyRanges(Span span) {
+        CompletableFuture<Long> now = clusterNow();
+        if (!span.equals(Span.ALL)) {
+            askOfSpanIfLate(span, now);
+        }
+        return now;
+    }
+
+    /** The whole cluster has no time while any range is down, even one outside the span. */
+    private void askOfSpanIfLate(Span span, CompletableFuture<Long> now) {
+        if (now.isDone()) {
+            return;
+        }
+        Loop.Timer timer = dispatcher.loop.schedule(PATIENCE_WITH_CLUSTER, () -> dispatcher
+                .nodes
+                .ask(new NowIn(span))
+                .whenComplete((reply, failure) -> {
+                    if (failure == null) {
+                        dispatcher.observe(reply.timestamp());
+                        now.complete(reply.timestamp());
+                    } else {
+                        askOfSpanIfLate(span, now);
+                    }
+                }));
+        now.whenComplete((unused, unusedFailure) -> timer.cancel());
     }
 
     /** Callers share a call, but never one already under way: its answer may miss a write that they know of. */

@@ -11,6 +11,30 @@ import org.junit.jupiter.api.Test;
 class SlowCopyTest {
     private static final String LARGE = "v".repeat(100_000);
 
+    /** Each part takes 31 s of the rate, and waits for those of the other copies. */
+    @Test
+    void copiesOfLargeValuesEndAtALowRate() {
+        TestCluster cluster = TestCluster.of(3);
+        cluster.set("placement.balance", "off");
+        for (String key : cluster.fill(3)) {
+            cluster.call(new Admin.MoveLease(Key.of(key), 1));
+            for (int value = 0; value < 3; value++) {
+                cluster.put(key + "/" + value, "v".repeat(4_000_000));
+            }
+        }
+        cluster.set("replication.transfer-rate", "128KiB");
+        TestNode emptied = cluster.withId(3);
+        emptied.kill();
+        emptied.disk = TestNode.emptyDisk();
+        emptied.start();
+        cluster.runFor(Duration.ofSeconds(60));
+        assertThat(cluster.status().underReplicatedRanges()).isPositive();
+
+        cluster.runFor(Duration.ofSeconds(360));
+
+        assertThat(cluster.status().underReplicatedRanges()).isZero();
+    }
+
     /** The copy takes 160 s, and other keys' writes fill the log of 8 MiB every 40 s. */
     @Test
     void aCopyEndsAlthoughItsSenderLogsMoreMeanwhileThanTheLogHolds() {

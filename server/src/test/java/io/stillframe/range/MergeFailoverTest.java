@@ -7,6 +7,7 @@ import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Step;
 import io.stillframe.range.peer.PeerMessage;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +32,25 @@ class MergeFailoverTest {
             long diedNanos = cluster.simulator.nowNanos();
             writeThroughRedirects(cluster, "a", diedNanos);
             writeThroughRedirects(cluster, "z", diedNanos);
+        }
+    }
+
+    @Test
+    void theRightRangeServesAgainIfTheTwoLeadersLoseTheirLinkAtAnyPointOfAMerge() {
+        for (int micros = 0; micros < 30_000; micros += 400 + micros / 4) {
+            TestCluster cluster = new TestCluster();
+            cluster.change("", cluster.splitAt("m"));
+            cluster.moveLease("z", 2);
+            cluster.run(1500);
+
+            cluster.startChange("", new RangeChange.Merge(Key.of("m")));
+            cluster.simulator.runFor(Duration.ofNanos(micros * 1000L));
+            cluster.separate(1, 2);
+            cluster.run(FAILOVER_MAX.toMillis());
+
+            assertThat(IntStream.of(1, 2, 3))
+                    .as("a leaseholder after a cut at %d µs", micros)
+                    .anyMatch(id -> cluster.holdsLease(cluster.node(id), "z"));
         }
     }
 

@@ -80,7 +80,7 @@ public final class ContinuousBackup implements AutoCloseable {
         void start(long from, long asOf, Supplier<CompletableFuture<?>> first, Runnable onSaved) {
             RoundId id = new RoundId(term.cluster().clusterId(), number, from, asOf);
             RoundExport round =
-                    new RoundExport(term, times, collection, id, RoundNumbers.of(schedule, number), serials);
+                    new RoundExport(term, times, collection, id, RoundNumbers.of(schedule, number), serials, setbacks);
             running = round;
             startedAtNanos = nowNanos();
             Futures.attempt(() -> first.get()
@@ -123,6 +123,7 @@ public final class ContinuousBackup implements AutoCloseable {
     private final OpenCollection collection;
     private final long foldNanos;
     private final LongSupplier serials;
+    private final Setbacks setbacks;
     private final Host host;
     private final ReadBacks readBacks;
     private final Level shortest;
@@ -145,6 +146,7 @@ public final class ContinuousBackup implements AutoCloseable {
         this.times = times;
         this.schedule = schedule;
         this.serials = serials;
+        this.setbacks = new Setbacks(term.cluster().loop());
         this.host = host;
         collection = new OpenCollection(term.archives(), location);
         // The geometric mean makes the longest chain shortest: as many rounds of each width as of the other.

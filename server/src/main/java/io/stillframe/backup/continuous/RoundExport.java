@@ -48,18 +48,20 @@ final class RoundExport {
     private final RoundId id;
     private final long stream;
     private final LongSupplier serials;
+    private final Setbacks setbacks;
     private final List<Piece> pieces = new ArrayList<>();
     private @Nullable ExtentDispatcher dispatcher;
     private boolean stopped;
 
     /** {@code stream} stands in for a job's number on the nodes, which keep one assignment for each. */
-    RoundExport(Term term, ReadTimes times, OpenCollection collection, RoundId id, long stream, LongSupplier serials) {
+    RoundExport(Term term, ReadTimes times, OpenCollection collection, RoundId id, long stream, LongSupplier serials, Setbacks setbacks) {
         this.term = term;
         this.times = times;
         this.collection = collection;
         this.id = id;
         this.stream = stream;
         this.serials = serials;
+        this.setbacks = setbacks;
     }
 
     RoundId id() {
@@ -170,6 +172,16 @@ final class RoundExport {
                     @Override
                     public void onOutputs(List<Output> outputs) {
                         pieces.addAll(Output.piecesOf(outputs));
+                    }
+
+                    @Override
+                    public void onSetback(int node) {
+                        setbacks.add(node);
+                    }
+
+                    @Override
+                    public boolean isLastResort(int node) {
+                        return setbacks.contains(node);
                     }
 
                     @Override

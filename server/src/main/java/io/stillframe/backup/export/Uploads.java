@@ -52,7 +52,7 @@ final class Uploads {
 
     private final Blocking blocking;
     private final Admission admission;
-    private final UploadSpeed speed = new UploadSpeed();
+    private final UploadSpeed speed;
     private final Backoff backoff = new Backoff(Duration.ofMillis(250), Duration.ofSeconds(8));
 
     /** Oldest first. */
@@ -65,6 +65,7 @@ final class Uploads {
     Uploads(Blocking blocking, Admission admission) {
         this.blocking = blocking;
         this.admission = admission;
+        this.speed = new UploadSpeed(blocking.loop());
         this.usedAtNanos = now();
     }
 

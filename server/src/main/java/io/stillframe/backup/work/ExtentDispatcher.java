@@ -53,6 +53,14 @@ public final class ExtentDispatcher {
         /** A node has given its share up, for a reason that may pass. */
         default void onTrouble(String reason) {}
 
+        /** A node has given its share up, or could not serve some of it. */
+        default void onSetback(int node) {}
+
+        /** Such a node gets only what no other replica can take. */
+        default boolean isLastResort(int node) {
+            return false;
+        }
+
         /** How fast each node should go, while this many are at work. */
         default JobRate rate(int nodes) {
             return JobRate.USUAL;
@@ -173,6 +181,7 @@ public final class ExtentDispatcher {
     private void dismiss(RemoteWorker worker, String reason) {
         workers.remove(worker.node());
         backoff.add(worker.node(), reason);
+        listener.onSetback(worker.node());
         release(worker.dismiss(), worker.node());
     }
 
@@ -207,11 +216,17 @@ public final class ExtentDispatcher {
         int cheapest = RangeDescriptor.NO_NODE;
         for (int node : route.range().voters()) {
             if (isAble(node, avoid)
-                    && (cheapest == RangeDescriptor.NO_NODE || cost(node, route) < cost(cheapest, route))) {
+                    && (cheapest == RangeDescriptor.NO_NODE || isBetter(node, cheapest, route))) {
                 cheapest = node;
             }
         }
         return cheapest;
+    }
+
+    private boolean isBetter(int node, int other, Route route) {
+        return listener.isLastResort(node) == listener.isLastResort(other)
+                ? cost(node, route) < cost(other, route)
+                : listener.isLastResort(other);
     }
 
     private boolean isAble(int node, int avoid) {
@@ -241,7 +256,7 @@ public final class ExtentDispatcher {
             return;
         }
         int other = cheapestReplica(leader.route(spare.start().key()), worker.node());
-        if (other != RangeDescriptor.NO_NODE && isFarAhead(other, worker)) {
+        if (other != RangeDescriptor.NO_NODE && !listener.isLastResort(other) && isFarAhead(other, worker)) {
             worker.reclaimHalf();
         }
     }
@@ -256,6 +271,9 @@ public final class ExtentDispatcher {
         public void onReport(RemoteWorker worker, Report report) {
             release(report.givenBack(), worker.node());
             release(report.refused(), worker.node());
+            if (!report.refused().isEmpty()) {
+                listener.onSetback(worker.node());
+            }
             if (!report.outputs().isEmpty()) {
                 backoff.forgive(worker.node());
                 report.outputs().forEach(output -> output.extents().forEach(unfinished::remove));

@@ -22,6 +22,7 @@ import io.stillframe.protocol.FindLeaders;
 import io.stillframe.protocol.FindNodes;
 import io.stillframe.protocol.Locate;
 import io.stillframe.protocol.Now;
+import io.stillframe.protocol.NowIn;
 import io.stillframe.range.MetaLease;
 import io.stillframe.range.Ranges;
 import io.stillframe.rpc.RpcCaller;
@@ -321,6 +322,7 @@ public final class Agent implements Cluster, AutoCloseable {
     private void answerLookups(RouteFinder locator) {
         handle(Locate.class, Role.READ, locator::locate);
         handle(Now.class, Role.READ, _ -> now().thenApply(Now.Reply::new));
+        handle(NowIn.class, Role.READ, call -> time.nowIn(call.span()).thenApply(Now.Reply::new));
         handle(
                 FindNodes.class,
                 Role.READ,

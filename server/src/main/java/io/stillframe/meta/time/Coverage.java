@@ -7,17 +7,23 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 
-/** Tells when spans, which come in any order and may overlap, leave no key out. */
+/** Tells when spans, which come in any order and may overlap, leave no key of a wanted span out. */
 final class Coverage {
     private final Queue<Span> ahead = new PriorityQueue<>(Comparator.comparing(Span::start));
-    private Key coveredTo = Key.EMPTY;
+    private final Span wanted;
+    private Key coveredTo;
     private boolean complete;
+
+    Coverage(Span wanted) {
+        this.wanted = wanted;
+        this.coveredTo = wanted.start();
+    }
 
     void add(List<Span> spans) {
         ahead.addAll(spans);
         while (!ahead.isEmpty() && !coveredTo.isBefore(ahead.element().start())) {
             Span span = ahead.remove();
-            if (span.end().isEmpty()) {
+            if (!span.endsBefore(wanted)) {
                 complete = true;
             } else if (coveredTo.isBefore(span.end())) {
                 coveredTo = span.end();

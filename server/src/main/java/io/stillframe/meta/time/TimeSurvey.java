@@ -1,5 +1,6 @@
 package io.stillframe.meta.time;
 
+import io.stillframe.protocol.Span;
 import io.stillframe.meta.time.TimeCalls.Surveyed;
 import io.stillframe.range.TimelinePort;
 import io.stillframe.range.clock.Charter;
@@ -124,7 +125,7 @@ record TimeSurvey(List<Integer> nodes, NavigableMap<Integer, Surveyed> answers) 
 
     /** Whether the silent nodes could take no write by themselves. The survey must have named them. */
     boolean coversKeyspace() {
-        Coverage coverage = new Coverage();
+        Coverage coverage = new Coverage(Span.ALL);
         surveys().forEach(survey -> coverage.add(survey.covered()));
         return coverage.isComplete();
     }

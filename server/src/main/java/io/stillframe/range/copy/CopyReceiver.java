@@ -4,7 +4,9 @@ import io.stillframe.environment.Knob;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.flow.Reservation;
+import io.stillframe.governor.ByteRate;
 import io.stillframe.protocol.ByteWriter;
+import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.raft.Promises;
 import io.stillframe.raft.RaftLog;
@@ -106,6 +108,7 @@ public final class CopyReceiver {
     private final Lifecycle lifecycle;
     private final MemoryBudget budget;
     private final Map<Long, Copy> copies = new LinkedHashMap<>();
+    private volatile long sendersBytesPerSecond = ByteRate.UNLIMITED;
 
     public CopyReceiver(
             ReplicaServices services,
@@ -131,6 +134,11 @@ public final class CopyReceiver {
         this.pace = new CopyPace(node.loop(), CopySender.LEAST_BYTES_PER_SECOND);
         MemoryBudget all = node.environment().memory().budget(NodeMemory.Share.COPIES);
         this.budget = all.branch("received", all.limitBytes() / 3);
+    }
+
+    /** Any thread may call this. */
+    public void setSendersRate(long bytesPerSecond) {
+        sendersBytesPerSecond = bytesPerSecond;
     }
 
     /** The tombstone matters only if the range has no replica here. */
@@ -324,11 +332,17 @@ public final class CopyReceiver {
         for (Copy copy : List.copyOf(copies.values())) {
             boolean alive = liveness.heldFrom(copy.sender) != Promises.NO_EPOCH;
             long silence = node.loop().nanoTime() - copy.heardNanos;
-            boolean silent = silence > (alive ? node.valueOf(SILENCE) : node.valueOf(SILENCE_OF_DEAD));
+            boolean silent = silence > (alive ? node.valueOf(SILENCE) + longestTurnNanos() : node.valueOf(SILENCE_OF_DEAD));
             if (!copy.writing && (silent || !copy.isCurrent())) {
                 forget(copy);
             }
         }
+    }
+
+    /** How long the transfer rate can keep a part waiting at its sender, behind those of the other copies. */
+    private long longestTurnNanos() {
+        long bytes = node.valueOf(CopySender.SENDING_MAX) * (CopySource.PART.scannedBytes() + Limits.VALUE_BYTES_MAX);
+        return Duration.ofSeconds(bytes).dividedBy(sendersBytesPerSecond).toNanos();
     }
 
     private void reply(Copy copy, Verdict verdict) {

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CopySender {
     /** Copies that are reading and sending. Many more may wait for their receiver's flush. */
-    private static final Knob SENDING_MAX = Knob.limit("copies sent", 4);
+    static final Knob SENDING_MAX = Knob.limit("copies sent", 4);
 
     private static final Knob OPEN_MAX = Knob.limit("copies open", 64);
 

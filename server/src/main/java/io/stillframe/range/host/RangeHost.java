@@ -276,6 +276,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
     @Override
     public void setTransferRate(long bytesPerSecond) {
         parts.copySender.pace.setMost(bytesPerSecond);
+        parts.copyReceiver.setSendersRate(bytesPerSecond);
     }
 
     /** Until this is called, copies and catching up have no limit. Any thread may call it. */

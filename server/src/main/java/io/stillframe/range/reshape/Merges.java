@@ -1,6 +1,7 @@
 package io.stillframe.range.reshape;
 
 import io.stillframe.environment.Knob;
+import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.raft.Leadership;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.peer.PeerMessage;
@@ -46,6 +47,16 @@ public final class Merges {
     public void onFreezeRequest(int from, Replica right, FreezeRequest request) {
         if (right.raft.leadership() != null || right.shape().generation() > request.generation()) {
             right.await(new Answering(from, request, right.raft.commit()), node.durationOf(FREEZE_PATIENCE));
+        } else if (!request.freeze()) {
+            passToLeader(from, right, request);
+        }
+    }
+
+    /** The two leaders may not reach each other. This replica reports the thaw at a later request, once it has applied it. */
+    private void passToLeader(int asker, Replica right, FreezeRequest thaw) {
+        int leader = right.raft.leader();
+        if (leader != RangeDescriptor.NO_NODE && leader != asker && leader != node.id()) {
+            messenger.send(leader, thaw);
         }
     }
 

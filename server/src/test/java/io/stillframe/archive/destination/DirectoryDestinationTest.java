@@ -8,7 +8,16 @@ import io.stillframe.archive.Archive;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,6 +40,35 @@ class DirectoryDestinationTest extends DestinationContract {
                 assertThat(catchThrowableOfType(ArchiveException.class, call::run))
                         .hasMessageContaining("not a directory")
                         .matches(error -> !error.isRetryable());
+            }
+        }
+    }
+
+    /** Opening a named pipe hangs until it has a writer, as a read of a hung share does. */
+    @Test
+    void readsThatHangHoldUpNoOtherCollections() throws Exception {
+        Path pipe = folder.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+        int hung = 2 * Runtime.getRuntime().availableProcessors();
+        CountDownLatch begun = new CountDownLatch(hung);
+        Executor reads = Destinations.open(folder.toString()).concurrentReads();
+        List<FutureTask<Boolean>> opens = Stream.generate(() -> new FutureTask<>(() -> {
+                    begun.countDown();
+                    FileChannel.open(pipe).close();
+                    return true;
+                }))
+                .limit(hung)
+                .toList();
+        opens.forEach(reads::execute);
+        try {
+            assertThat(begun.await(60, TimeUnit.SECONDS)).as("every read has a thread").isTrue();
+            assertThat(CompletableFuture.supplyAsync(() -> destination().list("data"), destination().concurrentReads()))
+                    .succeedsWithin(Duration.ofMinutes(1));
+        } finally {
+            try (FileChannel _ = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+                for (FutureTask<Boolean> open : opens) {
+                    open.get();
+                }
             }
         }
     }

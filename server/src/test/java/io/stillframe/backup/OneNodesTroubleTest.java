@@ -1,0 +1,137 @@
+package io.stillframe.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.stillframe.KnownIssue;
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.format.Manifest;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.Pace;
+import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.client.AsyncClient;
+import io.stillframe.client.ClientOptions;
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Call;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Backups go on while one link stays cut, or one node cannot use the destination. */
+class OneNodesTroubleTest extends ClusterFixture {
+    private static final int KEYS = 200;
+    private static final Duration LAG_MAX = Duration.ofSeconds(10);
+
+    private TestNode coordinator;
+    private List<TestNode> others;
+
+    @BeforeEach
+    void load() {
+        cluster.load(KEYS, 100);
+        cluster.splitEvery(KEYS, 5);
+        cluster.set("placement.balance", "off");
+        for (int range = 0; range < KEYS / 5; range++) {
+            cluster.call(new Admin.MoveLease(TestCluster.key(5 * range), 1 + range % 3));
+        }
+        coordinator = cluster.coordinator();
+        others = cluster.nodes.stream().filter(node -> node != coordinator).toList();
+    }
+
+    @Test
+    void aBackupCompletesWhileTheCoordinatorCannotReachALeaseholder() {
+        cut(coordinator, others.getFirst());
+        pass(10);
+
+        JobInfo job = callThrough(
+                others.getLast(),
+                new JobCalls.CreateBackup(
+                        cluster.newRequestId(), TestCluster.URI, null, false, JobCalls.NEWEST, false));
+        pass(60);
+
+        JobInfo ended = callThrough(others.getLast(), new JobCalls.ShowJob(job.job()));
+        assertThat(ended.state()).isEqualTo(JobState.COMPLETE);
+        assertExact(ended);
+    }
+
+    @Test
+    void aNodeAnswersItsClientsWhileOnlyItsLinkToALeaderIsCut() {
+        cut(coordinator, others.getFirst());
+        pass(60);
+
+        KnownIssue.expectedToFail(
+                "the metadata group has no leader",
+                () -> assertThatCode(() -> callThrough(others.getFirst(), new Admin.GetStatus()))
+                        .doesNotThrowAnyException());
+    }
+
+    @Test
+    void roundsKeepUpWhileTwoNodesCannotReachEachOther() {
+        beginRounds();
+        cut(others.getFirst(), others.getLast());
+        worstLagIn(60);
+
+        assertThat(worstLagIn(60)).isLessThan(LAG_MAX);
+    }
+
+    @Test
+    void roundsKeepUpWhileOneNodesUploadsAreOverdue() {
+        beginRounds();
+        others.getFirst().slowDownUploads(Duration.ofSeconds(25));
+        worstLagIn(40);
+
+        assertThat(worstLagIn(120)).isLessThan(LAG_MAX);
+    }
+
+    @Test
+    void aBackupCompletesWhileTheCoordinatorAloneCannotReachTheDestination() {
+        cluster.completed(cluster.startFull());
+        MemoryDestination unreachable = new MemoryDestination();
+        unreachable.beforeEachCall((_, _) -> {
+            throw MemoryDestination.outage();
+        });
+        coordinator.destinations = _ -> unreachable;
+
+        JobInfo job = cluster.startIncremental();
+        pass(300);
+
+        KnownIssue.expectedToFail(
+                "the destination is unavailable",
+                () -> assertThat(cluster.show(job)).matches(shown -> shown.state() == JobState.COMPLETE));
+    }
+
+    private <R> R callThrough(TestNode node, Call<R> call) {
+        AsyncClient client = cluster.newClient(_ -> ClientOptions.of(node.address()));
+        return cluster.await(() -> client.call(call, Duration.ofSeconds(30)));
+    }
+
+    private void cut(TestNode one, TestNode other) {
+        simulator.network().block(one.process().machine(), other.process().machine());
+        simulator.network().block(other.process().machine(), one.process().machine());
+    }
+
+    private void beginRounds() {
+        cluster.call(new ScheduleCalls.CreateSchedule(
+                1, TestCluster.URI, null, "0 0 29 2 *", null, 0, false, true, Pace.USUAL, false));
+        pass(15);
+    }
+
+    /** Writes to every range meanwhile. */
+    private Duration worstLagIn(int seconds) {
+        long worstNanos = 0;
+        for (int second = 0; second < seconds; second += 2) {
+            cluster.write(
+                    IntStream.range(0, KEYS / 5)
+                            .mapToObj(range -> TestCluster.key(5 * range))
+                            .toList(),
+                    10);
+            pass(2);
+            long saved = archive.list().stream().mapToLong(Manifest::asOf).max().orElseThrow();
+            worstNanos = Math.max(worstNanos, coordinator.ranges().now() - saved);
+        }
+        return Duration.ofNanos(worstNanos);
+    }
+}
