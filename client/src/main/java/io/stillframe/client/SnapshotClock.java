@@ -91,10 +91,9 @@ final class SnapshotClock {
         if (now.isDone()) {
             return;
         }
-        Loop.Timer timer = dispatcher.loop.schedule(PATIENCE_WITH_CLUSTER, () -> dispatcher
-                .nodes
-                .ask(new NowIn(span))
-                .whenComplete((reply, failure) -> {
+        Loop.Timer timer = dispatcher.loop.schedule(
+                PATIENCE_WITH_CLUSTER,
+                () -> dispatcher.nodes.ask(new NowIn(span)).whenComplete((reply, failure) -> {
                     if (failure == null) {
                         dispatcher.observe(reply.timestamp());
                         now.complete(reply.timestamp());

@@ -27,10 +27,10 @@ class SlowCopyTest {
         emptied.kill();
         emptied.disk = TestNode.emptyDisk();
         emptied.start();
-        cluster.runFor(Duration.ofSeconds(60));
+        cluster.runFor(Duration.ofMinutes(1));
         assertThat(cluster.status().underReplicatedRanges()).isPositive();
 
-        cluster.runFor(Duration.ofSeconds(360));
+        cluster.runFor(Duration.ofMinutes(6));
 
         assertThat(cluster.status().underReplicatedRanges()).isZero();
     }

@@ -54,7 +54,14 @@ final class RoundExport {
     private boolean stopped;
 
     /** {@code stream} stands in for a job's number on the nodes, which keep one assignment for each. */
-    RoundExport(Term term, ReadTimes times, OpenCollection collection, RoundId id, long stream, LongSupplier serials, Setbacks setbacks) {
+    RoundExport(
+            Term term,
+            ReadTimes times,
+            OpenCollection collection,
+            RoundId id,
+            long stream,
+            LongSupplier serials,
+            Setbacks setbacks) {
         this.term = term;
         this.times = times;
         this.collection = collection;

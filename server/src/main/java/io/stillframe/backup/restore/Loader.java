@@ -52,6 +52,10 @@ public final class Loader {
     private final Archives archives;
     private final Function<Request, CompletableFuture<Response>> sender;
     private final MemoryBudget memory;
+
+    /** It leaves a lane for undoing, since a read of a hung collection never gives its memory back. */
+    private final MemoryBudget forCollections;
+
     private final Throttle throttle;
 
     public Loader(
@@ -63,6 +67,7 @@ public final class Loader {
             MemoryBudget memory,
             Flow flow) {
         this.memory = memory;
+        this.forCollections = memory.branch("reading collections", memory.limitBytes() - LANE_BYTES);
         this.cluster = cluster;
         this.post = post;
         this.random = random;
@@ -141,18 +146,18 @@ public final class Loader {
                 loop,
                 throttle,
                 assignment,
-                plan(work.chain().size(), ready),
+                plan(forCollections, work.chain().size(), ready),
                 () -> archives.close(work.location(), opened));
     }
 
     /** Unthrottled, since the span is of no use to anyone until it is done. */
     private Worker undoing(Assignment assignment, Function<Span, Feed> feeds) {
         return new LoadWorker(
-                loop, new Throttle(Flow.unlimited()), assignment, plan(0, completedFuture(feeds)), () -> {});
+                loop, new Throttle(Flow.unlimited()), assignment, plan(memory, 0, completedFuture(feeds)), () -> {});
     }
 
-    private LoadWorker.Plan plan(int backups, CompletableFuture<Function<Span, Feed>> feeds) {
-        MemoryBudget ofJob = memory.branch("one restore", (long) (memory.limitBytes() * JOB_SHARE_OF_MEMORY));
+    private static LoadWorker.Plan plan(MemoryBudget from, int backups, CompletableFuture<Function<Span, Feed>> feeds) {
+        MemoryBudget ofJob = from.branch("one restore", (long) (from.limitBytes() * JOB_SHARE_OF_MEMORY));
         return new LoadWorker.Plan(LANES_MAX, ofJob, LANE_BYTES + backups * LANE_BYTES_PER_BACKUP, feeds);
     }
 }

@@ -215,8 +215,7 @@ public final class ExtentDispatcher {
     private int cheapestReplica(Route route, int avoid) {
         int cheapest = RangeDescriptor.NO_NODE;
         for (int node : route.range().voters()) {
-            if (isAble(node, avoid)
-                    && (cheapest == RangeDescriptor.NO_NODE || isBetter(node, cheapest, route))) {
+            if (isAble(node, avoid) && (cheapest == RangeDescriptor.NO_NODE || isBetter(node, cheapest, route))) {
                 cheapest = node;
             }
         }

@@ -2,9 +2,9 @@ package io.stillframe.meta.time;
 
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.calls.Internal;
+import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
-import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;

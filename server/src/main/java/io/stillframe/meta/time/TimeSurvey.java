@@ -1,7 +1,7 @@
 package io.stillframe.meta.time;
 
-import io.stillframe.protocol.Span;
 import io.stillframe.meta.time.TimeCalls.Surveyed;
+import io.stillframe.protocol.Span;
 import io.stillframe.range.TimelinePort;
 import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.Standing;

@@ -332,7 +332,8 @@ public final class CopyReceiver {
         for (Copy copy : List.copyOf(copies.values())) {
             boolean alive = liveness.heldFrom(copy.sender) != Promises.NO_EPOCH;
             long silence = node.loop().nanoTime() - copy.heardNanos;
-            boolean silent = silence > (alive ? node.valueOf(SILENCE) + longestTurnNanos() : node.valueOf(SILENCE_OF_DEAD));
+            boolean silent =
+                    silence > (alive ? node.valueOf(SILENCE) + longestTurnNanos() : node.valueOf(SILENCE_OF_DEAD));
             if (!copy.writing && (silent || !copy.isCurrent())) {
                 forget(copy);
             }

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.stillframe.archive.Archive;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
@@ -48,7 +48,8 @@ class DirectoryDestinationTest extends DestinationContract {
     @Test
     void readsThatHangHoldUpNoOtherCollections() throws Exception {
         Path pipe = folder.resolve("pipe");
-        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
         int hung = 2 * Runtime.getRuntime().availableProcessors();
         CountDownLatch begun = new CountDownLatch(hung);
         Executor reads = Destinations.open(folder.toString()).concurrentReads();
@@ -61,8 +62,11 @@ class DirectoryDestinationTest extends DestinationContract {
                 .toList();
         opens.forEach(reads::execute);
         try {
-            assertThat(begun.await(60, TimeUnit.SECONDS)).as("every read has a thread").isTrue();
-            assertThat(CompletableFuture.supplyAsync(() -> destination().list("data"), destination().concurrentReads()))
+            assertThat(begun.await(60, TimeUnit.SECONDS))
+                    .as("every read has a thread")
+                    .isTrue();
+            assertThat(CompletableFuture.supplyAsync(
+                            () -> destination().list("data"), destination().concurrentReads()))
                     .succeedsWithin(Duration.ofMinutes(1));
         } finally {
             try (FileChannel _ = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)) {

@@ -11,7 +11,8 @@ class UploadSpeedTest {
     private static final Duration QUICK = Duration.ofMillis(50);
 
     private final Simulator simulator = new Simulator(1);
-    private final UploadSpeed speed = new UploadSpeed(simulator.newMachine("node").start().newLoop("jobs"));
+    private final UploadSpeed speed =
+            new UploadSpeed(simulator.newMachine("node").start().newLoop("jobs"));
 
     @Test
     void aLostAnswerIsForgottenOnceUploadsHaveBeenQuickForAWhile() {

@@ -4,6 +4,7 @@ import io.stillframe.fuzz.Decoding;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.RangeState;
+import io.stillframe.range.state.ReceiptsFuzzing;
 
 /** What one node sends another: frames, the commands in log entries, and the state that comes with a copy. */
 public final class PeerFuzzTarget {
@@ -13,6 +14,7 @@ public final class PeerFuzzTarget {
         Decoding.check(input, PeerCodec::read, PeerFuzzTarget::encode);
         Decoding.check(input, LogCommand::decode, LogCommand::encode);
         Decoding.check(input, RangeState::decodeFlat, state -> state.encodeFlat(true));
+        ReceiptsFuzzing.check(input);
     }
 
     private static byte[] encode(PeerFrame frame) {

@@ -1,0 +1,68 @@
+package io.stillframe.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.KnownIssue;
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobState;
+import io.stillframe.protocol.Version;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A thread that hangs keeps its buffers. Other work must not need them. */
+class HungMemoryTest extends ClusterFixture {
+    @Test
+    void rollbacksThatHangCanBeCancelled() {
+        cluster.splitEvery(300, 2);
+        cluster.load(300, 20_000);
+        cluster.completed(cluster.startFull());
+        cluster.load(300, 100);
+        List<Version> before = cluster.contents();
+        cluster.set("restore.rate", "1KiB");
+        List<JobInfo> jobs = Stream.of("key/000", "key/001", "key/002")
+                .map(tenant -> cluster.startReplace(JobCalls.NEWEST, tenant))
+                .toList();
+        pass(10);
+        cluster.nodes.forEach(node -> node.hang(TestNode.DESTINATION_THREADS));
+        cluster.set("restore.rate", "unlimited");
+        pass(10);
+
+        jobs.forEach(job -> cluster.call(new JobCalls.CancelJob(job.job())));
+
+        assertThat(jobs)
+                .allSatisfy(job -> assertThat(cluster.ended(job).state()).isEqualTo(JobState.CANCELLED));
+        assertThat(cluster.contents()).isEqualTo(before);
+    }
+
+    @Test
+    void hungBackupsOfLargeValuesLeaveRoomForAnother() {
+        cluster.splitEvery(18, 1);
+        for (int key = 0; key < 18; key++) {
+            cluster.write(List.of(TestCluster.key(key)), 4 << 20);
+        }
+        cluster.set("export.rate", "1KiB");
+        for (int job = 0; job < 8; job++) {
+            String uri = "/hung-" + job;
+            MemoryDestination own = new MemoryDestination();
+            for (TestNode node : cluster.nodes) {
+                var others = node.destinations;
+                node.destinations = opened -> opened.equals(uri) ? own : others.apply(opened);
+            }
+            cluster.call(new JobCalls.CreateBackup(cluster.newRequestId(), uri, null, false, JobCalls.NEWEST, false));
+        }
+        pass(2);
+        cluster.nodes.forEach(node -> node.hang(TestNode.DESTINATION_THREADS));
+        cluster.set("export.rate", "unlimited");
+        pass(15);
+        cluster.nodes.forEach(TestNode::hangNoMore);
+
+        JobInfo healthy = cluster.startFull();
+        pass(60);
+
+        KnownIssue.expectedToFail(
+                "memory", () -> assertThat(cluster.show(healthy)).matches(job -> job.state() == JobState.COMPLETE));
+    }
+}
