@@ -45,8 +45,14 @@ public final class Ownership {
 
     /** Whether another cluster owns it now. This one then deletes nothing there by itself. */
     boolean wasTakenFrom(String clusterId) {
-        Identity identity = identities.newest().identity();
-        return identity != null && !identity.owner().equals(clusterId);
+        return successorOf(clusterId).isPresent();
+    }
+
+    /** The cluster that owns it, if that is another. */
+    public Optional<String> successorOf(String clusterId) {
+        return Optional.ofNullable(identities.newest().identity())
+                .map(Identity::owner)
+                .filter(owner -> !owner.equals(clusterId));
     }
 
     /** Refuses unless the cluster could start a backup with this key. It writes nothing. */

@@ -62,6 +62,17 @@ class StalePromotionTest extends ClusterFixture {
         assertOpensAt(lastOfSource);
     }
 
+    @Test
+    void aPromotionWaitsAfterATakeOverThatHasSavedNothingYet() {
+        JobInfo lastOfSource = changeAndBackUp();
+        archive.ownership().claim("successor", true, new Random(1));
+
+        assertPromotionWaits("cluster successor has taken the collection over");
+
+        standby.call(new JobCalls.PromoteJob(job.job(), true));
+        assertOpensAt(lastOfSource);
+    }
+
     private JobInfo changeAndBackUp() {
         cluster.load(20, 10);
         pass(2);

@@ -29,7 +29,10 @@ record NextRound(Round round, @Nullable Configuration configuration) {
                 following.round() == null ? plan.asOf() + 1 : following.round().asOf();
         Contents contents = archive.latestContents();
         long newest = contents.newestAsOf(source);
-        Optional<String> doubt = contents.doubtAboutNewest(source, plan.asOf());
+        Optional<String> doubt = contents.doubtAboutNewest(source, plan.asOf())
+                .or(() -> archive.ownership()
+                        .successorOf(source)
+                        .map(owner -> "cluster " + owner + " has taken the collection over, and may have later writes"));
         if (newest < least && doubt.isPresent()) {
             throw new StillframeException(ErrorCode.UNAVAILABLE, doubt.get());
         }
