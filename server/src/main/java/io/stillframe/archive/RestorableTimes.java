@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -80,11 +81,13 @@ final class RestorableTimes {
                 .map(clusterId -> chainTo(clusterId, asOf, keys))
                 .filter(Objects::nonNull)
                 .toList();
-        if (chains.size() > 1) {
+        List<Chain> withState =
+                chains.stream().filter(chain -> restoreOfAllKeysAt(chain).isEmpty()).toList();
+        if (withState.size() > 1) {
             throw ArchiveException.refused("backups of several clusters cover " + describe(asOf) + ": " + clusters()
                     + ". Choose one with --cluster");
         }
-        return require(chains.isEmpty() ? null : chains.getFirst(), asOf);
+        return withState.isEmpty() ? require(chains.isEmpty() ? null : chains.getFirst(), asOf) : withState.getFirst();
     }
 
     /** The incrementals that lead on from a time, as far as they go without a gap. Null if there is none. */
@@ -241,14 +244,20 @@ final class RestorableTimes {
             throw ArchiveException.refused("the collection cannot restore " + describe(asOf) + ": no full backup"
                     + " and unbroken run of the same cluster's incrementals reaches that time. " + coverage());
         }
-        for (Manifest backup : backupsOf(chain.backups().getFirst().clusterId()).reversed()) {
-            backup.restoreOfAllKeysAt(asOf).ifPresent(restore -> {
-                throw ArchiveException.refused("at " + describe(asOf) + " the cluster held part of a restore."
-                        + " Choose a time before " + describe(restore.first()) + " or after "
-                        + describe(restore.last()));
-            });
-        }
+        restoreOfAllKeysAt(chain).ifPresent(restore -> {
+            throw ArchiveException.refused("at " + describe(asOf)
+                    + (restore.first() == 0
+                            ? " the cluster had yet to be restored. " + coverage()
+                            : " the cluster held part of a restore. Choose a time before " + describe(restore.first())
+                                    + " or after " + describe(restore.last())));
+        });
         return chain;
+    }
+
+    private Optional<RestoreNote> restoreOfAllKeysAt(Chain chain) {
+        return backupsOf(chain.backups().getFirst().clusterId()).reversed().stream()
+                .flatMap(backup -> backup.restoreOfAllKeysAt(chain.asOf()).stream())
+                .findFirst();
     }
 
     private String clusters() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
@@ -254,6 +255,32 @@ class DisasterTest extends ClusterFixture {
     }
 
     @Test
+    void aMomentBeforeTheRecoveryIsNeitherBackedUpNorFingerprinted() {
+        TestCluster restored = cluster.replace(new Admin.InitForRestore());
+        restored.completed(restoreCluster(restored));
+
+        assertThatThrownBy(() -> restored.completed(takeOver(restored, full.asOf(), false)))
+                .hasMessageContaining("had yet to be restored");
+        assertThatThrownBy(() -> restored.completed(restored.call(new JobCalls.StartFingerprint(1, full.asOf()))))
+                .hasMessageContaining("had yet to be restored");
+        assertThat(archive.list()).hasSize(1);
+    }
+
+    @Test
+    void theHistoryOfARecoveredClusterStartsWithItsRecovery() {
+        TestCluster restored = cluster.replace(new Admin.InitForRestore());
+        restored.completed(restoreCluster(restored));
+        long opened = restored.await(() -> restored.client.scan(Span.ALL, 1)).timestamp();
+        restored.completed(takeOver(restored, NEWEST, true));
+
+        assertThat(archive.contents().restorable())
+                .allMatch(period -> period.clusterId().equals(lostCluster) || period.from() > full.asOf());
+        assertThatThrownBy(() -> archive.chain(full.asOf() + 1)).hasMessageContaining("had yet to be restored");
+        assertThat(archive.chain(full.asOf()).ids()).containsExactly(full.id());
+        assertThat(archive.liveKeys(archive.chain(opened), Span.ALL).hasNext()).isTrue();
+    }
+
+    @Test
     void repeatingTheCommandAnswersWithTheSameJob() {
         TestCluster restored = cluster.replace(new Admin.InitForRestore());
         JobInfo first = restoreCluster(restored);
@@ -288,6 +315,11 @@ class DisasterTest extends ClusterFixture {
 
         assertThatThrownBy(() -> cluster.startRestore(NEWEST, "ey/")).hasMessageContaining("no key starts with 'ey/'");
         assertThatThrownBy(() -> cluster.startRestore(NEWEST, "key/00007")).hasMessageContaining("no key starts with");
+    }
+
+    private static JobInfo takeOver(TestCluster target, long asOf, boolean withHistory) {
+        return target.call(new JobCalls.CreateBackup(
+                target.newRequestId(), TestCluster.URI, null, false, asOf, withHistory, true, Pace.USUAL, false));
     }
 
     private static JobInfo restoreCluster(TestCluster target) {

@@ -46,13 +46,13 @@ public record Job(
         return outcome != null && outcome.state() == JobState.COMPLETE;
     }
 
-    /** The timestamps at which a restore's span may be half loaded, and so cannot be read. */
+    /** The timestamps at which a restore's span cannot be read: it may be half loaded, or was behind the gate. */
     @Nullable
     Window restoreWindow() {
         if (plan.fencedAfter() == 0 || plan.emptyAt() == Plan.NOT_LOADING) {
             return null;
         }
-        long first = Math.max(plan.fencedAfter(), plan.emptyAt()) + 1;
+        long first = plan.fencedAfter() == Plan.BEHIND_GATE ? 0 : Math.max(plan.fencedAfter(), plan.emptyAt()) + 1;
         return new Window(first, plan.visibleAt() == 0 ? Long.MAX_VALUE : plan.visibleAt() - 1);
     }
 

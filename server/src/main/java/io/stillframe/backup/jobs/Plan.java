@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param from the start of the history that a backup holds; 0 if it holds none
  * @param chain the backups that a restore reads
  * @param expectedBytes about how much a restore will load
- * @param fencedAfter a restore writes nothing at or below this, and every backup that is later knows of it
+ * @param fencedAfter a restore writes nothing at or below this, and every backup that is later knows of it. It is
+ *     {@link #BEHIND_GATE} in a cluster that has never served
  * @param emptyAt when the fenced span was found empty; a restore's rows are all stamped above this. Until then it is
  *     {@link #NOT_LOADING}. It is always {@link #HOLDS_UP_BACKUPS} if no backup may be taken beside the restore
  * @param visibleAt a timestamp after every write of a restore, once there will be no more; until then 0
@@ -31,6 +32,7 @@ public record Plan(
         @Nullable String source,
         @Nullable Baseline baseline,
         @Nullable Following following) {
+    static final long BEHIND_GATE = 1;
     static final long HOLDS_UP_BACKUPS = 0;
     static final long NOT_LOADING = Long.MAX_VALUE;
     static final Plan NONE = toExport(0, 0);

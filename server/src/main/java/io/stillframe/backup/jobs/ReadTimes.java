@@ -37,6 +37,12 @@ public final class ReadTimes {
             throw waitFor(restore);
         }
         long first = Objects.requireNonNull(restore.restoreWindow()).first();
+        if (first == 0) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "at " + Timestamps.format(asOf) + " this cluster had yet to be restored, and held no keys."
+                            + " Choose a time after its restore, or use the backups that it was restored from");
+        }
         throw new StillframeException(
                 ErrorCode.ERR,
                 "at " + Timestamps.format(asOf) + " job " + restore.id() + " was in the middle of a restore."

@@ -99,7 +99,7 @@ final class RestoreProcedure implements Procedure {
                 .call(job.order().collection(), archive -> RestoreSource.choose(archive, job.order(), space))
                 .thenCompose(source -> inherit(job, run, source)
                         .thenCompose(_ -> fences.check())
-                        .thenApply(fences::afterBackups)
+                        .thenApply(now -> provenance.isGated() ? Plan.BEHIND_GATE : fences.afterBackups(now))
                         .thenApply(checkedAt ->
                                 job.plan().toRestore(source.chain(), checkedAt, allowsBackups(job.order()))))
                 .thenApply(plan -> job.with(plan).in(Phase.FENCING));
