@@ -61,8 +61,8 @@ does check again after its manifest, and takes it back if it finds a tombstone o
 deletes the manifest itself. That costs each backup a read, a listing and a pass over its catalog. `LatePublisherTest` runs
 the deletion at every call of the publisher.
 
-No job reports such a backup as complete. But it is listed for a moment, and stays if the publisher dies or loses the
-destination just then; `backup verify` names it. Closing that needs the deleter to take the manifest's name, which is a new format.
+That alone left the backup listed if the publisher died just then. So the deleter also leaves
+[a file that bars the manifest](bugs/backup-deleted-as-it-publishes-stays-listed.md).
 
 ## In the simulator
 

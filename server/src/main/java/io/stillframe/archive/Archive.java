@@ -496,6 +496,10 @@ public final class Archive implements AutoCloseable {
             intents.withdraw(intent);
             throw new ChainBroken();
         }
+        if (RoundId.parse(spec.id()) != null && !eraser().isUntouched(manifest)) {
+            intents.withdraw(intent);
+            throw new BackupRejected("the files of round " + spec.id() + " were deleted before it was complete");
+        }
         Manifest published = manifests.publish(manifest);
         intents.withdraw(intent);
         return published;

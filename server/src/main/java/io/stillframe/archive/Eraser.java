@@ -8,6 +8,7 @@ import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.PieceIndex;
+import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.Section;
 import io.stillframe.protocol.Span;
 import java.util.ArrayList;
@@ -94,8 +95,8 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
             intents.withdraw(intent);
             throw ArchiveException.refused("backup " + id + " has just got its manifest, and was not deleted");
         }
-        deleteDrafts(id);
         erase(List.of(id));
+        deleteDrafts(id);
     }
 
     /**
@@ -104,11 +105,16 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
      * by the missing files.
      */
     Manifest takeBackIfErased(Manifest backup) {
-        if (!hasBegunOn(backup.id()) && hasItsFiles(backup)) {
+        if (isUntouched(backup)) {
             return backup;
         }
         destination.delete(List.of(Layout.manifestOf(backup.id())));
         throw new BackupRejected("the files of backup " + backup.id() + " were deleted as it was being completed");
+    }
+
+    /** Whether no erasure has begun on the backup, or ended. */
+    boolean isUntouched(Manifest backup) {
+        return !hasBegunOn(backup.id()) && hasItsFiles(backup);
     }
 
     private boolean hasItsFiles(Manifest backup) {
@@ -152,12 +158,16 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
 
     private void erase(List<String> ids) {
         Map<String, List<String>> intentsOf = intents.byBackup();
+        Set<String> complete = Set.copyOf(manifests.ids());
         for (String id : ids) {
             String tombstone = Layout.tombstoneOf(id);
             Listing folder = new Listing(destination, Layout.folderOf(id));
             if (!folder.isEmpty()) {
                 // Empty, so that a full disk takes it.
                 destination.putInExistingFolder(tombstone, List.of(), UploadLimits.patient(0));
+                if (!complete.contains(id) && mayGetManifest(id)) {
+                    destination.putIfAbsent(Layout.barOf(id), new byte[0], Layout.DATA);
+                }
             }
             destination.delete(List.of(Layout.manifestOf(id)));
             intents.withdraw(intentsOf.getOrDefault(id, List.of()));
@@ -165,6 +175,15 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
             folder.deleteRest();
             destination.delete(List.of(tombstone));
         }
+    }
+
+    /**
+     * Ask once the tombstone is there. A bar stays for good, and abandoned rounds are many, so those get one only if they
+     * have been announced. One that is announced later finds that it is being erased.
+     */
+    private boolean mayGetManifest(String id) {
+        return RoundId.parse(id) == null
+                || intents.publications().stream().anyMatch(next -> next.id().equals(id));
     }
 
     private int deleteDrafts(String id) {

@@ -126,12 +126,20 @@ final class Manifests {
         return new Contents(backups, damaged);
     }
 
+    /** Without those whose manifests came after their files were erased. */
     List<String> ids() {
-        return destination.list(Layout.MANIFESTS).stream()
-                .filter(name -> name.endsWith(Layout.MANIFEST_SUFFIX))
-                .map(name -> name.substring(0, name.length() - Layout.MANIFEST_SUFFIX.length()))
-                .filter(Layout::isId)
+        List<String> names = destination.list(Layout.MANIFESTS);
+        Set<String> barred = idsWith(Layout.BAR_SUFFIX, names).collect(Collectors.toSet());
+        return idsWith(Layout.MANIFEST_SUFFIX, names)
+                .filter(id -> !barred.contains(id))
                 .toList();
+    }
+
+    private static Stream<String> idsWith(String suffix, List<String> names) {
+        return names.stream()
+                .filter(name -> name.endsWith(suffix))
+                .map(name -> name.substring(0, name.length() - suffix.length()))
+                .filter(Layout::isId);
     }
 
     /** Null if there is no such backup, as when it was pruned after a listing. */

@@ -81,8 +81,9 @@ final class RestorableTimes {
                 .map(clusterId -> chainTo(clusterId, asOf, keys))
                 .filter(Objects::nonNull)
                 .toList();
-        List<Chain> withState =
-                chains.stream().filter(chain -> restoreOfAllKeysAt(chain).isEmpty()).toList();
+        List<Chain> withState = chains.stream()
+                .filter(chain -> restoreOfAllKeysAt(chain).isEmpty())
+                .toList();
         if (withState.size() > 1) {
             throw ArchiveException.refused("backups of several clusters cover " + describe(asOf) + ": " + clusters()
                     + ". Choose one with --cluster");

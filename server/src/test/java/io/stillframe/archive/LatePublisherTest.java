@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Wherever a publisher or a deleter pauses for the other, no backup stays listed without its files. */
@@ -43,9 +44,17 @@ class LatePublisherTest {
         return (archive, pieces) -> archive.publishInChain(spec, List.of(), pieces, new Random(1));
     }
 
-    /** Runs the second before each call of the first in turn. */
     private void race(
             BackupSpec spec, BiConsumer<Archive, List<Piece>> first, BiConsumer<Archive, List<Piece>> second) {
+        IntStream.of(1, 2, 3, 4, 5, 6, 7, 8, Integer.MAX_VALUE).forEach(calls -> race(spec, first, second, calls));
+    }
+
+    /** Runs the second before each call of the first in turn. The first then dies after so many more calls. */
+    private void race(
+            BackupSpec spec,
+            BiConsumer<Archive, List<Piece>> first,
+            BiConsumer<Archive, List<Piece>> second,
+            int callsToLive) {
         AtomicInteger left = new AtomicInteger(-1);
         for (int call = 0; left.get() < 0; call++) {
             MemoryDestination destination = new MemoryDestination();
@@ -56,6 +65,9 @@ class LatePublisherTest {
             destination.beforeEachCall((_, _) -> {
                 if (left.getAndDecrement() == 0) {
                     tryTo(() -> second.accept(other, pieces));
+                }
+                if (left.get() < -callsToLive) {
+                    throw ArchiveException.refused("its process has died");
                 }
             });
 

@@ -10,6 +10,7 @@ public final class Layout {
     public static final String IDENTITY = "identity";
     public static final String HOLDS = "holds";
     public static final String MANIFEST_SUFFIX = ".manifest";
+    public static final String BAR_SUFFIX = ".erased";
     static final String DRAFT_SUFFIX = ".tmp";
 
     private static final Pattern ID = Pattern.compile("[A-Za-z0-9_-]{1,128}");
@@ -31,6 +32,11 @@ public final class Layout {
 
     public static String manifestOf(String backupId) {
         return MANIFESTS + "/" + checked(backupId) + MANIFEST_SUFFIX;
+    }
+
+    /** Says that the backup's files are gone, so that a manifest which comes late does not count. */
+    public static String barOf(String backupId) {
+        return MANIFESTS + "/" + checked(backupId) + BAR_SUFFIX;
     }
 
     /** Whether the name is that of a manifest whose writer died before publishing it. */

@@ -32,7 +32,8 @@ record NextRound(Round round, @Nullable Configuration configuration) {
         Optional<String> doubt = contents.doubtAboutNewest(source, plan.asOf())
                 .or(() -> archive.ownership()
                         .successorOf(source)
-                        .map(owner -> "cluster " + owner + " has taken the collection over, and may have later writes"));
+                        .map(owner ->
+                                "cluster " + owner + " has taken the collection over, and may have later writes"));
         if (newest < least && doubt.isPresent()) {
             throw new StillframeException(ErrorCode.UNAVAILABLE, doubt.get());
         }
