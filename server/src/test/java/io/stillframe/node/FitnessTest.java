@@ -149,6 +149,20 @@ class FitnessTest {
     }
 
     @Test
+    void aDrainEndsBesideAMemberThatIsDown() {
+        cluster = whole(4);
+        cluster.set("placement.balance", "off");
+        cluster.eventually("a settled range", () -> cluster.ranges().getFirst().learners().isEmpty());
+        List<Integer> voters = cluster.ranges().getFirst().replicas();
+        int drained = voters.get(1);
+        cluster.withId(voters.getLast()).kill();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        cluster.call(new Admin.DrainNode(drained, false));
+        cluster.awaitAllOn(idsWithout(cluster.withId(drained)));
+    }
+
+    @Test
     void underAFactorOfFiveThreeNodesSurviveOneNewDiskAfterAnother() {
         cluster = whole(3);
         cluster.set("replication.factor", "5");

@@ -47,18 +47,26 @@ final class NodeCommands {
         if (!member.state().mayReturn()) {
             throw refusal("node %d has been %s".formatted(id, member.state()));
         }
+        if (!undo && member.state() == NodeStatus.State.ACTIVE) {
+            directory.holdings(id).rangeIds().forEach(rangeId -> requireSuccessor(id, rangeId));
+        }
+        members.setState(id, undo ? NodeStatus.State.ACTIVE : NodeStatus.State.DRAINING);
+        return describe(members.get(id));
+    }
+
+    /** The range's other members keep their places even if they are down. Only a node that is fit can take a new one. */
+    private void requireSuccessor(int id, long rangeId) {
+        List<Integer> holders = Objects.requireNonNull(directory.get(rangeId)).range().members();
         int factor = settings.get().get(Setting.REPLICATION_FACTOR);
         long others = members.all().stream()
                 .filter(other -> other.id() != id && other.state() == NodeStatus.State.ACTIVE)
-                .filter(other -> fitness.isFit(other.id()))
+                .filter(other -> holders.contains(other.id()) || fitness.isFit(other.id()))
                 .count();
-        if (!undo && member.state() == NodeStatus.State.ACTIVE && others < factor) {
+        if (others < factor) {
             throw refusal(
                     "only %d other nodes would be left for %d replicas of each range; add a node first, or mend those that `stillframe status` warns of"
                             .formatted(others, factor));
         }
-        members.setState(id, undo ? NodeStatus.State.ACTIVE : NodeStatus.State.DRAINING);
-        return describe(members.get(id));
     }
 
     void remove(int id) {
