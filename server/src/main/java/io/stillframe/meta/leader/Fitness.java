@@ -6,9 +6,11 @@ import io.stillframe.meta.placement.Directory;
 import io.stillframe.meta.placement.DirectoryEntry;
 import io.stillframe.meta.placement.RangeFigures;
 import io.stillframe.meta.placement.Topology;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Route;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,6 +51,7 @@ final class Fitness {
     private final Map<Long, Word> words = new HashMap<>();
     private final Map<Integer, Internal.Condition> conditions = new HashMap<>();
     private final Map<Integer, Long> outOfStepSinceNanos = new HashMap<>();
+    private final Map<Key, Long> gapsSinceNanos = new HashMap<>();
 
     Fitness(Cluster cluster, Directory directory, Members members) {
         this.cluster = cluster;
@@ -106,6 +109,13 @@ final class Fitness {
         return 2 * working <= range.voters().size();
     }
 
+    /** How many halves of splits have had the time for an election, and still have no leaseholder to report them. */
+    int leaderlessGaps() {
+        return (int) gapsSinceNanos.values().stream()
+                .filter(sinceNanos -> nowNanos() - sinceNanos > ELECTION_NANOS)
+                .count();
+    }
+
     /** Whether the node could hold a replica that counts. */
     boolean isFit(int node) {
         Internal.Condition condition = conditions.get(node);
@@ -143,6 +153,9 @@ final class Fitness {
     /** Call it every {@link #REVIEW_PERIOD}. */
     void review() {
         words.keySet().removeIf(rangeId -> directory.get(rangeId) == null);
+        List<Key> gaps = directory.gaps();
+        gapsSinceNanos.keySet().retainAll(new HashSet<>(gaps));
+        gaps.forEach(start -> gapsSinceNanos.putIfAbsent(start, nowNanos()));
         outOfStepSinceNanos.keySet().removeIf(node -> !members.isLive(node));
         conditions.forEach((node, condition) -> {
             if (members.isLive(node)) {

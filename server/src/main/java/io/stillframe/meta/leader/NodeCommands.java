@@ -78,6 +78,9 @@ final class NodeCommands {
             throw refusal("node %d is live and holds %d replicas; run `stillframe node drain %d` first"
                     .formatted(id, held.size(), id));
         }
+        if (fitness.leaderlessGaps() > 0) {
+            throw refusal("a range that was split off has no leader yet, and may need node %d; bring back the nodes that are down first".formatted(id));
+        }
         for (long rangeId : held) {
             DirectoryEntry state = Objects.requireNonNull(directory.get(rangeId));
             List<Integer> counted = fitness.counted(state);
@@ -90,16 +93,16 @@ final class NodeCommands {
         members.setState(id, NodeStatus.State.REMOVED);
     }
 
-    /** The metadata group counts as a range here, though never as one more than there are. */
+    /** The metadata group counts as a range here, though never as one more than there are. So does an unreported half of a split. */
     Shortfall shortfall() {
         int factor = settings.get().get(Setting.REPLICATION_FACTOR);
-        int underReplicated = isShort(directory.metaGroup(), factor) ? 1 : 0;
-        int unavailable = 0;
+        int underReplicated = directory.gaps().size() + (isShort(directory.metaGroup(), factor) ? 1 : 0);
+        int unavailable = fitness.leaderlessGaps();
         for (DirectoryEntry state : directory.from(Key.EMPTY)) {
             underReplicated += isShort(state, factor) ? 1 : 0;
             unavailable += fitness.isUnavailable(state) ? 1 : 0;
         }
-        return new Shortfall(Math.min(underReplicated, directory.size()), unavailable);
+        return new Shortfall(Math.min(underReplicated, directory.size()), Math.min(unavailable, directory.size()));
     }
 
     private boolean isShort(DirectoryEntry state, int factor) {

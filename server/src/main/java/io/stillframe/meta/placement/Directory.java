@@ -103,6 +103,22 @@ public final class Directory {
         return new Route(new RangeDescriptor(range.id(), 0, gap, range.voters(), List.of(), false), near.leader(), 0);
     }
 
+    /** Where ranges start that no leaseholder has reported yet. This walks the whole directory. */
+    public List<Key> gaps() {
+        List<Key> gaps = new ArrayList<>();
+        Key covered = Key.EMPTY;
+        for (DirectoryEntry entry : byKey.from(Key.EMPTY)) {
+            if (!entry.span().start().equals(covered)) {
+                gaps.add(covered);
+            }
+            covered = entry.span().end();
+        }
+        if (!covered.equals(Key.EMPTY)) {
+            gaps.add(covered);
+        }
+        return gaps;
+    }
+
     /** This walks the whole directory. */
     public synchronized SizeMap sizes() {
         return new SizeMap(this);

@@ -33,6 +33,19 @@ class DirectoryTest {
     }
 
     @Test
+    void theUnreportedHalvesOfSplitsAreGaps() {
+        offer(2, 1, "", "", 1, 2, 3);
+        assertThat(directory.gaps()).isEmpty();
+
+        offer(3, 3, "g", "m", 1, 2, 3);
+        assertThat(directory.gaps()).containsExactly(Key.EMPTY, Key.of("m"));
+
+        offer(2, 3, "", "c", 1, 2, 3);
+        offer(4, 3, "m", "", 1, 2, 3);
+        assertThat(directory.gaps()).containsExactly(Key.of("c"));
+    }
+
+    @Test
     void stretchesOfASizeMapAddUpToTheTotalAndAreCloseToTheirOwnSizes() {
         ModelCluster cluster = new ModelCluster(3, 1, 10_000);
         List<DirectoryEntry> ranges = cluster.ranges();
