@@ -152,7 +152,8 @@ class FitnessTest {
     void aDrainEndsBesideAMemberThatIsDown() {
         cluster = whole(4);
         cluster.set("placement.balance", "off");
-        cluster.eventually("a settled range", () -> cluster.ranges().getFirst().learners().isEmpty());
+        cluster.eventually(
+                "a settled range", () -> cluster.ranges().getFirst().learners().isEmpty());
         List<Integer> voters = cluster.ranges().getFirst().replicas();
         int drained = voters.get(1);
         cluster.withId(voters.getLast()).kill();

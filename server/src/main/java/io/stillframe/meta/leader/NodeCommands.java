@@ -56,7 +56,8 @@ final class NodeCommands {
 
     /** The range's other members keep their places even if they are down. Only a node that is fit can take a new one. */
     private void requireSuccessor(int id, long rangeId) {
-        List<Integer> holders = Objects.requireNonNull(directory.get(rangeId)).range().members();
+        List<Integer> holders =
+                Objects.requireNonNull(directory.get(rangeId)).range().members();
         int factor = settings.get().get(Setting.REPLICATION_FACTOR);
         long others = members.all().stream()
                 .filter(other -> other.id() != id && other.state() == NodeStatus.State.ACTIVE)
@@ -79,7 +80,9 @@ final class NodeCommands {
                     .formatted(id, held.size(), id));
         }
         if (fitness.leaderlessGaps() > 0) {
-            throw refusal("a range that was split off has no leader yet, and may need node %d; bring back the nodes that are down first".formatted(id));
+            throw refusal(
+                    "a range that was split off has no leader yet, and may need node %d; bring back the nodes that are down first"
+                            .formatted(id));
         }
         for (long rangeId : held) {
             DirectoryEntry state = Objects.requireNonNull(directory.get(rangeId));

@@ -32,6 +32,7 @@ final class Host implements NodeConfig.Listener {
     private boolean diskIsOld;
     private boolean mayBeRemoved;
     private boolean keptDown;
+    private long endedNanos;
 
     Host(World world, String name) {
         this.world = world;
@@ -86,6 +87,10 @@ final class Host implements NodeConfig.Listener {
         if (route != null) {
             ranges.discardData(route.range().id());
         }
+    }
+
+    boolean hasEndedWithin(Duration period) {
+        return simulator.nowNanos() - endedNanos < period.toNanos();
     }
 
     void keepDown() {
@@ -176,6 +181,7 @@ final class Host implements NodeConfig.Listener {
 
     private void onEnded(boolean powerLost) {
         simulator.log(() -> "FAULT " + machine + (powerLost ? " loses power" : " is killed"));
+        endedNanos = simulator.nowNanos();
         disk.onProcessEnded(powerLost, simulator.random());
         simulator.after(simulator.between(Duration.ofMillis(20), DOWNTIME_MAX), this::startIfDown);
     }

@@ -38,7 +38,9 @@ final class WholeCheck {
 
     private void look() {
         terminal.send(new Admin.GetStatus()).whenComplete((status, _) -> {
-            boolean whole = status != null && status.underReplicatedRanges() == 0;
+            // A fault can end a node after the healing, as when its old disk is noticed late.
+            boolean outdated = hosts.stream().anyMatch(host -> host.hasEndedWithin(NEWS_DELAY));
+            boolean whole = status != null && status.underReplicatedRanges() == 0 && !outdated;
             simulator.after(whole ? 0 : PAUSE.toNanos(), whole ? this::killOne : this::look);
         });
     }
