@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** This node's timelines, for the layer that replaces them. Any thread may call these methods. */
 public interface TimelinePort {
@@ -22,8 +23,15 @@ public interface TimelinePort {
      * @param highest at or above its clock, and every timestamp that it has logged
      * @param covered the spans in which the silent nodes that it was told of could not take writes by themselves
      * @param resumed whether it has kept its clock in the established timeline through a restart
+     * @param fellows the members of its replicas' ranges; null from version 0.5.0 and before
      */
-    record Survey(Standing standing, long wallNanos, long highest, List<Span> covered, boolean resumed) {}
+    record Survey(
+            Standing standing,
+            long wallNanos,
+            long highest,
+            List<Span> covered,
+            boolean resumed,
+            @Nullable List<Integer> fellows) {}
 
     /** As of the last tick. */
     Standing standing();

@@ -2,6 +2,7 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.protocol.Key;
 import java.time.Duration;
 import java.util.List;
@@ -123,6 +124,30 @@ class WallClockTest {
     }
 
     @Test
+    void deadNodesThatHoldNothingDoNotHoldTimeBackAfterAPowerCut() {
+        TestCluster cluster = threeLeftOf(6);
+        switchOff(cluster);
+
+        startStaggered(cluster, 3);
+
+        assertThat(offBy(cluster, cluster.nodes.getFirst())).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void aDeadNodeThatHoldsNothingDoesNotSideWithOneSlowClock() {
+        TestCluster cluster = threeLeftOf(4);
+        switchOff(cluster);
+
+        setWallErrors(cluster.nodes.subList(0, 1), JUMP.negated());
+        startStaggered(cluster, 3);
+
+        Duration error = offBy(cluster, cluster.nodes.getLast());
+        KnownIssue.expectedToFail(
+                "the error of cluster time",
+                () -> assertThat(error).as("the error of cluster time").isLessThan(Duration.ofSeconds(1)));
+    }
+
+    @Test
     void oneSlowClockOfThreeHoldsTimeBackOnlyUntilTheThirdNodeHasStarted() {
         TestCluster cluster = TestCluster.of(3);
         cluster.put("k", "old");
@@ -178,6 +203,21 @@ class WallClockTest {
         cluster.runFor(Duration.ofSeconds(20));
 
         assertThat(Duration.ofNanos(cluster.put("k", "new") - before)).isLessThan(Duration.ofMinutes(2));
+    }
+
+    /** The others have died one by one and been repaired away, but not removed. */
+    private static TestCluster threeLeftOf(int size) {
+        TestCluster cluster = TestCluster.of(size);
+        cluster.set("replication.dead-after", "10s");
+        for (int dead = size; dead > 3; dead--) {
+            TestNode node = cluster.withId(dead);
+            node.kill();
+            cluster.nodes.remove(node);
+            cluster.runFor(Duration.ofSeconds(40));
+        }
+        cluster.awaitAllOn(1, 2, 3);
+        cluster.put("k", "old");
+        return cluster;
     }
 
     private static void switchOff(TestCluster cluster) {

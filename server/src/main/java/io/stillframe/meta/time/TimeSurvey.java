@@ -7,8 +7,11 @@ import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.Standing;
 import io.stillframe.range.clock.WallLead;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -142,8 +145,20 @@ record TimeSurvey(List<Integer> nodes, NavigableMap<Integer, Surveyed> answers) 
                 .count();
     }
 
+    /** Dead nodes that were never removed can leave no majority of all nodes. Then every clock that is left must agree. */
     private long wallTime() {
-        return wallTimeOf(nodes);
+        return answers.size() <= nodes.size() / 2 && haveOutlivedTheSilent()
+                ? surveys().mapToLong(TimelinePort.Survey::wallNanos).min().orElseThrow()
+                : wallTimeOf(nodes);
+    }
+
+    /** Whether the nodes that answer hold replicas, and no other node is a member of their ranges. */
+    private boolean haveOutlivedTheSilent() {
+        Set<Integer> members = new HashSet<>();
+        for (TimelinePort.Survey survey : surveys().toList()) {
+            members.addAll(Objects.requireNonNullElse(survey.fellows(), nodes));
+        }
+        return !members.isEmpty() && answers.keySet().containsAll(members);
     }
 
     /**

@@ -14,6 +14,8 @@ import io.stillframe.range.replica.ReplicaTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /** {@link TimelinePort} on this node's clock and replicas. */
@@ -131,8 +133,10 @@ public final class LocalTimelines implements TimelinePort {
     private Survey surveyNow(List<Integer> silent) {
         long highest = timelines.reached();
         List<Span> covered = new ArrayList<>();
+        Set<Integer> fellows = new TreeSet<>();
         for (Replica replica : replicas.all()) {
             highest = Math.max(highest, replica.log.lastTimestamp());
+            fellows.addAll(replica.descriptor().members());
         }
         for (Replica replica : silent.isEmpty() ? List.<Replica>of() : replicas.inKeyOrder()) {
             if (covers(replica, silent)) {
@@ -140,7 +144,12 @@ public final class LocalTimelines implements TimelinePort {
             }
         }
         return new Survey(
-                timelines.standing(), node.environment().wallNanos(), highest, covered, timelines.isResumed());
+                timelines.standing(),
+                node.environment().wallNanos(),
+                highest,
+                covered,
+                timelines.isResumed(),
+                List.copyOf(fellows));
     }
 
     /**
