@@ -15,7 +15,7 @@ everything. The options below were reasoned through, not measured, unless a numb
 | Numbered generations, each created only if absent | Chosen. It needs only what manifests already do, and a race has one winner |
 
 The owner is checked when a job starts and again just before its manifest. A take-over between that check and the
-write still lets one backup of the old owner through. It is a true backup under its own cluster's id, so that is harmless.
+write let one backup of the old owner through, [until 0.6.0](bugs/former-owner-completes-a-backup-after-take-over.md).
 
 ## One name
 

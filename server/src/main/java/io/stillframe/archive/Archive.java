@@ -141,6 +141,13 @@ public final class Archive implements AutoCloseable {
         return destination.read(Layout.markOf(backupId), 0, 1) != null;
     }
 
+    /** Keeps a former owner's backup from completing, even if its manifest is on its way. Its files stay. */
+    public void shutOut(String backupId) {
+        if (hasStarted(backupId)) {
+            manifests.shutOut(backupId);
+        }
+    }
+
     /** The backup that an incremental made by hand follows: the cluster's one with the highest {@code asOf}. */
     public Manifest parentForIncremental(String clusterId) {
         return parents().newest(clusterId);
@@ -429,6 +436,15 @@ public final class Archive implements AutoCloseable {
         eraser().finishDeleting();
     }
 
+    /** Once no plain backup is left in the cluster's encrypted collection, deletes the plain files of unfinished ones. */
+    public void deletePlainLeftovers(String clusterId, long now) {
+        if (keys.encrypts() && !ownership().wasTakenFrom(clusterId)) {
+            new PlainLeftovers(destination, markOf(null))
+                    .among(unfinished(), manifests.readNew())
+                    .forEach(id -> deleteUnfinished(id, now));
+        }
+    }
+
     /** Deletes a complete backup's files that its manifest does not name, and counts them. */
     public int removeLeftovers(String backupId) {
         return eraser().removeLeftovers(backupId);
@@ -583,6 +599,10 @@ public final class Archive implements AutoCloseable {
     }
 
     private byte[] mark() {
-        return ("key " + Objects.requireNonNullElse(keys.givenId(), "none") + "\n").getBytes(UTF_8);
+        return markOf(keys.givenId());
+    }
+
+    private static byte[] markOf(@Nullable String keyId) {
+        return ("key " + Objects.requireNonNullElse(keyId, "none") + "\n").getBytes(UTF_8);
     }
 }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.CheckedJson;
 import io.stillframe.archive.format.DamagedRecord;
 import io.stillframe.archive.format.EncryptionKey;
@@ -19,6 +20,7 @@ import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.RunningRestore;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -39,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 final class Manifests {
     static final Comparator<Manifest> OLDEST_FIRST =
             Comparator.comparingLong(Manifest::asOf).thenComparing(Manifest::id);
+
+    /** Stands in the place of a manifest that must never come. */
+    private static final byte[] SHUT_OUT = "shut out by a take-over\n".getBytes(UTF_8);
 
     private record Reading(
             String id,
@@ -147,7 +152,7 @@ final class Manifests {
     Manifest find(String id) {
         String name = Layout.manifestOf(id);
         byte[] content = destination.readExpected(name, 0, CheckedJson.BYTES_MAX);
-        if (content == null) {
+        if (content == null || Arrays.equals(content, SHUT_OUT)) {
             return null;
         }
         List<String> lines = CheckedJson.lines(name, content);
@@ -184,7 +189,27 @@ final class Manifests {
             throw ArchiveException.refused("the manifest of backup " + manifest.id() + " is too large to read back");
         }
         String id = manifest.id();
-        return destination.putIfAbsent(Layout.manifestOf(id), content, Layout.folderOf(id)) ? manifest : get(id);
+        if (destination.putIfAbsent(Layout.manifestOf(id), content, Layout.folderOf(id))) {
+            return manifest;
+        }
+        if (isShutOut(id)) {
+            throw new BackupRejected("another cluster took the collection over during the backup");
+        }
+        return get(id);
+    }
+
+    /**
+     * Takes the manifest's name, unless the backup is complete. The destination decides which came first, so neither a
+     * slow upload nor a stale listing can mislead.
+     */
+    void shutOut(String id) {
+        if (destination.putIfAbsent(Layout.manifestOf(id), SHUT_OUT, Layout.DATA)) {
+            destination.putIfAbsent(Layout.barOf(id), new byte[0], Layout.DATA);
+        }
+    }
+
+    private boolean isShutOut(String id) {
+        return Arrays.equals(destination.readExpected(Layout.manifestOf(id), 0, SHUT_OUT.length + 1), SHUT_OUT);
     }
 
     /** The restores that the cluster was in the middle of at a time that the backup covers, in key order. */

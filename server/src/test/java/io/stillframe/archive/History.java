@@ -87,7 +87,7 @@ public final class History {
     }
 
     /** Cuts at random, also inside a key's versions, and packs the pieces into two files in a random order. */
-    List<Piece> export(Archive archive, String id, List<Version> versions) {
+    public List<Piece> export(Archive archive, String id, List<Version> versions) {
         List<Consumer<DataFileWriter>> stretches = new ArrayList<>();
         Cursor start = Positions.EDGE;
         for (int from = 0; from <= versions.size(); ) {

@@ -10,6 +10,7 @@ import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.RoundId;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobKind;
@@ -24,7 +25,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -159,6 +162,35 @@ class KeyChangeTest {
         pass(30);
 
         assertThat(listing.unfinished()).isEmpty();
+    }
+
+    /** One round was cut short by the key. The other's file landed after its folder had been deleted. */
+    @Test
+    void plainFilesOfUnfinishedRoundsGoWithThePlainBackups() {
+        begin(null, true);
+        Manifest newest = listing.list().getLast();
+        String cutShort = new RoundId(newest.clusterId(), 0, newest.asOf(), newest.asOf() + 1).toString();
+        String late = new RoundId(newest.clusterId(), 0, newest.asOf(), newest.asOf() + 2).toString();
+        History history = History.random(1, 100, 20);
+        listing.mark(cutShort);
+        history.export(listing, cutShort, history.stateAt(100));
+        history.export(listing, late, history.stateAt(100));
+        cluster.call(new ScheduleCalls.ChangeKey(URI, null, newKey));
+        with(newKey).mark("running");
+        history.export(with(newKey), "running", history.stateAt(100));
+        history.export(with(newKey), "manifest-looks-absent", history.stateAt(100));
+        pass(30);
+        assertThat(listing.unfinished()).contains(cutShort, late);
+
+        Set<String> plain = listing.list().stream()
+                .filter(backup -> !backup.encrypted())
+                .map(Manifest::id)
+                .collect(Collectors.toSet());
+        with(newKey).delete(plain, now(), Runnable::run);
+        pass(30);
+
+        assertThat(listing.unfinished()).doesNotContain(cutShort, late).contains("running", "manifest-looks-absent");
+        assertGoesOnWith(newKey);
     }
 
     /** Returns just after an incremental. */

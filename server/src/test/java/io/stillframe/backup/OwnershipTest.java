@@ -69,6 +69,34 @@ class OwnershipTest extends ClusterFixture {
         assertThat(archive.list()).extracting(Manifest::id).containsExactly(taken.id());
     }
 
+    /** The store gets the former owner's manifest only after the take-over, as if its upload had been slow. */
+    @Test
+    void aManifestThatWasOnItsWayAtATakeOverIsTurnedAway() {
+        TestCluster other = anotherCluster("b", 1);
+        JobInfo slow = startSlowFull();
+        JobInfo taken = other.completed(takeOver(other));
+        // The former owner makes all of its checks against the identity from before.
+        String newIdentity = "identity/0000000002";
+        byte[] hidden = destination.files().remove(newIdentity);
+
+        cluster.set("export.rate", "unlimited");
+
+        assertThat(cluster.ended(slow).error()).contains("took the collection over");
+        destination.files().put(newIdentity, hidden);
+        assertThat(archive.list()).extracting(Manifest::id).containsExactly(taken.id());
+        assertThat(archive.unfinished()).hasSize(1);
+        assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
+    }
+
+    @Test
+    void repeatingATakeOverSparesTheOwnersRunningBackup() {
+        JobInfo slow = startSlowFull();
+
+        cluster.call(new CreateSchedule(1, URI, null, "@yearly", null, 0, true, false, Pace.USUAL, false));
+
+        assertExact(cluster.hurry(slow));
+    }
+
     @Test
     void aBackupThatLostAFileFailsAndIsNeverListed() {
         cluster.splitEvery(100, 10);

@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 /** The last bytes of a section. The salt is all zeros unless the section is encrypted. */
 public record Footer(byte[] salt, int indexRawBytes, boolean encrypted) {
     public static final int SALT_BYTES = 16;
-    static final int BYTES = SALT_BYTES + Integer.BYTES + 2 + Integer.BYTES;
+    public static final int BYTES = SALT_BYTES + Integer.BYTES + 2 + Integer.BYTES;
     static final int INDEX_BYTES_MAX = 64 << 20;
 
     /** "SFBK" in ASCII. */
@@ -23,6 +23,15 @@ public record Footer(byte[] salt, int indexRawBytes, boolean encrypted) {
                 .put(FORMAT)
                 .putInt(MAGIC)
                 .array();
+    }
+
+    /** False also for bytes that are no footer. */
+    public static boolean isOfPlainSection(byte[] tail) {
+        try {
+            return tail.length >= BYTES && !atEndOf(tail, "a file").encrypted();
+        } catch (ArchiveException other) {
+            return false;
+        }
     }
 
     static Footer atEndOf(byte[] tail, String name) {

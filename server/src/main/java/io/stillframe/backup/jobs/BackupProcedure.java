@@ -31,7 +31,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.random.RandomGenerator;
 
 /**
  * A backup: check the destination and fix the timestamps; export; then publish the manifest. The files are fixed by
@@ -72,13 +71,13 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         // First, so that a wait of hours does not ask the destination and every node twice a second.
         times.requireNoRestoreAhead(job.order());
         run.waitFor("the destination");
-        SplittableRandom random = new SplittableRandom(term.random().nextLong());
+        Claim claim = new Claim(term, location.takeOver());
         long oldest = times.firstUsable(term.leader().gcThreshold());
         boolean leavesNoGap = schedules.takesIncrementals(schedule);
         return term.archives()
                 .call(location, archive -> {
                     try {
-                        return markAndFindStart(archive, job, oldest, leavesNoGap, random);
+                        return markAndFindStart(archive, job, oldest, leavesNoGap, claim);
                     } catch (ArchiveException failure) {
                         throw ofSchedule == null ? failure : waitIfKeyChanged(archive, location, failure);
                     }
@@ -147,14 +146,12 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     }
 
     /** Runs on a worker, and gives the timestamp that the backup's history should start after, or 0. */
-    private long markAndFindStart(
-            Archive archive, Job job, long oldestRetained, boolean leavesNoGap, RandomGenerator random) {
+    private long markAndFindStart(Archive archive, Job job, long oldestRetained, boolean leavesNoGap, Claim claim) {
         DestinationCheck.requireCollection(archive, job.order().collection());
         long start = job.kind() == JobKind.INCREMENTAL
                 ? parent(archive, job, oldestRetained).asOf()
                 : startOfFull(archive, oldestRetained, leavesNoGap);
-        archive.ownership()
-                .claim(term.cluster().clusterId(), job.order().collection().takeOver(), random);
+        claim.makeOn(archive);
         archive.mark(job.name());
         return start;
     }

@@ -61,7 +61,9 @@ final class JobStore {
     Job newJob(Order order, Changes changes) {
         long id = ids.next(changes);
         long time = term.time();
-        String name = NAME_TIME.format(Timestamps.toInstant(time)) + clusterTag() + id;
+        String name = NAME_TIME.format(Timestamps.toInstant(time))
+                + tagOf(term.cluster().clusterId())
+                + id;
         return new Job(id, name, order, time, Phase.PREPARING, false, Plan.NONE, null, false);
     }
 
@@ -154,8 +156,8 @@ final class JobStore {
     }
 
     /** Keeps clusters that share a collection from ever using one name. */
-    private String clusterTag() {
-        return "-%08x-".formatted(term.cluster().clusterId().hashCode());
+    static String tagOf(String clusterId) {
+        return "-%08x-".formatted(clusterId.hashCode());
     }
 
     private static String prefix(long job) {

@@ -9,6 +9,7 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
 import io.stillframe.backup.export.DestinationCheck;
+import io.stillframe.backup.jobs.Claim;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.schedule.Schedule.Series;
 import io.stillframe.backup.work.Location;
@@ -221,9 +222,8 @@ final class ScheduleDesk {
     }
 
     private CompletableFuture<Location> claim(Location location, boolean takeOver) {
-        SplittableRandom random = new SplittableRandom(term.random().nextLong());
-        String clusterId = term.cluster().clusterId();
-        return ask(location, archive -> location.withId(archive.ownership().claim(clusterId, takeOver, random)));
+        Claim claim = new Claim(term, takeOver);
+        return ask(location, archive -> location.withId(claim.makeOn(archive)));
     }
 
     /** The operator is waiting, so an outage is a refusal too. */
