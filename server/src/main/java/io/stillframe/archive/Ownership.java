@@ -1,6 +1,7 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Identities;
@@ -162,10 +163,21 @@ public final class Ownership {
         while (true) {
             Identities.Generation current = identities.newest();
             Identity next = change.apply(current.identity() == null ? implied(clusterId, random) : current.identity());
-            if (next.equals(current.identity()) || identities.replace(current, next)) {
+            if (next.equals(current.identity()) || replace(current, next)) {
                 return next.id();
             }
         }
+    }
+
+    /** Whoever wins, the next generation is there now. Backups in a place that hides it could never be found. */
+    private boolean replace(Identities.Generation current, Identity next) {
+        boolean replaced = identities.replace(current, next);
+        if (identities.newest().number() <= current.number()) {
+            throw new SetupException(
+                    "the destination does not list a file that it has stored. Check its name, such as for a doubled slash",
+                    null);
+        }
+        return replaced;
     }
 
     /** An old collection may have backups under several keys. Any of those may go on, but none only if the newest has none. */
