@@ -52,8 +52,9 @@ final class InitCommand extends ClusterAction {
 
     private void formAndRestore(String uri) throws InterruptedException {
         cluster().callAnyNode(new Admin.InitForRestore());
-        RestoreCluster restore =
-                new RestoreCluster(Remote.newRequestId(), uri, key.keyFile(), timestampOf(asOf), clusterId, follow);
+        // An age means another timestamp each time, so the request's id must show that this is a repeat.
+        long requestId = asOf instanceof Moment.Ago ago ? ago.age().toNanos() : Remote.newRequestId();
+        RestoreCluster restore = new RestoreCluster(requestId, uri, key.keyFile(), timestampOf(asOf), clusterId, follow);
         JobWatch.answer(this, cluster().call(restore), detach);
     }
 }

@@ -292,6 +292,40 @@ class DisasterTest extends ClusterFixture {
     }
 
     @Test
+    void repeatingTheCommandWithAnAgeAnswersWithTheSameJob() {
+        TestCluster restored = cluster.replace(new Admin.InitForRestore());
+        JobInfo first = restored.completed(restoreTo(restored, 7, full.asOf()));
+
+        assertThat(restoreTo(restored, 7, full.asOf() + 1).job()).isEqualTo(first.job());
+        assertThatThrownBy(() -> restoreTo(restored, 8, full.asOf() + 1))
+                .hasMessageContaining("already formed and restored");
+    }
+
+    @Test
+    void theSettingsOfACancelledRestoreGiveWayToThoseOfTheNext() {
+        cluster.set("history.retention", "6h");
+        JobInfo wanted = cluster.completed(cluster.startIncremental());
+        cluster.set("history.retention", "10m");
+        cluster.set("placement.balance", "off");
+        cluster.set("export.slots", "7");
+        cluster.completed(cluster.startIncremental());
+        TestCluster restored = cluster.replace(new Admin.InitForRestore());
+        restored.set("restore.rate", "1KiB");
+        JobInfo cancelled = restored.until(restoreCluster(restored), shown -> shown.doneBytes() > 0);
+        restored.call(new JobCalls.CancelJob(cancelled.job()));
+        restored.ended(cancelled);
+        restored.set("export.slots", "2");
+
+        restored.hurry(restoreTo(restored, 7, wanted.asOf()));
+
+        assertThat(restored.call(new Admin.ListSettings()).settings())
+                .filteredOn(setting -> !setting.value().equals(setting.defaultValue()))
+                .extracting(setting -> setting.name() + "=" + setting.value())
+                .filteredOn(setting -> !setting.contains(".rate="))
+                .containsExactlyInAnyOrder("history.retention=6h", "export.slots=2");
+    }
+
+    @Test
     void repeatingTheCommandForAnotherClustersBackupsIsRefused() {
         TestCluster restored = cluster.replace(new Admin.InitForRestore());
         JobInfo first = restored.completed(restoreCluster(restored));
@@ -315,6 +349,10 @@ class DisasterTest extends ClusterFixture {
 
         assertThatThrownBy(() -> cluster.startRestore(NEWEST, "ey/")).hasMessageContaining("no key starts with 'ey/'");
         assertThatThrownBy(() -> cluster.startRestore(NEWEST, "key/00007")).hasMessageContaining("no key starts with");
+    }
+
+    private static JobInfo restoreTo(TestCluster target, long requestId, long asOf) {
+        return target.call(new JobCalls.RestoreCluster(requestId, TestCluster.URI, null, asOf, null, false));
     }
 
     private static JobInfo takeOver(TestCluster target, long asOf, boolean withHistory) {

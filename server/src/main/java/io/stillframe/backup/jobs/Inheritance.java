@@ -6,13 +6,17 @@ import io.stillframe.meta.Changes;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.MetaTable;
+import io.stillframe.meta.Setting;
+import io.stillframe.meta.Settings;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,16 +32,23 @@ final class Inheritance {
     /** These slow a restore down to protect traffic, of which there is none yet. */
     private static final String RESTORE_SETTINGS = "restore.";
 
+    private static final String TAKEN_KEY = "taken";
+
+    /** The values that restores have set since one was last complete, which are no operator's. */
+    record Taken(List<Admin.SetSetting> settings) {}
+
     private final Cluster cluster;
     private final MetaLeader leader;
     private final SavedSchedules schedules;
     private final MetaTable<Configuration> pending;
+    private final MetaTable<Taken> taken;
 
     Inheritance(Term term, SavedSchedules schedules) {
         this.cluster = term.cluster();
         this.leader = term.leader();
         this.schedules = schedules;
         this.pending = leader.table("inheritance.1", Configuration.class);
+        this.taken = leader.table("taken-settings.1", Taken.class);
     }
 
     /** What a backup saves. */
@@ -70,14 +81,43 @@ final class Inheritance {
 
     void forget(Job restore, Changes changes) {
         changes.delete(pending, Term.rowKey(restore.id()));
+        if (restore.succeeds() && !takenSoFar().isEmpty()) {
+            changes.delete(taken, TAKEN_KEY);
+        }
     }
 
+    /** What only an abandoned restore has set goes back to its default. */
     private CompletableFuture<?> takeSettings(Map<String, String> settings) {
-        return Futures.all(settings.entrySet().stream()
+        List<Admin.SetSetting> earlier = takenSoFar();
+        SortedMap<String, String> wanted = new TreeMap<>(settings);
+        earlier.forEach(set -> wanted.computeIfAbsent(set.name(), Inheritance::defaultOf));
+        List<Admin.SetSetting> calls = wanted.entrySet().stream()
                 .map(setting -> new Admin.SetSetting(setting.getKey(), setting.getValue()))
-                .filter(call -> !leader.settings().changed().containsKey(call.name()) && isAccepted(call))
-                .map(cluster::callLeader)
-                .toList());
+                .filter(call -> isToChange(call, earlier) && isAccepted(call))
+                .toList();
+        if (calls.isEmpty()) {
+            return CompletableFuture.allOf();
+        }
+        Taken all = new Taken(Stream.concat(earlier.stream(), calls.stream()).distinct().toList());
+        return leader.changes()
+                .put(taken, TAKEN_KEY, all)
+                .commit()
+                .thenCompose(_ -> Futures.all(calls.stream().map(cluster::callLeader).toList()));
+    }
+
+    private boolean isToChange(Admin.SetSetting call, List<Admin.SetSetting> earlier) {
+        String present = leader.settings().changed().get(call.name());
+        return present == null
+                || (!present.equals(call.value()) && earlier.contains(new Admin.SetSetting(call.name(), present)));
+    }
+
+    private List<Admin.SetSetting> takenSoFar() {
+        Taken row = taken.get(TAKEN_KEY);
+        return row == null ? List.of() : row.settings();
+    }
+
+    private static String defaultOf(String name) {
+        return Settings.DEFAULTS.text(Setting.named(name));
     }
 
     /** Another version may have had other settings, which is no reason to stay closed. */

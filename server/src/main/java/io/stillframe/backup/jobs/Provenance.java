@@ -74,7 +74,8 @@ final class Provenance {
                 .findFirst()
                 .filter(job ->
                         job.order().collection().uri().equals(order.collection().uri()))
-                .filter(job -> job.order().asOf() == order.asOf() && job.order().mode() == order.mode())
+                .filter(job -> job.order().asOf() == order.asOf() || job.order().requestId() == order.requestId())
+                .filter(job -> job.order().mode() == order.mode())
                 .filter(job -> readsBackupsOf(job, order.collection().cluster()));
         if (earlier.isEmpty() && !isGated()) {
             throw new StillframeException(
