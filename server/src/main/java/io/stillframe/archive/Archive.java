@@ -348,6 +348,11 @@ public final class Archive implements AutoCloseable {
                 files, chain, span, manifests.restoresAt(chain.backups().getLast(), chain.asOf()));
     }
 
+    /** Of data and catalogs. It grows while a source passes over old versions and deleted keys, and yields nothing. */
+    public long bytesRead() {
+        return files.bytesRead();
+    }
+
     public Fingerprint fingerprint(Chain chain, Span span, Executor executor) {
         List<Fingerprint> parts = readSlices(chain, span, executor, keys -> {
             Fingerprint.Builder part = new Fingerprint.Builder();
@@ -415,7 +420,7 @@ public final class Archive implements AutoCloseable {
     public List<String> deleteFoldedRounds(String clusterId, long endedBy, Evidence evidence) {
         return ownership().wasTakenFrom(clusterId)
                 ? List.of()
-                : new FoldedRounds(destination, manifests, keys, intents, eraser())
+                : new FoldedRounds(destination, manifests, keys, holds, intents, eraser())
                         .delete(clusterId, endedBy, evidence);
     }
 

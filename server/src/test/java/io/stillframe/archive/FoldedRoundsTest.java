@@ -7,6 +7,7 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.DataFileWriter;
+import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.Positions;
@@ -47,6 +48,27 @@ class FoldedRoundsTest {
         for (long moment = 100; moment <= 250; moment += 10) {
             assertThat(History.restore(archive, moment)).isEqualTo(history.stateAt(moment));
         }
+    }
+
+    @Test
+    void aHeldRoundStaysIfOnlyALaterKeyOpensItsReplacement() {
+        MemoryDestination place = new MemoryDestination();
+        Archive reader = new Archive(place, History.KEY);
+        reader.ownership().claim(History.CLUSTER, false, new Random(1));
+        history.backUp(reader, History.full(100), round(0, 100, 150));
+        List<String> chain = reader.chain(150L).ids();
+        reader.hold("restore", History.CLUSTER, 100, 1000);
+        EncryptionKey next = EncryptionKey.parse("f0".repeat(32), "the next key");
+        reader.ownership().changeKey(History.CLUSTER, next, null, new Random(1));
+        Archive owner = new Archive(place, next);
+        history.backUp(owner, History.incremental(100, 200));
+
+        assertThat(History.fold(owner, 200)).isEmpty();
+        assertThat(History.drain(reader.liveKeys(reader.chain(chain, 150), Span.ALL)))
+                .isEqualTo(history.stateAt(150));
+
+        reader.release("restore");
+        assertThat(History.fold(owner, 200)).containsExactly(round(0, 100, 150).id());
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.protocol.Span;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ public final class DataFiles {
     private final @Nullable EncryptionKey key;
     private final BiFunction<Section, FileBytes, FileBytes> access;
     private final Cache<Section, SectionIndex> indexes;
+    private final AtomicLong bytesRead;
 
     /** Writes, and reads what was written, with the given key. */
     public DataFiles(Destination destination, Keyring keys) {
@@ -30,6 +32,7 @@ public final class DataFiles {
         this.keys = keys;
         key = keys.given();
         access = (_, stored) -> stored;
+        bytesRead = new AtomicLong();
         indexes = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(CACHE_BYTES_MAX)
@@ -43,6 +46,11 @@ public final class DataFiles {
         destination = shared.destination;
         keys = shared.keys;
         indexes = shared.indexes;
+        bytesRead = shared.bytesRead;
+    }
+
+    public long bytesRead() {
+        return bytesRead.get();
     }
 
     /** The same files under one backup's key, which may be an earlier one. */
@@ -120,6 +128,8 @@ public final class DataFiles {
             byte[] bytes = destination.readExpected(section.file(), offset, length);
             if (bytes == null) {
                 requireNotFolded(Layout.backupOf(section.file()));
+            } else {
+                bytesRead.addAndGet(bytes.length);
             }
             return bytes;
         });
