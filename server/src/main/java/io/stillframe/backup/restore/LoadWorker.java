@@ -31,7 +31,6 @@ final class LoadWorker implements Worker {
     private static final int COPIES_OF_A_ROW = 4;
 
     private static final Duration CHECKPOINT_PERIOD = Duration.ofSeconds(2);
-    private static final Duration STALL = Duration.ofSeconds(60);
 
     /** So that a change of the rate soon reaches a lane that is waiting. */
     private static final Duration RATE_WAIT_MAX = Duration.ofMillis(100);
@@ -40,6 +39,7 @@ final class LoadWorker implements Worker {
     record Plan(int lanes, MemoryBudget memory, long laneBytes, CompletableFuture<Function<Span, Feed>> feeds) {}
 
     private final Loop loop;
+    private final Stalls stalls;
     private final Throttle throttle;
     private final Assignment assignment;
     private final Plan plan;
@@ -48,8 +48,9 @@ final class LoadWorker implements Worker {
     private @Nullable Function<Span, Feed> feeds;
     private @Nullable CompletableFuture<Reservation> awaitedRoom;
 
-    LoadWorker(Loop loop, Throttle throttle, Assignment assignment, Plan plan, Runnable onStop) {
-        this.loop = loop;
+    LoadWorker(Stalls stalls, Throttle throttle, Assignment assignment, Plan plan, Runnable onStop) {
+        this.loop = stalls.loop();
+        this.stalls = stalls;
         this.throttle = throttle;
         this.assignment = assignment;
         this.plan = plan;
@@ -108,7 +109,7 @@ final class LoadWorker implements Worker {
     }
 
     private <T> void then(CompletableFuture<T> step, String what, Consumer<T> next) {
-        Futures.withTimeout(loop, step, STALL, "the wait for " + what)
+        stalls.watch(step, "the wait for " + what)
                 .whenCompleteAsync(
                         (value, failure) -> {
                             if (failure != null) {

@@ -19,6 +19,7 @@ import io.stillframe.range.ParcelPost;
 import io.stillframe.runtime.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -143,7 +144,7 @@ public final class Loader {
                 opened.thenCompose(archive -> blocking.call(() -> openChain.apply(archive))
                         .thenApply(chain -> span -> feeds.of(blocking, archive, chain, span)));
         return new LoadWorker(
-                loop,
+                new Stalls(loop, () -> opened.state() == Future.State.SUCCESS ? opened.resultNow().bytesRead() : 0),
                 throttle,
                 assignment,
                 plan(forCollections, work.chain().size(), ready),
@@ -153,7 +154,7 @@ public final class Loader {
     /** Unthrottled, since the span is of no use to anyone until it is done. */
     private Worker undoing(Assignment assignment, Function<Span, Feed> feeds) {
         return new LoadWorker(
-                loop, new Throttle(Flow.unlimited()), assignment, plan(memory, 0, completedFuture(feeds)), () -> {});
+                new Stalls(loop, () -> 0), new Throttle(Flow.unlimited()), assignment, plan(memory, 0, completedFuture(feeds)), () -> {});
     }
 
     private static LoadWorker.Plan plan(MemoryBudget from, int backups, CompletableFuture<Function<Span, Feed>> feeds) {
