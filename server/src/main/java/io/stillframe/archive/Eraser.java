@@ -85,7 +85,14 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
     /** Deletes the files of a job that failed, unless it has a manifest after all. */
     int discard(String id) {
         Listing folder = new Listing(destination, Layout.folderOf(id));
-        return manifests.find(id) != null ? removeLeftovers(id) : deleteDrafts(id) + folder.deleteRest();
+        if (manifests.find(id) != null) {
+            return removeLeftovers(id);
+        }
+        // The catalog comes just before the manifest, which may still be on its way.
+        if (folder.hasNameEndingWith(".catalog")) {
+            bar(id);
+        }
+        return deleteDrafts(id) + folder.deleteRest();
     }
 
     /** Erases data whose job may still run. A manifest that comes too late for the check goes with the files. */
@@ -166,7 +173,7 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
                 // Empty, so that a full disk takes it.
                 destination.putInExistingFolder(tombstone, List.of(), UploadLimits.patient(0));
                 if (!complete.contains(id) && mayGetManifest(id)) {
-                    destination.putIfAbsent(Layout.barOf(id), new byte[0], Layout.DATA);
+                    bar(id);
                 }
             }
             destination.delete(List.of(Layout.manifestOf(id)));
@@ -184,6 +191,10 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
     private boolean mayGetManifest(String id) {
         return RoundId.parse(id) == null
                 || intents.publications().stream().anyMatch(next -> next.id().equals(id));
+    }
+
+    private void bar(String id) {
+        destination.putIfAbsent(Layout.barOf(id), new byte[0], Layout.DATA);
     }
 
     private int deleteDrafts(String id) {

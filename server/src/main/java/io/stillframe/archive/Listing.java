@@ -26,6 +26,10 @@ final class Listing {
         return sortedNames.isEmpty();
     }
 
+    boolean hasNameEndingWith(String suffix) {
+        return sortedNames.stream().anyMatch(name -> name.endsWith(suffix));
+    }
+
     void keep(String path) {
         int index = indexOf(path);
         if (index >= 0) {

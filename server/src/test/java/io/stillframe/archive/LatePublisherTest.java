@@ -3,6 +3,7 @@ package io.stillframe.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Kind;
@@ -38,6 +39,20 @@ class LatePublisherTest {
             race(spec, publishing(spec), delete);
             race(spec, delete, publishing(spec));
         }
+    }
+
+    @Test
+    void aBackupThatIsDiscardedWhileItsManifestIsOnItsWay() {
+        MemoryDestination destination = new MemoryDestination();
+        Archive archive = new Archive(destination, null);
+        BackupSpec spec = History.full(100);
+        history.backUp(archive, spec);
+        byte[] onItsWay = destination.files().remove(Layout.manifestOf(spec.id()));
+
+        archive.discard(spec.id());
+        destination.files().put(Layout.manifestOf(spec.id()), onItsWay);
+
+        assertThat(archive.list()).isEmpty();
     }
 
     private static BiConsumer<Archive, List<Piece>> publishing(BackupSpec spec) {

@@ -13,6 +13,7 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.environment.NodeMemory.Share;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.meta.Admin;
+import io.stillframe.sim.SimDisk;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -63,6 +64,48 @@ class DestinationTroubleTest extends ClusterFixture {
 
         beginOutage();
         assertThat(cluster.ended(cluster.startFull()).error()).contains("the destination is unavailable");
+    }
+
+    @Test
+    void aRestoreFromADestinationThatNeverWorksEnds() {
+        beginOutage();
+        JobInfo job = cluster.startRestore(JobCalls.NEWEST, "other/");
+        pass(60);
+
+        assertThat(cluster.show(job).state()).isEqualTo(JobState.FAILED);
+        assertThat(cluster.show(job).error()).contains("the destination is unavailable");
+    }
+
+    @Test
+    void aBackupThatIsStuckAtItsManifestCanBeCancelledAndKeepsItsFiles() {
+        JobInfo job = stuckAtItsManifest();
+        pass(70);
+
+        assertThat(cluster.call(new JobCalls.CancelJob(job.job())).state()).isEqualTo(JobState.CANCELLED);
+        endOutage();
+        pass(60);
+        assertThat(cluster.show(job).error()).contains("manifest");
+        assertThat(archive.unfinished()).hasSize(1);
+    }
+
+    @Test
+    void aBackupThatIsStuckAtItsManifestLetsItsHistoryGoWhenADiskFills() {
+        cluster.set("history.retention", "5s");
+        JobInfo job = stuckAtItsManifest();
+        cluster.nodes.forEach(node -> node.disk.use = SimDisk.FULL);
+        pass(70);
+
+        assertThat(cluster.show(job).state()).isEqualTo(JobState.FAILED);
+        assertThat(cluster.show(job).error()).contains("nearly full");
+    }
+
+    private JobInfo stuckAtItsManifest() {
+        destination.beforeEachCall((_, name) -> {
+            if (name.endsWith(".manifest")) {
+                throw MemoryDestination.outage();
+            }
+        });
+        return cluster.untilWaitingFor(cluster.startFull(), "the destination is unavailable");
     }
 
     @Test

@@ -251,14 +251,13 @@ public final class Coordinator {
         }
     }
 
-    /** A restore, a job that has begun its work, and one that a schedule started wait out an outage instead. */
+    /** A job that has begun its work, and one that a schedule started wait out an outage instead. */
     private boolean isForOperatorToMend(Job job, PhaseRun run, Throwable failure) {
         return job.phase() == Phase.PREPARING
                 && job.order().schedule() == Order.BY_OPERATOR
                 && failure instanceof ArchiveException refusal
                 && (!refusal.isRetryable()
-                        || (job.kind().isBackup()
-                                && run.outage().hasLasted(OPERATOR_PATIENCE)
+                        || (run.outage().hasLasted(OPERATOR_PATIENCE)
                                 && !hasWorked(job.order().collection())));
     }
 
@@ -280,9 +279,13 @@ public final class Coordinator {
         if (objection != null && job.phase().isSteerable()) {
             giveUp(job, JobState.FAILED, objection);
         } else if (objection != null) {
-            // Its manifest may be there after all, or be on its way, so its files must stay.
-            giveUp(job.afterSweep(), JobState.FAILED, "its manifest could not be confirmed, and " + objection);
+            giveUpOnManifest(job, JobState.FAILED, objection);
         }
+    }
+
+    /** Its manifest may be there after all, or be on its way, so its files must stay. */
+    void giveUpOnManifest(Job backup, JobState state, String reason) {
+        giveUp(backup.afterSweep(), state, "its manifest could not be confirmed, and " + reason);
     }
 
     private List<String> deadlineWarnings() {

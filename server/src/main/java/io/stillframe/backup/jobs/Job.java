@@ -4,6 +4,7 @@ import io.stillframe.archive.format.Window;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.RestoreMode;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,8 @@ public record Job(
         Plan plan,
         @Nullable Outcome outcome,
         boolean swept) {
+
+    private static final Duration MANIFEST_PATIENCE = Duration.ofMinutes(1);
 
     public JobKind kind() {
         return order.kind();
@@ -44,6 +47,14 @@ public record Job(
 
     boolean succeeds() {
         return outcome != null && outcome.state() == JobState.COMPLETE;
+    }
+
+    /** Whether it is a backup whose export ended long ago, and that has yet to store its manifest. */
+    boolean isStuckAtManifest(long now) {
+        return kind().isBackup()
+                && phase == Phase.FINISHING
+                && outcome != null
+                && now - outcome.at() > MANIFEST_PATIENCE.toNanos();
     }
 
     /** The timestamps at which a restore's span cannot be read: it may be half loaded, or was behind the gate. */

@@ -173,7 +173,9 @@ final class JobDesk {
     }
 
     private CompletableFuture<JobInfo> cancel(Job job) {
-        if (job.outcome() == null || job.outcome().state() != JobState.CANCELLED) {
+        if (job.isStuckAtManifest(term.time())) {
+            coordinator.giveUpOnManifest(job, JobState.CANCELLED, "may yet appear. `backup list` shows whether it has");
+        } else if (job.outcome() == null || job.outcome().state() != JobState.CANCELLED) {
             requireSteerable(job, "cancelled");
             coordinator.giveUp(job, JobState.CANCELLED, null);
         }

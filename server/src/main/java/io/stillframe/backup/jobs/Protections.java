@@ -108,7 +108,8 @@ public final class Protections {
                     + term.leader().settings().text(Setting.HISTORY_MAX_HOLD) + ")" + remedyForDelay(job, waitingFor)
                     + nextStep(job);
         }
-        String disk = job.phase().isSteerable() && !isFindingItsStart(job) ? diskObjection(needed.getAsLong()) : null;
+        boolean mayEnd = job.phase().isSteerable() || job.isStuckAtManifest(term.time());
+        String disk = mayEnd && !isFindingItsStart(job) ? diskObjection(needed.getAsLong()) : null;
         return disk == null ? null : disk + nextStep(job);
     }
 
