@@ -11,6 +11,7 @@ import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.Ranges;
 import io.stillframe.range.WriteTrace;
+import io.stillframe.range.state.FenceToken;
 import io.stillframe.runtime.Loop;
 import io.stillframe.runtime.LoopThread;
 import java.util.List;
@@ -135,8 +136,14 @@ final class FrontDoor {
                 "the disk of node " + named + " is full; free some space, delete keys or add nodes");
     }
 
-    /** Deletes go through for as long as the log can take them, since they are how space comes back. */
+    /**
+     * Deletes go through for as long as the log can take them, since they are how space comes back. So do the old values
+     * that a restore puts back, since its keys stay closed until then.
+     */
     private boolean takesSpace(Request request) {
+        if (request instanceof Request.Load load && FenceToken.undoes(load.job()) && disk.spareBytes() > 0) {
+            return false;
+        }
         return addsData(request) || (request instanceof Request.Attempt && disk.spareBytes() <= 0);
     }
 

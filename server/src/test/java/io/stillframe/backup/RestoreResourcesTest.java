@@ -47,6 +47,15 @@ class RestoreResourcesTest extends ClusterFixture {
     }
 
     @Test
+    void aReplacementThatCannotFitIsRefusedButAPartThatFitsIsNot() {
+        cluster.load(KEYS, 1);
+        leaveRoom(cluster.nodes, KEYS * VALUE_BYTES / 2);
+
+        assertThatThrownBy(() -> cluster.startReplace(NEWEST, "key/")).hasMessageContaining("cannot fit");
+        cluster.completed(cluster.startReplace(NEWEST, "key/001"));
+    }
+
+    @Test
     void overwrittenVersionsNeedNoRoom() {
         for (int i = 0; i < 4; i++) {
             cluster.load(KEYS, VALUE_BYTES);
@@ -98,10 +107,22 @@ class RestoreResourcesTest extends ClusterFixture {
     }
 
     @Test
-    void itWaitsOutAnOutageFromItsFirstCall() {
+    void itWaitsOutAShortOutageFromItsFirstCall() {
+        assertWaitsOutAnOutageOf(20);
+    }
+
+    @Test
+    void itWaitsOutALongOutageFromItsFirstCallIfTheCollectionHasWorkedBefore() {
+        cancelMidway(target, "");
+        target.set("restore.rate", "unlimited");
+
+        assertWaitsOutAnOutageOf(120);
+    }
+
+    private void assertWaitsOutAnOutageOf(int seconds) {
         beginOutage();
         JobInfo job = target.startRestore(NEWEST, "");
-        pass(120);
+        pass(seconds);
         assertThat(target.show(job).waitingFor()).contains("unavailable");
         endOutage();
 

@@ -25,9 +25,8 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration) {
         if (!order.restoresAllKeys()) {
             requireSomeKey(archive, chain, order.span());
         }
-        if (order.mode() != RestoreMode.REPLACE) {
-            space.require(archive, chain, order.span());
-        }
+        // A replacement may have to write every key, and those that it overwrites stay as history.
+        space.require(archive, chain, order.span());
         return new RestoreSource(chain, archive.configurationOf(chain));
     }
 

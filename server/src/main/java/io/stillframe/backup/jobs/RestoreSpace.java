@@ -54,7 +54,7 @@ record RestoreSpace(List<Long> roomByNode, int replicas) {
             throw new StillframeException(
                     ErrorCode.ERR,
                     ("the restore cannot fit: its %d replicas need at least %,d MiB of disk, and the nodes have room"
-                                    + " for %,d MiB of them. Add nodes or disk space, or restore a --prefix")
+                                    + " for %,d MiB of them. Add nodes or disk space, or restore a narrower --prefix")
                             .formatted(replicas, Math.ceilDiv(needed * replicas, MIB), roomFor(needed) / MIB));
         }
     }

@@ -22,7 +22,7 @@ public final class FenceToken {
         return -job;
     }
 
-    static boolean undoes(long token) {
+    public static boolean undoes(long token) {
         return token < 0;
     }
 
