@@ -54,7 +54,8 @@ final class InitCommand extends ClusterAction {
         cluster().callAnyNode(new Admin.InitForRestore());
         // An age means another timestamp each time, so the request's id must show that this is a repeat.
         long requestId = asOf instanceof Moment.Ago ago ? ago.age().toNanos() : Remote.newRequestId();
-        RestoreCluster restore = new RestoreCluster(requestId, uri, key.keyFile(), timestampOf(asOf), clusterId, follow);
+        RestoreCluster restore =
+                new RestoreCluster(requestId, uri, key.keyFile(), timestampOf(asOf), clusterId, follow);
         JobWatch.answer(this, cluster().call(restore), detach);
     }
 }

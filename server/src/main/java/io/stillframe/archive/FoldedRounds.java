@@ -17,7 +17,8 @@ import java.util.stream.Collectors;
  * Deletes the rounds that wider incrementals have replaced, once those have been read back. A reader needs no hold against this: every chain to a time
  * gives the same state, so one that has lost a round is simply opened again. Only a reader with an earlier key does. See journal/continuous-backup.md.
  */
-record FoldedRounds(Destination destination, Manifests manifests, Keyring keys, Holds holds, Intents intents, Eraser eraser) {
+record FoldedRounds(
+        Destination destination, Manifests manifests, Keyring keys, Holds holds, Intents intents, Eraser eraser) {
 
     /** Uses only the incrementals that end by the time, which gives readers a while to finish. Returns what went. */
     List<String> delete(String clusterId, long endedBy, Evidence evidence) {

@@ -80,7 +80,7 @@ class DeletionRaceTest {
         archive.discard(NEXT.id());
         delete(archive, "full-150");
 
-        assertThat(destination.files()).isEmpty();
+        assertThat(destination.files()).containsOnlyKeys("manifests/inc-150-200.erased");
     }
 
     private Set<List<String>> race(Consumer<Archive> first, Consumer<Archive> second, BackupSpec... more) {

@@ -25,8 +25,7 @@ class UndoingTest extends ClusterFixture {
     void alsoOnceItsReserveIsUsedUp() {
         JobState state = cancelRollbackOn(new DiskUse(SimDisk.FULL.totalBytes(), 1 << 20));
 
-        KnownIssue.expectedToFail(
-                "but was: running", () -> assertThat(state).isEqualTo(JobState.CANCELLED));
+        KnownIssue.expectedToFail("but was: running", () -> assertThat(state).isEqualTo(JobState.CANCELLED));
     }
 
     private JobState cancelRollbackOn(DiskUse disk) {
@@ -56,7 +55,11 @@ class UndoingTest extends ClusterFixture {
 
     private long nanosToPromoteMidStep(String name, int keys) {
         for (int first = 0; first < keys; first += 100) {
-            cluster.write(IntStream.range(first, first + 100).mapToObj(TestCluster::key).toList(), 1);
+            cluster.write(
+                    IntStream.range(first, first + 100)
+                            .mapToObj(TestCluster::key)
+                            .toList(),
+                    1);
         }
         cluster.completed(cluster.startFull());
         TestCluster standby = anotherCluster(name, 3);

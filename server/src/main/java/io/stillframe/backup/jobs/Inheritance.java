@@ -98,11 +98,13 @@ final class Inheritance {
         if (calls.isEmpty()) {
             return CompletableFuture.allOf();
         }
-        Taken all = new Taken(Stream.concat(earlier.stream(), calls.stream()).distinct().toList());
+        Taken all = new Taken(
+                Stream.concat(earlier.stream(), calls.stream()).distinct().toList());
         return leader.changes()
                 .put(taken, TAKEN_KEY, all)
                 .commit()
-                .thenCompose(_ -> Futures.all(calls.stream().map(cluster::callLeader).toList()));
+                .thenCompose(
+                        _ -> Futures.all(calls.stream().map(cluster::callLeader).toList()));
     }
 
     private boolean isToChange(Admin.SetSetting call, List<Admin.SetSetting> earlier) {

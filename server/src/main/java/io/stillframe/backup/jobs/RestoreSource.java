@@ -5,7 +5,6 @@ import io.stillframe.archive.Chain;
 import io.stillframe.archive.RestoreSlice;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.backup.api.JobCalls;
-import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.mvcc.VersionView;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Span;

@@ -144,7 +144,11 @@ public final class Loader {
                 opened.thenCompose(archive -> blocking.call(() -> openChain.apply(archive))
                         .thenApply(chain -> span -> feeds.of(blocking, archive, chain, span)));
         return new LoadWorker(
-                new Stalls(loop, () -> opened.state() == Future.State.SUCCESS ? opened.resultNow().bytesRead() : 0),
+                new Stalls(
+                        loop,
+                        () -> opened.state() == Future.State.SUCCESS
+                                ? opened.resultNow().bytesRead()
+                                : 0),
                 throttle,
                 assignment,
                 plan(forCollections, work.chain().size(), ready),
@@ -154,7 +158,11 @@ public final class Loader {
     /** Unthrottled, since the span is of no use to anyone until it is done. */
     private Worker undoing(Assignment assignment, Function<Span, Feed> feeds) {
         return new LoadWorker(
-                new Stalls(loop, () -> 0), new Throttle(Flow.unlimited()), assignment, plan(memory, 0, completedFuture(feeds)), () -> {});
+                new Stalls(loop, () -> 0),
+                new Throttle(Flow.unlimited()),
+                assignment,
+                plan(memory, 0, completedFuture(feeds)),
+                () -> {});
     }
 
     private static LoadWorker.Plan plan(MemoryBudget from, int backups, CompletableFuture<Function<Span, Feed>> feeds) {
