@@ -49,9 +49,9 @@ record Attachment(
         }
     }
 
-    /** The highest timestamp that the client can have been given so far, here or in a former cluster. */
+    /** The highest timestamp that this cluster or a former one can have given, to any client. Only for use on the loop. */
     long highestGiven() {
-        return Math.max(formerTime, dispatcher.highestSeen());
+        return Math.max(Math.max(formerTime, dispatcher.highestSeen()), data.clusterTime());
     }
 
     /** Fails what is outstanding: with UNKNOWN if it may have been written. Any thread may call this. */

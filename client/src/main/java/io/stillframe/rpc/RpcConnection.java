@@ -63,12 +63,14 @@ public final class RpcConnection {
     private int nodeId = RangeDescriptor.NO_NODE;
     private boolean ticking;
     private long lastId;
+    private final HeardClock sharedClock;
     private HeardClock clock;
     private long closedAtNanos;
     private String problem = "it does not answer";
 
     RpcConnection(Network network, Loop loop, Self self, ClusterCheck check, String address, HeardClock sharedClock) {
         this.check = check;
+        this.sharedClock = sharedClock;
         clock = sharedClock;
         this.address = address;
         this.loop = loop;
@@ -199,9 +201,14 @@ public final class RpcConnection {
             close(objection);
             return;
         }
-        clock.hear(node.clock());
+        hear(node.clock());
         nodeId = node.nodeId();
         greeted = true;
+    }
+
+    private void hear(long reading) {
+        clock.hear(reading);
+        sharedClock.hear(reading);
     }
 
     private void receiveAnswer(ByteReader in) {
@@ -214,7 +221,7 @@ public final class RpcConnection {
                     // The estimate may have run ahead of this node, so from now on go by what it says.
                     clock = new HeardClock(loop);
                 }
-                clock.hear(reading);
+                hear(reading);
                 Listener listener = outstanding.remove(id);
                 if (listener != null) {
                     listener.onResponse(response);
@@ -222,7 +229,7 @@ public final class RpcConnection {
             }
             case REPLY -> {
                 long id = in.readVarint();
-                clock.hear(in.readLong());
+                hear(in.readLong());
                 byte[] json = in.readBytes();
                 if (outstanding.remove(id) instanceof CallListener call) {
                     call.onReply.accept(json);

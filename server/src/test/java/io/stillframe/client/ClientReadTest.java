@@ -17,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientReadTest extends ModelTestBase {
     @Test
@@ -137,11 +139,18 @@ class ClientReadTest extends ModelTestBase {
     }
 
     /** A suspension shows only as a jump of the cluster's clock. A key may have come, gone and been collected in it. */
-    @Test
-    void aSuspendedClientDoesNotTrustTwoRoundsThatAgree() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSuspendedClientDoesNotTrustTwoRoundsThatAgree(boolean afterReadsOfTheFuture) {
         cluster.split("m", 2);
         cluster.put("z", "held");
         await(client.multiGet(keys("a", "z")));
+        if (afterReadsOfTheFuture) {
+            long future = cluster.now() + Duration.ofHours(1).toNanos();
+            keys("a", "z")
+                    .forEach(key ->
+                            assertThat(refusalOf(client.getAsOf(key, future))).isEqualTo(ErrorCode.FUTURE));
+        }
         cluster.received.clear();
         cluster.interceptor = (node, request, reply) -> {
             if (cluster.received.size() == 3) {

@@ -3,6 +3,7 @@ package io.stillframe.range;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
@@ -64,6 +65,21 @@ class WatchTest {
         leader.releaseWriter();
 
         assertThat(((Response.Written) cluster.await(first)).applied()).isTrue();
+    }
+
+    /** Each retry is sent back in the same way, so a steady stream of such writes starves it. */
+    @Test
+    void aWriteOfTheKeyThatIsBoundToFailDoesNotDelayIt() {
+        Write failing = new Write(List.of(new Condition.HasVersion(GUARDED.key(), 0)), List.of(SET_LOCK), false);
+        leader.holdWriter();
+        cluster.send(leader, new Request.Attempt(9, 1, 0, leader.ranges.now(), 0, new long[0], failing));
+        cluster.run(20);
+        CompletableFuture<Response> first = cluster.send(leader, watching());
+        cluster.run(20);
+        leader.releaseWriter();
+
+        Response answer = cluster.await(first);
+        KnownIssue.expectedToFail("Redirect", () -> assertThat(answer).isInstanceOf(Response.Written.class));
     }
 
     @Test
