@@ -17,14 +17,14 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
- * The nodes that have met damage in their stores, kept by the metadata leader. They are rebuilt one at a time, in the
+ * The nodes whose stores have damage that is not confined to some keys, kept by the metadata leader. They are rebuilt one at a time, in the
  * order of their reports, each while every range has all its replicas. Until its turn a damaged node serves on, since
  * nearly all that it holds is sound, and may be needed to rebuild the one before it.
  */
 final class DamagedNodes {
     private static final Duration PERIOD = Duration.ofSeconds(1);
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration SHOWN_FOR = Duration.ofDays(1);
+    static final Duration SHOWN_FOR = Duration.ofDays(1);
 
     /** With fewer, the others are no majority. */
     private static final int VOTERS_MIN = 3;
@@ -107,7 +107,7 @@ final class DamagedNodes {
 
     private String describe(Report report) {
         String state = isMember(report)
-                ? "has a damaged store, and will be rebuilt once every range has three live replicas or more"
+                ? "has a damaged store, and will be rebuilt once every range has three replicas or more that keep up"
                 : "had a damaged store, and has been replaced; check that machine";
         return "node %d %s (%s)".formatted(report.node(), state, report.evidence());
     }

@@ -4,22 +4,33 @@ import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.disk.FailedReadException;
 import io.stillframe.disk.FileReads;
 import io.stillframe.environment.Environment;
+import io.stillframe.protocol.Route;
 import io.stillframe.protocol.StillframeException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands between the store and the background work that reads it: exports, copies, comparisons and sizing. That work
- * retries what fails, so without this a damaged block would be read around for ever.
+ * Stands between the store and the work that reads it, and tells the layers above what damage has been met.
  *
- * <p>Damage does not stop the node here, as it does under a request. A backup reads all nodes at once, and two holders
- * of a range must not give up their data in the same minute. See {@code journal/replica-audit.md}.
+ * <p>Damage never stops the node. A backup reads all nodes at once, and all collect the same history together, so two
+ * holders of a range would give up their data in the same minute. See {@code journal/replica-audit.md}.
  */
 public final class DamageWatch {
     private final Environment environment;
     private final CompletableFuture<String> found = new CompletableFuture<>();
+
+    private volatile Needs needs = new Needs(List.of(), List.of());
+
+    /**
+     * What this node's replicas lack.
+     *
+     * @param damaged the ids of those that cannot read all their keys
+     * @param toCopy those whose leaders should be asked to copy them again
+     */
+    public record Needs(List<Long> damaged, List<Route> toCopy) {}
 
     public DamageWatch(Environment environment) {
         this.environment = environment;
@@ -43,13 +54,27 @@ public final class DamageWatch {
         }
     }
 
-    private DamagedStoreException noted(DamagedStoreException damage) {
-        found.complete(String.valueOf(damage.getMessage()));
+    public DamagedStoreException noted(DamagedStoreException damage) {
+        if (!damage.isConfined()) {
+            found.complete(String.valueOf(damage.getMessage()));
+        }
         return damage;
     }
 
-    /** Completes with the first damage that was met. */
+    public Needs needs() {
+        return needs;
+    }
+
+    public void publish(Needs present) {
+        needs = present;
+    }
+
+    /** Completes with the first damage that is not confined to some keys, so that the whole node must be rebuilt. */
     public CompletableFuture<String> found() {
         return found.copy();
+    }
+
+    public boolean isConfined() {
+        return !found.isDone();
     }
 }

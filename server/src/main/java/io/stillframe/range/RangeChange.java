@@ -15,6 +15,9 @@ public sealed interface RangeChange {
     /** Hands the lease to a voter that is caught up. */
     record MoveLease(int node) implements RangeChange {}
 
+    /** Offers a member a fresh copy in place of its own, unless the range cannot do without it meanwhile. */
+    record CopyAgain(int node) implements RangeChange {}
+
     /** Adds a learner. The leader copies the data to it, and makes it a voter once it has caught up. */
     record AddReplica(int node) implements RangeChange {}
 

@@ -29,7 +29,9 @@ import io.stillframe.storage.run.Segments;
 import io.stillframe.storage.run.Slice;
 import io.stillframe.storage.run.StoreFormat;
 import io.stillframe.storage.run.StoreSizes;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
@@ -90,8 +92,22 @@ final class MvccStore implements Store {
     }
 
     @Override
-    public void fetchLatest(Key key, Consumer<Version> then) {
-        lookups.start(key, then);
+    public void fetchLatest(Key key, Consumer<Version> then, Consumer<DamagedStoreException> onDamage) {
+        lookups.start(key, then, onDamage);
+    }
+
+    @Override
+    public boolean hasDamage() {
+        return segments.damaged().mayCostRows();
+    }
+
+    @Override
+    public Set<Span> damagedAmong(List<Span> spans) {
+        try (Layers layers = current.pin()) {
+            List<Run> runs = new ArrayList<>(layers.stored().runs());
+            layers.recent().forEach(table -> runs.add(table.parcels()));
+            return segments.damaged().examine(runs, spans);
+        }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.stillframe.storage;
 
+import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.governor.Flow;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Page;
@@ -12,6 +13,8 @@ import io.stillframe.storage.copy.SpanCopy;
 import io.stillframe.storage.run.CopiedSlice;
 import io.stillframe.storage.run.Parcel;
 import io.stillframe.storage.run.ParcelFiles;
+import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,14 +37,20 @@ public interface Store extends AutoCloseable {
 
     /**
      * Like {@link #latest}, but never waits, and takes far less CPU if it has to read. The answer comes on a thread that
-     * serves many gets, so {@code then} must not wait either. A failure stops the node, and a closed store does not
+     * serves many gets, so neither callback may wait. Any failure but damage stops the node, and a closed store does not
      * answer. Callers bound what they queue.
      */
-    void fetchLatest(Key key, Consumer<Version> then);
+    void fetchLatest(Key key, Consumer<Version> then, Consumer<DamagedStoreException> onDamage);
 
     /** Like {@link #latest}, but never waits: null if the answer is not in memory. */
     @Nullable
     Version cachedLatest(Key key);
+
+    /** Whether some read has met confined damage that may still lie among the store's rows. Never waits. */
+    boolean hasDamage();
+
+    /** Those of the spans in which that damage lies. Clearing them mends the store. */
+    Set<Span> damagedAmong(List<Span> spans);
 
     /** Pins the present state. Cheap. */
     Snapshot snapshot();

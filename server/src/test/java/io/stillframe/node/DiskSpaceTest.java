@@ -38,7 +38,7 @@ class DiskSpaceTest {
     @Test
     void aFollowerWithNothingToSpareFallsBehindAndCatchesUpByItself() {
         TestNode exhausted = cluster.nodes.getFirst();
-        cluster.put("k", "before");
+        long before = cluster.put("k", "before");
         cluster.eventually(
                 "the follower", () -> exhausted.disk.store().latest(Key.of("k")).isLive());
         fill(List.of(exhausted), SimDisk.EXHAUSTED);
@@ -50,13 +50,41 @@ class DiskSpaceTest {
         }
         long last = cluster.put("k", "last");
         cluster.runFor(Duration.ofSeconds(10));
-        assertThat(exhausted.disk.store().latest(Key.of("k")).value())
-                .asString()
-                .isEqualTo("before");
+        assertThat(exhausted.disk.store().latest(Key.of("k")).timestamp()).isLessThanOrEqualTo(before);
 
         fill(List.of(exhausted), SimDisk.ROOMY);
         cluster.eventually(
                 "catching up", () -> exhausted.disk.store().latest(Key.of("k")).timestamp() == last);
+    }
+
+    @Test
+    void aFollowerThatStaysFullGivesUpItsStaleKeysAndIsCopiedAgain() {
+        TestNode exhausted = withKeyAndNothingToSpare();
+        cluster.result(cluster.client().delete(Key.of("k")));
+
+        cluster.eventually(
+                "room", () -> !exhausted.disk.store().latest(Key.of("k")).isLive());
+        fill(List.of(exhausted), SimDisk.ROOMY);
+        cluster.eventually("a whole range", () -> cluster.status().underReplicatedRanges() == 0);
+    }
+
+    @Test
+    void aFullFollowerKeepsItsKeysWhileTheRangeHasNoMajorityWithoutIt() {
+        TestNode exhausted = withKeyAndNothingToSpare();
+        cluster.result(cluster.client().delete(Key.of("k")));
+        cluster.nodes.getLast().kill();
+        cluster.runFor(Duration.ofMinutes(3));
+
+        assertThat(exhausted.disk.store().latest(Key.of("k")).isLive()).isTrue();
+    }
+
+    private TestNode withKeyAndNothingToSpare() {
+        TestNode exhausted = cluster.nodes.getFirst();
+        cluster.put("k", "v");
+        cluster.eventually(
+                "the follower", () -> exhausted.disk.store().latest(Key.of("k")).isLive());
+        fill(List.of(exhausted), SimDisk.EXHAUSTED);
+        return exhausted;
     }
 
     @Test

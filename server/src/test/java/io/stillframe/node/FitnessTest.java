@@ -3,6 +3,7 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import io.stillframe.sim.SimDisk;
@@ -83,6 +84,46 @@ class FitnessTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aDamagedNodeKeepsItsDataBesideOneThatTakesNoEntries(Ailment ailment) {
+        cluster = whole(3);
+        afflict(cluster.nodes.getLast(), ailment);
+        damageWholeStore(cluster.nodes.get(1));
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.nodes.get(1).id()).isEqualTo(2);
+        cluster.put("still", "serving");
+    }
+
+    @Test
+    void aDamagedNodeKeepsItsDataBesideADeadOneThroughAChangeOfLeader() {
+        cluster = whole(3);
+        cluster.nodes.getLast().kill();
+        cluster.runFor(Duration.ofSeconds(10));
+        damageWholeStore(cluster.nodes.get(1));
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.nodes.getFirst().kill();
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.nodes.getFirst().start();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.nodes.get(1).id()).isEqualTo(2);
+        cluster.put("still", "serving");
+    }
+
+    @Test
+    void nodesWhoseWholeStoresAreDamagedAreRebuiltInTurn() {
+        cluster = whole(3);
+        cluster.put("k", "v");
+        damageWholeStore(cluster.nodes.get(1));
+        damageWholeStore(cluster.nodes.get(2));
+
+        cluster.awaitAllOn(1, 4, 5);
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("had a damaged store"));
+        assertThat(cluster.get("k")).isEqualTo("v");
+    }
+
     @Test
     void aStoppedNodeIsMissedAtOnce() {
         cluster = whole(3);
@@ -104,8 +145,14 @@ class FitnessTest {
             cluster.put(keys.get(write % 4), "v".repeat(100_000));
         }
         cluster.runFor(Duration.ofSeconds(5));
+        // It is far away, so that it catches up long after it has begun to report.
+        cluster.nodes.forEach(
+                other -> cluster.simulator.network().setExtraDelay(other.machine, rebooted.machine, 200_000_000));
         rebooted.start();
-        awaitWhole();
+        for (int look = 0; cluster.status().underReplicatedRanges() > 0; look++) {
+            assertThat(look).isLessThan(10_000);
+            cluster.runFor(Duration.ofMillis(10));
+        }
         cluster.nodes.get(1).kill();
 
         keys.forEach(key -> cluster.put(key, "after"));
@@ -233,6 +280,10 @@ class FitnessTest {
         cluster.runFor(Duration.ofSeconds(2));
         cluster.put("k", "v");
         cluster.runFor(Duration.ofSeconds(10));
+    }
+
+    private static void damageWholeStore(TestNode node) {
+        node.node.ranges().integrity().damage().noted(new DamagedStoreException("a table fails its checksum", null));
     }
 
     private Integer[] idsWithout(TestNode node) {

@@ -12,6 +12,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.range.host.RangeHost;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,10 +29,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Damage in real files, in keys that no client reads. The simulator fails any test in which a node halts. */
+/** Damage in real files. The simulator fails any test in which a node halts. */
 class LatentDamageTest {
     private static final int KEYS = 100;
     private static final Duration REST = Duration.ofSeconds(150);
+
+    private static final List<Integer> DAMAGED_KEYS = List.of(15, 45);
 
     private Path folder;
     private SavedCluster saved;
@@ -57,19 +60,19 @@ class LatentDamageTest {
     /** The store keeps versions in one kind of file until GC has passed them, and then in another. */
     @ParameterizedTest
     @ValueSource(strings = {"4h", "2s"})
-    void theComparisonFindsDamageAndTheNodeIsRebuilt(String retention) throws IOException {
+    void theComparisonFindsDamageAndTheReplicaIsCopiedAgain(String retention) throws IOException {
         cluster.set("history.retention", retention);
         writeAndLetItRest();
 
         damage(1, 0.5);
 
-        awaitRebuilt(1);
+        awaitMended(1);
         assertEveryKeyIsRight();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void damageThatAnExportMeetsHasTheNodeRebuiltAndTheJobCompletes(boolean backup) throws IOException {
+    void damageThatAnExportMeetsIsMendedAndTheJobCompletes(boolean backup) throws IOException {
         cluster.set("export.from", "leaders");
         writeAndStopComparing();
         int victim = leaderNumber();
@@ -80,17 +83,17 @@ class LatentDamageTest {
                 : new JobCalls.StartFingerprint(1, JobCalls.NEWEST);
         long job = cluster.call(start).job();
 
-        awaitRebuilt(victim);
+        awaitMended(victim);
         cluster.eventually("the job", () -> show(job).state() == JobState.COMPLETE);
         assertThat(show(job).versions()).isEqualTo(KEYS);
     }
 
     @Test
-    void aFileThatTheDiskCannotReadHasTheNodeRebuiltInItsTurn() throws IOException {
+    void aFileThatTheDiskCannotReadIsMended() throws IOException {
         writeAndLetItRest();
         BadSector.replace(largestFile(1));
 
-        awaitRebuilt(1);
+        awaitMended(1);
         assertEveryKeyIsRight();
     }
 
@@ -106,9 +109,9 @@ class LatentDamageTest {
         emptied.disk = TestNode.emptyDisk();
         emptied.start();
 
-        Admin.Status reported = awaitWarning("has a damaged store");
+        Admin.Status reported = awaitWarning("has 1 damaged replicas");
         assertThat(reported.underReplicatedRanges()).isPositive();
-        awaitRebuilt(victim);
+        awaitMended(victim);
         assertEveryKeyIsRight();
     }
 
@@ -130,7 +133,7 @@ class LatentDamageTest {
     }
 
     @Test
-    void twoDamagedHoldersOfARangeAreRebuiltOneAfterTheOther() throws IOException {
+    void twoDamagedHoldersOfARangeAreMendedOneAfterTheOther() throws IOException {
         writeAndLetItRest();
         cluster.set("replication.check-rate", "16MiB");
         int leader = leaderNumber();
@@ -140,7 +143,7 @@ class LatentDamageTest {
         damage(followers.getFirst(), 0.3);
         damage(followers.getLast(), 0.7);
 
-        followers.forEach(this::awaitRebuilt);
+        followers.forEach(this::awaitMended);
         assertEveryKeyIsRight();
     }
 
@@ -153,16 +156,76 @@ class LatentDamageTest {
 
         damage(1, 0.5);
 
-        awaitWarning("node " + id + " has a damaged store");
+        awaitWarning("node " + id + " has 1 damaged replicas");
         cluster.runFor(Duration.ofMinutes(1));
         assertThat(cluster.nodes.getFirst().id()).isEqualTo(id);
+        awaitWarning("node " + id + " has 1 damaged replicas");
         cluster.put("still", "serving");
     }
 
-    private void awaitRebuilt(int number) {
-        cluster.eventually("a new id", () -> cluster.nodes.get(number - 1).id() > 3);
-        awaitWarning("had a damaged store");
+    @Test
+    void readsThatMeetDamageOnTwoNodesCostNeitherItsOtherRanges() throws IOException {
+        damageOneRangeOnEachOfTwoLeaders();
+
+        assertEveryKeyIsRight();
+        Stream.of(1, 2).forEach(this::awaitMended);
+    }
+
+    @Test
+    void writesThatDependOnDamagedKeysOfTwoNodesAreApplied() throws IOException {
+        damageOneRangeOnEachOfTwoLeaders();
+
+        for (int key : DAMAGED_KEYS) {
+            assertThat(cluster.result(cluster.client().putIfVersion(Key.of("key" + key), new byte[1], 0)))
+                    .isEmpty();
+        }
+        Stream.of(1, 2).forEach(this::awaitMended);
+        assertEveryKeyIsRight();
+    }
+
+    @Test
+    void compactionsThatMeetDamageOnTwoNodesTogetherStopNeither() throws IOException {
+        damageOneRangeOnEachOfTwoLeaders();
+
+        for (int key = 0; key < KEYS; key++) {
+            cluster.put("key" + key + "/new", "v");
+        }
+        cluster.set("history.retention", "2s");
+        Stream.of(1, 2).forEach(this::awaitMended);
+        assertEveryKeyIsRight();
+    }
+
+    @Test
+    void twoDamagedReplicasServeEveryKeyBetweenThemWhileTheThirdIsDown() throws IOException {
+        writeAndStopComparing();
+        cluster.nodes.get(2).kill();
+        damageValue(1, DAMAGED_KEYS.getFirst());
+        damageValue(2, DAMAGED_KEYS.getLast());
+
+        assertEveryKeyIsRight();
+        cluster.runFor(Duration.ofMinutes(1));
+        assertEveryKeyIsRight();
+
+        cluster.put("still", "serving");
+    }
+
+    private void damageOneRangeOnEachOfTwoLeaders() throws IOException {
+        cluster.set("placement.balance", "off");
+        cluster.call(new Admin.SplitRanges(List.of(Key.of("key3"), Key.of("key6"))));
+        writeAndStopComparing();
+        for (int number = 1; number <= 2; number++) {
+            int key = DAMAGED_KEYS.get(number - 1);
+            cluster.call(new Admin.MoveLease(
+                    Key.of("key" + key), cluster.nodes.get(number - 1).id()));
+            damageValue(number, key);
+        }
+    }
+
+    private void awaitMended(int number) {
+        int id = cluster.nodes.get(number - 1).id();
+        awaitWarning("node " + id + " had damaged replicas");
         awaitStatus("whole ranges", status -> status.underReplicatedRanges() == 0);
+        assertThat(id).isLessThanOrEqualTo(3);
     }
 
     private Admin.Status awaitWarning(String text) {
@@ -226,6 +289,17 @@ class LatentDamageTest {
             int old = file.read();
             file.seek(position);
             file.write(~old);
+        }
+    }
+
+    /** Flips a bit of the key's value, where it lies in a segment. */
+    private void damageValue(int number, int key) throws IOException {
+        String part = new String(valueOf(key), 100, 100, StandardCharsets.ISO_8859_1);
+        Path segment = largestFile(number);
+        int at = Files.readString(segment, StandardCharsets.ISO_8859_1).indexOf(part);
+        try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
+            file.seek(at);
+            file.write(part.charAt(0) ^ 1);
         }
     }
 

@@ -171,10 +171,15 @@ public final class ColdStoreBenchmark {
         long asked = 0;
         for (long elapsed = 0; elapsed < READ_TIME.toNanos(); elapsed = System.nanoTime() - start) {
             for (double due = (double) elapsed * perSecond / 1e9; asked < due && room.tryAcquire(); asked++) {
-                store.fetchLatest(key(random.nextLong(keys)), version -> {
-                    Invariants.check(version.isLive(), "every key is there");
-                    room.release();
-                });
+                store.fetchLatest(
+                        key(random.nextLong(keys)),
+                        version -> {
+                            Invariants.check(version.isLive(), "every key is there");
+                            room.release();
+                        },
+                        damage -> {
+                            throw damage;
+                        });
             }
             LockSupport.parkNanos(TURN_NANOS);
         }

@@ -2,7 +2,6 @@ package io.stillframe.storage;
 
 import static io.stillframe.storage.TestStore.key;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.disk.AsyncReads;
 import io.stillframe.disk.DamagedStoreException;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,11 +60,14 @@ class FetchTest {
                 for (int left = random.nextInt(50) == 0 ? 400 : 1; left > 0; left--, asked++) {
                     int number = random.nextInt(newest.length);
                     long atStart = newest[number];
-                    test.store.fetchLatest(key(number), version -> {
-                        assertThat(version.key()).isEqualTo(key(number));
-                        assertThat(version.timestamp()).isBetween(atStart, newest[number]);
-                        answers.add(version);
-                    });
+                    test.store.fetchLatest(
+                            key(number),
+                            version -> {
+                                assertThat(version.key()).isEqualTo(key(number));
+                                assertThat(version.timestamp()).isBetween(atStart, newest[number]);
+                                answers.add(version);
+                            },
+                            Assertions::fail);
                 }
                 test.runtime.runTasks(random.nextInt(6));
             }
@@ -95,7 +98,7 @@ class FetchTest {
             batch.commit();
 
             for (Version row : rows) {
-                test.store.fetchLatest(row.key(), answers::add);
+                test.store.fetchLatest(row.key(), answers::add, Assertions::fail);
                 test.runtime.runFor(Duration.ZERO);
             }
 
@@ -119,7 +122,7 @@ class FetchTest {
                 assertThat(test.folder().list()).hasSize(1);
             });
 
-            test.store.fetchLatest(row.key(), answers::add);
+            test.store.fetchLatest(row.key(), answers::add, Assertions::fail);
             test.runtime.runFor(Duration.ofSeconds(20));
 
             assertThat(answers).containsExactly(row);
@@ -134,7 +137,8 @@ class FetchTest {
         AsyncReads.assumeSupportedIn(directory);
         try (Store store = loadOnDisk(pageCacheBytes)) {
             for (int i = 0; i < 100; i++) {
-                random.ints(20, 0, KEYS).forEach(number -> store.fetchLatest(key(number), answers::add));
+                random.ints(20, 0, KEYS)
+                        .forEach(number -> store.fetchLatest(key(number), answers::add, Assertions::fail));
                 runtime.runFor(Duration.ZERO);
             }
 
@@ -147,7 +151,7 @@ class FetchTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void damageStopsTheNodeAndLeavesAStoreThatCanBeClosed(boolean cutShort) throws IOException {
+    void damageIsReportedToTheCallerAndLeavesAStoreThatCanBeClosed(boolean cutShort) throws IOException {
         try (Store store = loadOnDisk(0)) {
             store.latest(key(KEYS - 1));
             File segment = TestStore.files(directory.resolve("history")).getFirst();
@@ -159,13 +163,11 @@ class FetchTest {
                 }
             }
 
-            store.fetchLatest(key(0), answers::add);
+            List<DamagedStoreException> damage = new ArrayList<>();
+            store.fetchLatest(key(0), answers::add, damage::add);
+            runtime.runFor(Duration.ZERO);
 
-            assertThatThrownBy(() -> runtime.runFor(Duration.ZERO))
-                    .hasMessageContaining("halted")
-                    .cause()
-                    .isInstanceOf(DamagedStoreException.class)
-                    .hasMessageContaining(cutShort ? "cut short" : "checksum");
+            assertThat(damage).singleElement().asString().contains(cutShort ? "cut short" : "checksum");
             assertThat(answers).isEmpty();
         }
     }
@@ -173,7 +175,7 @@ class FetchTest {
     @Test
     void aStoreClosesUnderGetsInFlightAndAnswersNoMore() {
         Store store = loadOnDisk(0);
-        IntStream.range(0, 1000).forEach(number -> store.fetchLatest(key(number * 19), answers::add));
+        IntStream.range(0, 1000).forEach(number -> store.fetchLatest(key(number * 19), answers::add, Assertions::fail));
         runtime.runTasks(8);
         int answered = answers.size();
 

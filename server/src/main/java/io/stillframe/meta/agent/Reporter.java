@@ -9,6 +9,7 @@ import io.stillframe.range.ReplicaStatus;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -150,7 +151,13 @@ final class Reporter {
                 figures.apply(gauges.load()),
                 digest,
                 changed,
-                new Internal.Condition(run, ++reports, halting.getAsBoolean(), unled));
+                new Internal.Condition(
+                        run,
+                        ++reports,
+                        halting.getAsBoolean(),
+                        unled,
+                        new TreeSet<>(
+                                config.ranges().integrity().damage().needs().damaged())));
         Duration timeout = Duration.ofNanos(
                 TIMEOUT_PERIODS * ReportPeriod.nanos(config.roster().size()));
         return link.call(report, timeout).thenApply(news -> {

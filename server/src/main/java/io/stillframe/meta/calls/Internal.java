@@ -17,6 +17,7 @@ import io.stillframe.range.RangeChange;
 import io.stillframe.range.Ranges;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What nodes ask each other about metadata. */
@@ -79,8 +80,9 @@ public final class Internal {
      * @param number rises with each report of a run
      * @param halting whether the node is stopping, or its disk is stuck
      * @param unled the ranges that it no longer serves
+     * @param damaged the ranges whose replicas here cannot read all their keys
      */
-    public record Condition(long run, long number, boolean halting, List<Long> unled) {}
+    public record Condition(long run, long number, boolean halting, List<Long> unled, Set<Long> damaged) {}
 
     public record NodeFigures(
             long requestsPerSecond,

@@ -15,11 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The one answer to whether a replica counts. It does only if its leaseholder has said in this term that it has data,
- * keeps up and is not in doubt, and its own node reports that it can go on. Unknown means no.
+ * keeps up and is not in doubt, and its own node reports that it is sound and can go on. Unknown means no.
  *
  * <p>A leaseholder reports only changes. So its word holds until it takes that back, restarts or falls silent.
  * {@link Members#isLive} cannot stand in for this: it takes every node for live when a term begins, and a node reports
@@ -37,7 +38,7 @@ final class Fitness {
     private static final Duration OUT_OF_STEP = Duration.ofSeconds(5);
 
     /** Stands for what a node of release 0.5.0 does not send. */
-    private static final Internal.Condition UNSTATED = new Internal.Condition(0, 0, false, List.of());
+    private static final Internal.Condition UNSTATED = new Internal.Condition(0, 0, false, List.of(), Set.of());
 
     private record Word(Route route, List<Integer> lagging, OptionalLong withdrawnNanos) {
         boolean vouchesFor(int node) {
@@ -88,6 +89,10 @@ final class Fitness {
                 ? null
                 : range.voters().stream()
                         .filter(voter -> word.vouchesFor(voter) && isFit(voter))
+                        .filter(voter -> !conditions
+                                .getOrDefault(voter, UNSTATED)
+                                .damaged()
+                                .contains(range.id()))
                         .toList();
     }
 

@@ -1,7 +1,9 @@
 package io.stillframe.range.apply;
 
+import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.environment.Knob;
 import io.stillframe.raft.Entry;
+import io.stillframe.range.DamageWatch;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaQueue;
@@ -48,6 +50,8 @@ public final class Applier {
         void onMergeImpossible(Replica left);
 
         void onParcelMissing(Replica replica);
+
+        void onStalled(Replica replica);
     }
 
     /** One commit of the store's, with a task for each of some replicas. */
@@ -79,6 +83,7 @@ public final class Applier {
     private final Stopwatch backlog;
     private final Executor largeWrites;
     private final ColdKeys coldKeys;
+    private final DamageWatch damage;
     private final Deque<ColdKeys.Resumption> resumable = new ArrayDeque<>();
     private int batchesInFlight;
 
@@ -94,6 +99,7 @@ public final class Applier {
             Stopwatch writerBusy,
             ApplyMeter meter,
             ColdKeys coldKeys,
+            DamageWatch damage,
             Parcels parcels,
             Listener listener) {
         this.node = node;
@@ -107,6 +113,7 @@ public final class Applier {
         this.listener = listener;
         this.backlog = new Stopwatch(node.loop());
         this.coldKeys = coldKeys;
+        this.damage = damage;
         this.largeWrites = node.environment().newWorkers("large-write", 1);
     }
 
@@ -162,7 +169,11 @@ public final class Applier {
 
     private @Nullable ApplyTask nextTask(Replica replica) {
         long from = replica.dispatchedIndex() + 1;
-        if (replica.isGone() || replica.isHeld() || !replica.hasData() || from > replica.raft.commit()) {
+        if (replica.isGone()
+                || replica.isHeld()
+                || replica.isStalled()
+                || !replica.hasData()
+                || from > replica.raft.commit()) {
             return null;
         }
         List<Entry> entries = replica.log.entries(
@@ -200,14 +211,26 @@ public final class Applier {
         largeWriteUnderWay = true;
         replica.hold();
         replica.onDispatched(entry.index());
-        node.offLoop(largeWrites, () -> LargeWrite.evaluate(entry, store), large -> {
-            replica.letGo();
-            if (!scheduler.isStopped()) {
-                Batch alone = new Batch();
-                alone.add(replica, new ApplyTask(replica.state(), List.of(entry), null, large, Map.of()));
-                handToWriter(alone);
+        largeWrites.execute(() -> {
+            try {
+                LargeWrite large = LargeWrite.evaluate(entry, store);
+                node.loop().execute(() -> onEvaluated(replica, entry, large));
+            } catch (DamagedStoreException found) {
+                node.loop().execute(() -> {
+                    largeWriteUnderWay = false;
+                    stall(replica, found);
+                });
             }
         });
+    }
+
+    private void onEvaluated(Replica replica, Entry entry, LargeWrite large) {
+        replica.letGo();
+        if (!scheduler.isStopped()) {
+            Batch alone = new Batch();
+            alone.add(replica, new ApplyTask(replica.state(), List.of(entry), null, large, Map.of()));
+            handToWriter(alone);
+        }
     }
 
     /** Whether the entry can be applied now. Only an idle replica's shape tells whether it needs its file. */
@@ -228,7 +251,11 @@ public final class Applier {
     private @Nullable RangeState claimRight(Replica left, LogCommand.Merge merge) {
         Replica right = replicas.get(merge.rightId());
         boolean leftIsIdle = !left.isApplying();
-        if (leftIsIdle && (right == null || !right.hasData() || right.raft.commit() < merge.freezeIndex())) {
+        if (leftIsIdle
+                && (right == null
+                        || !right.hasData()
+                        || right.isStalled()
+                        || right.raft.commit() < merge.freezeIndex())) {
             listener.onMergeImpossible(left);
         } else if (leftIsIdle && right != null && right.isQuiet()) {
             right.hold();
@@ -262,9 +289,24 @@ public final class Applier {
         List<Entry> waiting =
                 task.entries().subList(result.outcomes().size(), task.entries().size());
         replica.hold();
-        coldKeys.fetch(replica, waiting, result.coldKeys(), resumption -> {
-            resumable.add(resumption);
-            scheduler.requestRound();
+        coldKeys.fetch(
+                replica,
+                waiting,
+                result.coldKeys(),
+                resumption -> {
+                    resumable.add(resumption);
+                    scheduler.requestRound();
+                },
+                found -> stall(replica, found));
+    }
+
+    /** A task of the replica's may still be with the writer, which will do nothing with it. */
+    private void stall(Replica replica, DamagedStoreException found) {
+        damage.noted(found);
+        writer.run(_ -> {}, () -> {
+            replica.letGo();
+            replica.stall();
+            listener.onStalled(replica);
         });
     }
 

@@ -1,5 +1,6 @@
 package io.stillframe.range.apply;
 
+import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.Key;
@@ -52,9 +53,14 @@ public final class ColdKeys {
         this.evaluators = node.environment().newWorkers("read", EVALUATORS);
     }
 
-    /** Answers on the range loop, with a task that has at least the first of the entries. */
-    void fetch(Replica replica, List<Entry> waiting, List<Key> keys, Consumer<Resumption> then) {
-        Fetch fetch = new Fetch(replica, waiting, keys, then);
+    /** Answers on the range loop, with a task that has at least the first of the entries, unless that one needs a damaged key. */
+    void fetch(
+            Replica replica,
+            List<Entry> waiting,
+            List<Key> keys,
+            Consumer<Resumption> then,
+            Consumer<DamagedStoreException> onDamage) {
+        Fetch fetch = new Fetch(replica, waiting, keys, then, onDamage);
         for (int lane = 0; lane < fetch.lanes; lane++) {
             fetch.startLane(lane);
         }
@@ -69,14 +75,23 @@ public final class ColdKeys {
         private final RangeState state;
         private final List<Key> keys;
         private final Consumer<Resumption> then;
+        private final Consumer<DamagedStoreException> onDamage;
         private final int lanes;
         private final AtomicInteger lanesDone = new AtomicInteger();
         private final AtomicLong heldBytes = new AtomicLong();
         private final Map<Key, Version> versions = new ConcurrentHashMap<>();
         private final List<Entry> entries;
-        private volatile boolean outOfRoom;
 
-        Fetch(Replica replica, List<Entry> waiting, List<Key> keys, Consumer<Resumption> then) {
+        /** Set once a value finds no room, or cannot be read. */
+        private volatile boolean givenUp;
+
+        Fetch(
+                Replica replica,
+                List<Entry> waiting,
+                List<Key> keys,
+                Consumer<Resumption> then,
+                Consumer<DamagedStoreException> onDamage) {
+            this.onDamage = onDamage;
             this.replica = replica;
             this.state = replica.state();
             this.keys = keys;
@@ -87,18 +102,25 @@ public final class ColdKeys {
 
         /** It reads one key and queues again, so that gets take turns with a long backlog. */
         void startLane(int position) {
-            store.fetchLatest(keys.get(position), version -> onRead(position, version));
+            store.fetchLatest(keys.get(position), version -> onRead(position, version), _ -> {
+                givenUp = true;
+                goOn(position);
+            });
         }
 
         private void onRead(int position, Version version) {
-            if (!outOfRoom && hold((long) version.logicalBytes() + VERSION_OVERHEAD_BYTES)) {
+            if (!givenUp && hold((long) version.logicalBytes() + VERSION_OVERHEAD_BYTES)) {
                 versions.put(keys.get(position), version);
             }
-            if (position + lanes < keys.size() && !outOfRoom) {
+            goOn(position);
+        }
+
+        private void goOn(int position) {
+            if (position + lanes < keys.size() && !givenUp) {
                 startLane(position + lanes);
             } else if (lanesDone.incrementAndGet() == lanes) {
-                if (outOfRoom) {
-                    evaluators.execute(() -> resume(evaluateFirst()));
+                if (givenUp) {
+                    evaluators.execute(this::evaluateFirst);
                 } else {
                     resume(new ApplyTask(state, entries, null, null, versions));
                 }
@@ -112,17 +134,22 @@ public final class ColdKeys {
 
         private boolean hold(long bytes) {
             if (!budget.tryTake(bytes)) {
-                outOfRoom = true;
+                givenUp = true;
                 return false;
             }
             heldBytes.addAndGet(bytes);
             return true;
         }
 
-        /** Without room for the values, the first write is worked out here, where they need not be kept. */
-        private ApplyTask evaluateFirst() {
+        /** Without all the values, the first write is worked out here, where they need not be kept. */
+        private void evaluateFirst() {
             Entry first = entries.getFirst();
-            return new ApplyTask(state, List.of(first), null, LargeWrite.evaluate(first, store), Map.of());
+            try {
+                resume(new ApplyTask(state, List.of(first), null, LargeWrite.evaluate(first, store), Map.of()));
+            } catch (DamagedStoreException damage) {
+                budget.release(heldBytes.get());
+                node.loop().execute(() -> onDamage.accept(damage));
+            }
         }
     }
 }

@@ -43,6 +43,8 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Builds replicas from copies. The replica is hollow until the whole copy is on disk: it claims its span and keeps its
@@ -54,6 +56,7 @@ import org.jspecify.annotations.Nullable;
  * for ever. See {@code journal/copying-files.md}.
  */
 public final class CopyReceiver {
+    private static final Logger LOG = LoggerFactory.getLogger(CopyReceiver.class);
     private static final Knob RECEIVING_MAX = Knob.limit("copies received", 8);
 
     /** A part, and the frame in which it came. */
@@ -103,6 +106,7 @@ public final class CopyReceiver {
     private final Liveness liveness;
     private final Vouching vouching;
     private final LogRoom room;
+    private final Starvation starvation;
     private final Flusher flusher;
     private final Executor background;
     private final Lifecycle lifecycle;
@@ -116,6 +120,7 @@ public final class CopyReceiver {
             Store store,
             StoreWriter writer,
             LogRoom room,
+            Starvation starvation,
             Flusher flusher,
             Executor background,
             Lifecycle lifecycle) {
@@ -128,6 +133,7 @@ public final class CopyReceiver {
         this.liveness = services.liveness();
         this.vouching = services.vouching();
         this.room = room;
+        this.starvation = starvation;
         this.flusher = flusher;
         this.background = background;
         this.lifecycle = lifecycle;
@@ -147,6 +153,8 @@ public final class CopyReceiver {
         Verdict verdict;
         if (current != null) {
             verdict = current.offer.copyId() == offer.copyId() ? Verdict.SEND_NEXT : Verdict.REFUSED;
+        } else if (makesWayFor(from, offer)) {
+            verdict = Verdict.REFUSED;
         } else {
             RangeState state = RangeState.decodeFlat(offer.state());
             verdict = judge(state, tombstone);
@@ -160,6 +168,28 @@ public final class CopyReceiver {
             }
         }
         reply(from, new CopyReply(offer.rangeId(), offer.copyId(), 0, verdict));
+    }
+
+    /**
+     * A damaged or starved replica gives its data up once its leader offers a copy, which shows that a majority goes on
+     * without it. The leader then finds it hollow, and offers another.
+     */
+    private boolean makesWayFor(int from, CopyOffer offer) {
+        Replica existing = replicas.get(offer.rangeId());
+        if (existing == null || !existing.hasData() || existing.raft.leader() != from || !existing.probation.isOver()) {
+            return false;
+        }
+        if (!hasRoomFor(existing.descriptor())) {
+            starvation.onTurnedAway(existing);
+        }
+        if (starvation.isDue(existing)) {
+            starvation.onDiscarded(existing);
+        } else if (!existing.isDamaged()) {
+            return false;
+        }
+        LOG.warn("Range {} is damaged here or has no room to catch up, and will be copied again", existing.id);
+        lifecycle.discard(existing);
+        return true;
     }
 
     private Verdict judge(RangeState offered, Tombstone tombstone) {

@@ -7,6 +7,7 @@ import io.stillframe.range.apply.Applier;
 import io.stillframe.range.apply.LogRoom;
 import io.stillframe.range.copy.CopyReceiver;
 import io.stillframe.range.copy.CopySender;
+import io.stillframe.range.copy.Starvation;
 import io.stillframe.range.olddisk.Vouching;
 import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.peer.PeerFrame;
@@ -38,6 +39,7 @@ final class Inbox {
     private final Vouching vouching;
     private final TimeExchange timeExchange;
     private final LogRoom room;
+    private final Starvation starvation;
     private final Applier applier;
     private final Tombstones tombstones;
     private final Merges merges;
@@ -51,6 +53,7 @@ final class Inbox {
             ReplicaTable replicas,
             TimeExchange timeExchange,
             LogRoom room,
+            Starvation starvation,
             Applier applier,
             Tombstones tombstones,
             Merges merges,
@@ -66,6 +69,7 @@ final class Inbox {
         this.vouching = services.vouching();
         this.timeExchange = timeExchange;
         this.room = room;
+        this.starvation = starvation;
         this.applier = applier;
         this.tombstones = tombstones;
         this.merges = merges;
@@ -142,7 +146,9 @@ final class Inbox {
         }
         if (!replica.probation.review()) {
             answerOnProbation(from, replica, message);
-        } else if (!mustShed(message) && !lacksRoomFor(replica, message)) {
+        } else if (lacksRoomFor(replica, message)) {
+            starvation.onTurnedAway(replica);
+        } else if (!mustShed(message)) {
             replica.raft.receive(from, message);
         }
     }

@@ -25,6 +25,7 @@ import io.stillframe.range.apply.ApplyMeter;
 import io.stillframe.range.apply.Flusher;
 import io.stillframe.range.apply.Parcels;
 import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.range.copy.Mending;
 import io.stillframe.range.olddisk.Absences;
 import io.stillframe.range.olddisk.PeerNews;
 import io.stillframe.range.olddisk.Vouching;
@@ -118,6 +119,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
         timers.add(node.loop().repeat(ApplyMeter.WINDOW, parts.applyMeter::endWindow));
         timers.add(node.loop().repeat(Flusher.TICK, parts.flusher::tick));
         timers.add(node.loop().repeat(Parcels.TICK, parts.parcels::tick));
+        timers.add(node.loop().repeat(Mending.TICK, parts.mending::tick));
         // What peers have reported of their logs reaches the disk with the next sync, so an idle node needs one too.
         timers.add(node.loop().repeat(WITNESS_SYNC, () -> scheduler.whenDurable(() -> {})));
         timers.add(node.loop().repeat(PEER_REVIEW, this::reviewPeers));

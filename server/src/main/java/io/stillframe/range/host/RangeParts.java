@@ -20,6 +20,8 @@ import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.clock.Timelines;
 import io.stillframe.range.copy.CopyReceiver;
 import io.stillframe.range.copy.CopySender;
+import io.stillframe.range.copy.Mending;
+import io.stillframe.range.copy.Starvation;
 import io.stillframe.range.olddisk.DiskCheck;
 import io.stillframe.range.olddisk.Vouching;
 import io.stillframe.range.peer.Liveness;
@@ -78,6 +80,7 @@ final class RangeParts implements Replica.Events {
     final LeaseShedder leaseShedder;
     final CopySender copySender;
     final CopyReceiver copyReceiver;
+    final Mending mending;
     final Inbox inbox;
     final Reads reads;
     final Requests requests;
@@ -127,7 +130,17 @@ final class RangeParts implements Replica.Events {
         ColdKeys coldKeys = new ColdKeys(node, store);
         applyMeter = new ApplyMeter(clock::now);
         applier = new Applier(
-                node, replicas, store, writer, scheduler, health.writerBusy, applyMeter, coldKeys, parcels, lifecycle);
+                node,
+                replicas,
+                store,
+                writer,
+                scheduler,
+                health.writerBusy,
+                applyMeter,
+                coldKeys,
+                damage,
+                parcels,
+                lifecycle);
         leaseShedder = new LeaseShedder(node, replicas, liveness, health);
 
         copySender = new CopySender(
@@ -140,13 +153,17 @@ final class RangeParts implements Replica.Events {
                 config.isUpgraded(),
                 config.takesReceiptsApart(),
                 leaseShedder);
-        copyReceiver = new CopyReceiver(services, replicas, store, writer, room, flusher, background, lifecycle);
+        Starvation starvation = new Starvation(loop);
+        copyReceiver =
+                new CopyReceiver(services, replicas, store, writer, room, starvation, flusher, background, lifecycle);
+        mending = new Mending(node, replicas, store, scheduler, damage, starvation, leaseShedder, background);
         AbsentRanges absent = new AbsentRanges(services, tombstones, earlyProbes);
         inbox = new Inbox(
                 services,
                 replicas,
                 timeExchange,
                 room,
+                starvation,
                 applier,
                 tombstones,
                 merges,
@@ -155,7 +172,7 @@ final class RangeParts implements Replica.Events {
                 lifecycle,
                 copyReceiver);
 
-        reads = new Reads(node, replicas, store, clock);
+        reads = new Reads(node, replicas, store, clock, mending);
         requests = new Requests(services, replicas, store, reads, new EarlyReads(node, replicas, store));
         leases = new HeldLeases(replicas, clock);
         timelines = new LocalTimelines(node, replicas, clock, knownTimelines, timeExchange);

@@ -88,6 +88,8 @@ public final class Replica {
 
     private long dispatchedIndex;
     private boolean held;
+    private boolean damaged;
+    private boolean stalled;
     private long releasedIndex;
 
     /** When a misdirected request last made it check on its leader. */
@@ -164,9 +166,41 @@ public final class Replica {
         return applied.index() != dispatchedIndex;
     }
 
-    /** Whether the writer has nothing of this replica's to do, so that its state is complete and may be replaced. */
+    /** Whether the writer has nothing of this replica's to do, so that its state may be replaced. */
     public boolean isQuiet() {
-        return !held && (!hasData() || applied.index() >= raft.commit());
+        return !held && (!hasData() || stalled || applied.index() >= raft.commit());
+    }
+
+    /** Whether some of its keys cannot be read. */
+    public boolean isDamaged() {
+        return damaged;
+    }
+
+    public void markDamaged() {
+        damaged = hasData();
+    }
+
+    /** The disk was only away, or what could not be read has been cleared or split off. */
+    public void markSound() {
+        damaged = false;
+        if (stalled) {
+            stalled = false;
+            events.onCommit(this);
+            wake();
+        }
+    }
+
+    /** Whether it applies nothing more, since its next entry needs a damaged key. It still logs entries, and votes. */
+    public boolean isStalled() {
+        return stalled;
+    }
+
+    /** The writer must have nothing of this replica's in hand. */
+    public void stall() {
+        damaged = true;
+        stalled = true;
+        dispatchedIndex = applied.index();
+        abandonProposalsAfter(0);
     }
 
     /** The last entry handed to the writer. */
@@ -207,7 +241,7 @@ public final class Replica {
     /** This node's leadership, if it has applied an entry of its own term and is not handing over. */
     public @Nullable Leadership proposer() {
         Leadership leadership = raft.leadership();
-        boolean ready = leadership != null && applied.index() >= leadership.firstIndex();
+        boolean ready = leadership != null && !stalled && applied.index() >= leadership.firstIndex();
         return ready && requireNonNull(leadership).acceptsProposals() ? leadership : null;
     }
 
@@ -331,6 +365,8 @@ public final class Replica {
     /** Swaps the state of a quiet follower for a hollow one, or a hollow one for a finished copy. */
     public void replaceState(RangeState fresh) {
         state = fresh;
+        damaged = false;
+        stalled = false;
         shape = fresh.shape();
         applied = fresh.applied();
         dispatchedIndex = applied.index();

@@ -66,7 +66,7 @@ public final class LeaseShedder {
 
     /** Whether the lease is on its way to a voter that is caught up. */
     public boolean handOver(Replica replica, Leadership leadership) {
-        if (replica.changer() == null) {
+        if (replica.changer() == null && !replica.isStalled()) {
             return true;
         }
         List<Integer> fit = replica.raft.members().voters().stream()
@@ -81,7 +81,7 @@ public final class LeaseShedder {
             return false;
         }
         int heir = heirs.get(node.random().nextInt(heirs.size()));
-        return leadership.failedHandovers() < TRIALS_MAX
+        return leadership.failedHandovers() < TRIALS_MAX && !replica.isStalled()
                 ? leadership.handOver(heir)
                 : leadership.handOverRegardless(heir);
     }

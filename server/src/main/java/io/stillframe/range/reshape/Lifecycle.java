@@ -167,6 +167,12 @@ public final class Lifecycle implements Applier.Listener {
         askForCopy(replica);
     }
 
+    @Override
+    public void onStalled(Replica replica) {
+        LOG.warn("Range {} applies no more writes here, since the next one needs a damaged key", replica.id);
+        node.listener().onRangeChanged(replica.id);
+    }
+
     /** Throws a replica's data away once the writer has finished with it. */
     public void discard(Replica replica) {
         if (replica.isGone() || !replica.hasData() || replica.raft.leadership() != null) {

@@ -112,6 +112,7 @@ public final class RangeChanger implements Waiter {
                         : split.key().equals(range.span().end());
             case RangeChange.Merge(Key boundary) -> range.span().contains(boundary) && !boundary.equals(replica.start);
             case RangeChange.MoveLease(int target) -> replica.raft.leader() == target;
+            case RangeChange.CopyAgain _ -> proposed;
             case RangeChange.AddReplica(int target) -> range.hasMember(target);
             case RangeChange.RemoveReplica(int target, int _) -> !range.hasMember(target);
         };
@@ -133,6 +134,7 @@ public final class RangeChanger implements Waiter {
             case RangeChange.Split split -> split(replica, split);
             case RangeChange.Merge(Key boundary) -> merge(replica, leadership, boundary);
             case RangeChange.MoveLease(int target) -> moveLease(replica, leadership, target);
+            case RangeChange.CopyAgain(int target) -> copyAgain(replica, leadership, target);
             case RangeChange.AddReplica(int target) -> {
                 replica.proposeMembers(replica.raft.members().withLearner(target));
                 proposed = true;
@@ -212,6 +214,16 @@ public final class RangeChanger implements Waiter {
             proposed = true;
         } else {
             failSoon("node %d is down, stopping or behind in range %d".formatted(target, replica.id));
+        }
+    }
+
+    /** From here on the member does not count, so a second one that asks must wait for it. */
+    private void copyAgain(Replica replica, Leadership leadership, int target) {
+        if (replica.isDamaged() || !leadership.canSpare(target)) {
+            fail(UNAVAILABLE, "range %d cannot do without node %d now".formatted(replica.id, target));
+        } else {
+            leadership.copyTo(target);
+            result.complete(routes(replica));
         }
     }
 

@@ -39,7 +39,7 @@ public final class EarlyReads {
         for (Key key : WriteEvaluator.keysRead(write)) {
             long bytes = (long) key.length() + TASK_BYTES;
             if (isServedHere(key) && store.cachedLatest(key) == null && queued.tryTake(bytes)) {
-                store.fetchLatest(key, _ -> queued.release(bytes));
+                store.fetchLatest(key, _ -> queued.release(bytes), _ -> queued.release(bytes));
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.stillframe.range.serve;
 
+import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.mvcc.Cursor;
@@ -14,6 +15,7 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.range.copy.Mending;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
@@ -44,13 +46,15 @@ public final class Reads {
     private final ReplicaTable replicas;
     private final Store store;
     private final ClusterClock clock;
+    private final Mending mending;
     private final MemoryBudget replyBudget;
     private final Executor readers;
 
     /** Gets of very many keys take seconds, so they queue only behind each other. */
     private final Executor largeReaders;
 
-    public Reads(LocalNode node, ReplicaTable replicas, Store store, ClusterClock clock) {
+    public Reads(LocalNode node, ReplicaTable replicas, Store store, ClusterClock clock, Mending mending) {
+        this.mending = mending;
         this.replicas = replicas;
         this.store = store;
         this.clock = clock;
@@ -150,7 +154,9 @@ public final class Reads {
             reply.accept(Fences.REFUSAL);
         } else {
             store.fetchLatest(
-                    key, version -> reply.accept(ifStillOwned(replica, view, new Response.Values(List.of(version)))));
+                    key,
+                    version -> reply.accept(ifStillOwned(replica, view, new Response.Values(List.of(version)))),
+                    damage -> reply.accept(mending.refuse(replica, damage)));
         }
     }
 
@@ -182,7 +188,7 @@ public final class Reads {
         }
     }
 
-    private static void read(
+    private void read(
             Executor threads, Replica replica, ReplicaView view, Supplier<Response> read, Consumer<Response> reply) {
         threads.execute(() -> {
             Response response;
@@ -190,6 +196,8 @@ public final class Reads {
                 response = read.get();
             } catch (StillframeException refused) {
                 response = new Response.Failure(refused.code(), refused.getMessage());
+            } catch (DamagedStoreException damage) {
+                response = mending.refuse(replica, damage);
             }
             reply.accept(ifStillOwned(replica, view, response));
         });

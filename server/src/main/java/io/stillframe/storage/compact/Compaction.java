@@ -1,5 +1,6 @@
 package io.stillframe.storage.compact;
 
+import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.storage.row.Interval;
 import io.stillframe.storage.row.MergedRows;
@@ -99,7 +100,13 @@ final class Compaction {
         }
         SegmentWriter writer = catalog.newSegment();
         GarbageFilter filter = new GarbageFilter(rows, threshold, stored.beneath(inputs.getFirst()), left.start());
-        Cursor end = rewrite(rows, filter, writer);
+        Cursor end;
+        try {
+            end = rewrite(rows, filter, writer);
+        } catch (DamagedStoreException damage) {
+            writer.abandon();
+            throw damage;
+        }
         List<Slice> output = writer.finishUncached();
         return new Step(inputs, left.upTo(end), output, filter.dropped(), filter.bytesRead());
     }

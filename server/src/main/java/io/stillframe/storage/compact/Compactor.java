@@ -1,5 +1,6 @@
 package io.stillframe.storage.compact;
 
+import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.governor.ByteRate;
 import io.stillframe.storage.memtable.FreezePolicy;
 import io.stillframe.storage.read.Demand;
@@ -134,6 +135,16 @@ final class Compactor {
         Stored stored = catalog.pin();
         try {
             return work.test(stored);
+        } catch (DamagedStoreException damage) {
+            if (!damage.isConfined()) {
+                throw damage;
+            }
+            // It was met while a step was being prepared. The work begins afresh, without the damaged run.
+            compactions.clear();
+            collection = null;
+            filterRebuild.abandon();
+            gcPolicy.reconsider();
+            return false;
         } finally {
             stored.unpin();
         }
@@ -258,7 +269,8 @@ final class Compactor {
     }
 
     private boolean isFree(Run run) {
-        return !filterRebuild.uses(run)
+        return !run.isDamaged()
+                && !filterRebuild.uses(run)
                 && (collection == null || !collection.compaction().uses(run))
                 && compactions.stream().noneMatch(compaction -> compaction.uses(run));
     }

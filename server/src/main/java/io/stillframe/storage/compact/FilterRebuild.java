@@ -50,6 +50,10 @@ final class FilterRebuild {
         return reading != null && reading.id() == run.id();
     }
 
+    void abandon() {
+        reading = null;
+    }
+
     /** Null if there is nothing to do. The state must be pinned. */
     @Nullable
     Step step(Stored stored, Predicate<Run> isFree) {

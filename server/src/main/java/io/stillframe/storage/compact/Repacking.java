@@ -1,5 +1,6 @@
 package io.stillframe.storage.compact;
 
+import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.storage.row.Interval;
 import io.stillframe.storage.row.RowSource;
 import io.stillframe.storage.run.Access;
@@ -35,9 +36,14 @@ final class Repacking {
 
     private static Consumer<Edit> prepare(Catalog catalog, Run run, Interval interval, Runnable giveWay) {
         SegmentWriter writer = catalog.newSegment();
-        for (RowSource rows = RunRows.of(run, interval, Access.BULK); rows.hasRow(); rows.next()) {
-            writer.add(rows);
-            giveWay.run();
+        try {
+            for (RowSource rows = RunRows.of(run, interval, Access.BULK); rows.hasRow(); rows.next()) {
+                writer.add(rows);
+                giveWay.run();
+            }
+        } catch (DamagedStoreException damage) {
+            writer.abandon();
+            throw damage;
         }
         List<Slice> slices = writer.finishUncached();
         return edit -> {

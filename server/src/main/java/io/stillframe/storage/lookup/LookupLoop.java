@@ -1,6 +1,7 @@
 package io.stillframe.storage.lookup;
 
 import io.stillframe.disk.AsyncReader;
+import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.protocol.Version;
 import io.stillframe.runtime.LoopThread;
 import io.stillframe.storage.compact.StoreThreads;
@@ -139,7 +140,13 @@ final class LookupLoop {
         }
 
         void goOn(byte @Nullable [] read) {
-            Version version = advance(read);
+            Version version;
+            try {
+                version = advance(read);
+            } catch (DamagedStoreException damage) {
+                request.onDamage().accept(damage);
+                return;
+            }
             if (version == null) {
                 get.readThrough(queue, this);
             } else {
@@ -148,7 +155,7 @@ final class LookupLoop {
             }
         }
 
-        /** Damage stops the node, which then has to close a store that nothing pins. */
+        /** A get that fails must leave nothing pinned. */
         private @Nullable Version advance(byte @Nullable [] read) {
             try {
                 if (read != null) {

@@ -1,5 +1,6 @@
 package io.stillframe.storage.lookup;
 
+import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.compact.StoreThreads;
@@ -35,7 +36,7 @@ public final class Lookups implements AutoCloseable {
     private final Executor waitingThreads;
     private final List<LookupLoop> loops;
 
-    record Request(Key key, Consumer<Version> then) {}
+    record Request(Key key, Consumer<Version> then, Consumer<DamagedStoreException> onDamage) {}
 
     public Lookups(LatestVersions versions, SegmentFolder folder, StoreThreads threads) {
         this.versions = versions;
@@ -47,8 +48,8 @@ public final class Lookups implements AutoCloseable {
     }
 
     /** Any thread. Callers bound what they queue. */
-    public void start(Key key, Consumer<Version> then) {
-        Request request = new Request(key, then);
+    public void start(Key key, Consumer<Version> then, Consumer<DamagedStoreException> onDamage) {
+        Request request = new Request(key, then, onDamage);
         LookupLoop best = null;
         for (LookupLoop loop : loops) {
             if (!loop.isSupported()) {
@@ -75,6 +76,17 @@ public final class Lookups implements AutoCloseable {
     }
 
     private void startOnWaitingThread(Request request) {
-        waitingThreads.execute(threads.guarded(() -> request.then().accept(versions.find(request.key()))));
+        waitingThreads.execute(threads.guarded(() -> find(request)));
+    }
+
+    private void find(Request request) {
+        Version version;
+        try {
+            version = versions.find(request.key());
+        } catch (DamagedStoreException damage) {
+            request.onDamage().accept(damage);
+            return;
+        }
+        request.then().accept(version);
     }
 }

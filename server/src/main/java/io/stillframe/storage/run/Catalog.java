@@ -121,10 +121,11 @@ public final class Catalog {
         }
     }
 
-    /** Those that are mostly unused, or that are being read in the format of an earlier release. */
+    /** Those that are mostly unused, that have damage in their unused parts, or that are being read in the format of an earlier release. */
     public synchronized Set<Segment> segmentsToRepack() {
         Set<Segment> unwanted = new HashSet<>(use.sparse());
         unwanted.addAll(segments.old());
+        segments.damaged().amend(unwanted);
         return unwanted;
     }
 

@@ -112,6 +112,11 @@ public final class Run {
         return slices.length == 0;
     }
 
+    /** Whether some of its rows may be unreadable. */
+    public boolean isDamaged() {
+        return !isEmpty() && slices[0].segment().owner().damaged().touch(this);
+    }
+
     public long bytes() {
         return bytes;
     }

@@ -1,11 +1,15 @@
 package io.stillframe.storage.run;
 
 import io.stillframe.disk.DamagedStoreException;
+import io.stillframe.disk.DiskFailureException;
+import io.stillframe.disk.FailedReadException;
+import io.stillframe.disk.FileReads;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.storage.row.Fields;
 import io.stillframe.storage.row.Interval;
+import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -133,7 +137,17 @@ public final class Segment {
     }
 
     void read(int offset, byte[] into, int length, boolean bulk) {
-        owner.folder().read(id(), offset, into, length, bulk);
+        try {
+            owner.folder().read(id(), offset, into, length, bulk);
+        } catch (DamagedStoreException damage) {
+            throw owner.damaged().note(this, "is missing or cut short", damage);
+        } catch (DiskFailureException failure) {
+            Path unread = FailedReadException.fileBehind(failure);
+            if (unread != null && FileReads.isUnreadable(unread)) {
+                throw owner.damaged().note(this, "cannot be read from the disk", failure);
+            }
+            throw failure;
+        }
     }
 
     byte[] readVerified(int offset, int length, int checksum, boolean bulk) {
@@ -145,7 +159,7 @@ public final class Segment {
 
     void verify(byte[] bytes, int start, int length, int checksum) {
         if (Fields.checksum(bytes, start, length) != checksum) {
-            throw new DamagedStoreException("history segment " + id() + " fails its checksum", null);
+            throw owner.damaged().note(this, "fails its checksum", null);
         }
     }
 

@@ -130,6 +130,11 @@ public final class SegmentWriter {
         return slices;
     }
 
+    /** Deletes what has been written of a segment that will not be finished. */
+    public void abandon() {
+        Objects.requireNonNull(owner).folder().delete(id);
+    }
+
     /** Like {@link #seal}, for a file that is stored elsewhere. */
     CopiedSlice sealAsCopy() {
         Interval interval = interval();

@@ -11,6 +11,7 @@ public final class Segments {
     private final SegmentFolder folder;
     private final IndexCache indexCache;
     private final ReadAhead readAhead;
+    private final DamagedSegments damaged = new DamagedSegments();
 
     /** Those of an earlier release's format that have been read. The others cost nothing as they are. */
     private final Set<Segment> old = ConcurrentHashMap.newKeySet();
@@ -26,6 +27,10 @@ public final class Segments {
 
     public long cachedIndexBytes() {
         return indexCache.bytes();
+    }
+
+    public DamagedSegments damaged() {
+        return damaged;
     }
 
     SegmentFolder folder() {
@@ -59,6 +64,7 @@ public final class Segments {
             indexCache.removeAll(root);
         }
         old.remove(segment);
+        damaged.forget(segment);
         folder.delete(segment.id());
     }
 }

@@ -1,5 +1,6 @@
 package io.stillframe.storage.run;
 
+import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.storage.row.Interval;
 
@@ -17,9 +18,16 @@ public record Slice(Segment segment, Interval interval, long bytes) {
             return this;
         }
         return new Slice(
-                segment,
-                common,
-                Math.min(segment.bytesWithin(common), segment.summary().rowBytes() - 1L));
+                segment, common, Math.min(bytesWithin(common), segment.summary().rowBytes() - 1L));
+    }
+
+    /** A clear must get past a damaged index, since that is how the store gets rid of one. */
+    private long bytesWithin(Interval part) {
+        try {
+            return segment.bytesWithin(part);
+        } catch (DamagedStoreException _) {
+            return bytes / 2;
+        }
     }
 
     public boolean isWholeSegment() {

@@ -87,7 +87,9 @@ public final class Stored {
         List<FilterProbe> older = runs.subList(0, runs.indexOf(run)).stream()
                 .map(FilterProbe::new)
                 .toList();
-        return key -> hasOldBase || older.stream().anyMatch(probe -> probe.mayHold(key));
+        boolean unknown =
+                hasOldBase || runs.subList(0, runs.indexOf(run)).stream().anyMatch(Run::isDamaged);
+        return key -> unknown || older.stream().anyMatch(probe -> probe.mayHold(key));
     }
 
     public Version find(Key key, long hash, long asOf) {

@@ -1,0 +1,153 @@
+package io.stillframe.range.copy;
+
+import io.stillframe.disk.DamagedStoreException;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Span;
+import io.stillframe.raft.Leadership;
+import io.stillframe.range.DamageWatch;
+import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaScheduler;
+import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.reshape.LeaseShedder;
+import io.stillframe.range.state.RangeShape;
+import io.stillframe.storage.Store;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+
+/**
+ * Finds the replicas that damage touches, and moves their leases to others. Such a replica keeps its data, logs entries
+ * and votes, until a leader that can spare it offers a copy. So damage on several nodes costs no range its majority.
+ */
+public final class Mending {
+    public static final Duration TICK = Duration.ofMillis(500);
+
+    /** Splits, merges and clears change whom known damage touches. */
+    private static final long EXAMINATION_GAP_NANOS = Duration.ofSeconds(5).toNanos();
+
+    private static final int ASKED_AT_ONCE_MAX = 8;
+
+    private final LocalNode node;
+    private final ReplicaTable replicas;
+    private final Store store;
+    private final ReplicaScheduler scheduler;
+    private final DamageWatch damage;
+    private final Starvation starvation;
+    private final LeaseShedder leaseShedder;
+    private final Executor background;
+    private long examinedNanos;
+    private boolean examining;
+
+    /** Whether a request has met damage since the last tick. Another replica may be able to answer it. */
+    private volatile boolean requested;
+
+    public Mending(
+            LocalNode node,
+            ReplicaTable replicas,
+            Store store,
+            ReplicaScheduler scheduler,
+            DamageWatch damage,
+            Starvation starvation,
+            LeaseShedder leaseShedder,
+            Executor background) {
+        this.node = node;
+        this.replicas = replicas;
+        this.store = store;
+        this.scheduler = scheduler;
+        this.damage = damage;
+        this.starvation = starvation;
+        this.leaseShedder = leaseShedder;
+        this.background = background;
+        examinedNanos = node.loop().nanoTime() - EXAMINATION_GAP_NANOS;
+    }
+
+    /** The answer to a read that has met damage. Any thread. */
+    public Response refuse(Replica replica, DamagedStoreException found) {
+        requested = true;
+        if (!damage.noted(found).isConfined()) {
+            node.loop().execute(replica::markDamaged);
+        }
+        Route route = replica.view().route();
+        return route.range().voters().size() > 1
+                ? new Response.Redirect(route)
+                : new Response.Failure(ErrorCode.ERR, found.getMessage() + " No other node has this range.");
+    }
+
+    public void tick() {
+        boolean urgent = requested;
+        requested = false;
+        boolean due = urgent || node.loop().nanoTime() - examinedNanos >= EXAMINATION_GAP_NANOS;
+        if (due && !examining && (store.hasDamage() || !damage.needs().damaged().isEmpty())) {
+            examine(urgent);
+        } else {
+            act(urgent);
+        }
+    }
+
+    private void examine(boolean urgent) {
+        examining = true;
+        Map<Replica, RangeShape> shapes = new LinkedHashMap<>();
+        replicas.inKeyOrder().stream()
+                .filter(Replica::hasData)
+                .forEach(replica -> shapes.put(replica, replica.shape()));
+        List<Span> spans = shapes.values().stream().map(RangeShape::span).toList();
+        node.<Set<Span>>offLoop(background, () -> store.damagedAmong(spans), spoilt -> {
+            examining = false;
+            examinedNanos = node.loop().nanoTime();
+            if (!scheduler.isStopped()) {
+                shapes.forEach((replica, shape) -> {
+                    if (replica.shape() == shape) {
+                        mark(replica, spoilt.contains(shape.span()));
+                    }
+                });
+                act(urgent);
+            }
+        });
+    }
+
+    /** An examination sees only confined damage. */
+    private void mark(Replica replica, boolean spoilt) {
+        if (spoilt) {
+            replica.markDamaged();
+        } else if (damage.isConfined()) {
+            replica.markSound();
+        }
+    }
+
+    private void act(boolean urgent) {
+        List<Replica> damaged =
+                replicas.all().stream().filter(Replica::isDamaged).toList();
+        damaged.forEach(replica -> giveLeaseAway(replica, urgent));
+        List<Replica> starved = starvation.due();
+        Stream<Replica> oneStarved = starved.isEmpty()
+                ? Stream.empty()
+                : Stream.of(starved.get(node.random().nextInt(starved.size())));
+        List<Route> toCopy = Stream.concat(oneStarved, someOf(damaged))
+                .filter(replica -> replica.raft.leadership() == null)
+                .map(replica -> replica.view().route())
+                .toList();
+        damage.publish(new DamageWatch.Needs(
+                damaged.stream().map(replica -> replica.id).toList(), toCopy));
+    }
+
+    /** From a random place on, so that ranges which cannot spare this node do not keep the others waiting. */
+    private Stream<Replica> someOf(List<Replica> all) {
+        int first = all.size() > ASKED_AT_ONCE_MAX ? node.random().nextInt(all.size()) : 0;
+        return all.stream().skip(first).limit(ASKED_AT_ONCE_MAX);
+    }
+
+    /** While no repair can follow, the lease moves only for a request's sake: the heir may be damaged too. */
+    private void giveLeaseAway(Replica replica, boolean urgent) {
+        Leadership leadership = replica.raft.leadership();
+        if (leadership != null && (urgent || replica.isStalled() || leadership.canSpare(node.id()))) {
+            leaseShedder.handOver(replica, leadership);
+        }
+    }
+}
