@@ -41,6 +41,9 @@ first bad block there stopped a second holder.
 | Copy only the replica that has the bad block | Far cheaper than 2 TB. But the block stays in its file, which other ranges share, until a compaction reads it and stops the node after all, at a moment that nobody chose |
 | Rebuild the node, when the metadata leader says so | Chosen. `DamagedNodes` gives turns in the order of the reports, each only while no range is under-replicated. It needs no lock: the node before stays first until it counts as gone, and then its ranges count as short |
 
+Since 0.6.0 that holds only for RocksDB's files. A bad block in a segment
+[costs just its replicas](bugs/two-bad-blocks-stop-the-whole-cluster.md), and compactions go around it.
+
 Until its turn the node serves on, and a leader whose copy meets damage hands that range's lease to another replica. A
 range with fewer than three voters never gives its node a turn, since that would be a loss and not a repair.
 

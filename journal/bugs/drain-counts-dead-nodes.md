@@ -1,0 +1,16 @@
+# `node drain` counted dead nodes as left, and hung
+
+**Found by** the tester of membership, disks and clocks, in 0.5.0.
+
+**How it showed.** With one of four nodes dead, a drain was accepted and never ended.
+
+**Cause.** The check counted members, alive or not.
+
+**Fix.** A drain is refused if one of the node's ranges has no fit node to go to.
+
+**Tests.** `FitnessTest.aDrainDoesNotCountOnADeadNode` and `aDrainEndsBesideAMemberThatIsDown`.
+
+**Cost.** None that is known.
+
+**Wrong turns.** The first fix wanted as many fit nodes as the factor. That refused drains which could end, since a
+member that is down keeps its place.
