@@ -2,6 +2,8 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
+import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -78,10 +80,7 @@ class LatentDamageTest {
         int victim = leaderNumber();
         damage(victim, 0.5);
 
-        Call<JobInfo> start = backup
-                ? new JobCalls.CreateBackup(1, "/backups", null, false, JobCalls.NEWEST, false)
-                : new JobCalls.StartFingerprint(1, JobCalls.NEWEST);
-        long job = cluster.call(start).job();
+        long job = startExport(backup);
 
         awaitMended(victim);
         cluster.eventually("the job", () -> show(job).state() == JobState.COMPLETE);
@@ -209,6 +208,40 @@ class LatentDamageTest {
         cluster.put("still", "serving");
     }
 
+    @Test
+    void aBackupEndsWhileOneReplicaIsDamagedAndAnotherIsDown() throws IOException {
+        writeAndStopComparing();
+        cluster.nodes.get(2).kill();
+        damageValue(2, DAMAGED_KEYS.getFirst());
+        long job = startExport(true);
+        cluster.runFor(Duration.ofMinutes(3));
+
+        JobState state = show(job).state();
+        String reason = "no second replica confirms the page";
+        KnownIssue.expectedToFail(reason, () -> assertThat(state).as(reason).isEqualTo(JobState.COMPLETE));
+    }
+
+    @Test
+    void aNodeIsRebuiltWithoutRoomForItsDataTwice() throws IOException {
+        writeAndStopComparing();
+        long before = storeBytes(3);
+        cluster.nodes.get(2).node.ranges().integrity().damage().noted(new DamagedStoreException("a table fails its checksum", null));
+        cluster.awaitAllOn(1, 2, 4);
+        cluster.runFor(REST);
+
+        long after = storeBytes(3);
+        String reason = "the set-aside store lies beside the new one";
+        KnownIssue.expectedToFail(reason, () -> assertThat(after).as(reason).isLessThan(before * 3 / 2));
+    }
+
+    private long storeBytes(int number) throws IOException {
+        try (Stream<Path> paths = Files.walk(folder.resolve("node-" + number))) {
+            return paths.filter(path -> path.getParent().endsWith("history"))
+                    .mapToLong(path -> path.toFile().length())
+                    .sum();
+        }
+    }
+
     private void damageOneRangeOnEachOfTwoLeaders() throws IOException {
         cluster.set("placement.balance", "off");
         cluster.call(new Admin.SplitRanges(List.of(Key.of("key3"), Key.of("key6"))));
@@ -248,6 +281,13 @@ class LatentDamageTest {
             assertThat(cluster.result(cluster.client().get(Key.of("key" + key))).value())
                     .isEqualTo(valueOf(key));
         }
+    }
+
+    private long startExport(boolean backup) {
+        Call<JobInfo> start = backup
+                ? new JobCalls.CreateBackup(1, "/backups", null, false, JobCalls.NEWEST, false)
+                : new JobCalls.StartFingerprint(1, JobCalls.NEWEST);
+        return cluster.call(start).job();
     }
 
     private JobInfo show(long job) {

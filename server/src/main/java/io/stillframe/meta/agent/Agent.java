@@ -68,7 +68,6 @@ public final class Agent implements Cluster, AutoCloseable {
     private @Nullable Leader leader;
     private boolean stopping;
     private boolean refusingLeases;
-    private volatile boolean outOfStep;
 
     /** Call it on the control loop. */
     public Agent(AgentConfig config) {
@@ -159,11 +158,6 @@ public final class Agent implements Cluster, AutoCloseable {
     /** Any thread may call this. */
     public void onRangeChanged() {
         reporter.hurry();
-    }
-
-    /** What keeps all of this node's replicas from serving, if anything does. Any thread may call this. */
-    public @Nullable String hindrance() {
-        return outOfStep ? "its replicas to catch up with their leaders" : null;
     }
 
     /** Gives this node's leases away, before a stop. */
@@ -357,9 +351,6 @@ public final class Agent implements Cluster, AutoCloseable {
             reporter.hurry();
         }
         link.tick();
-        if (!link.hasLeader()) {
-            outOfStep = false;
-        }
         reporter.tick();
         timekeeper.tick();
     }
@@ -384,7 +375,6 @@ public final class Agent implements Cluster, AutoCloseable {
 
     private void hear(Internal.News news) {
         ranges.observe(news.clock());
-        outOfStep = Boolean.TRUE.equals(news.outOfStep());
         config.store().raiseGcThreshold(news.gcThreshold());
         Settings before = settings();
         roster.update(news.view());

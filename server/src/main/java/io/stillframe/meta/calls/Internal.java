@@ -120,15 +120,13 @@ public final class Internal {
      *
      * @param view has only the members that changed
      * @param expectedReplicas the ranges that the directory has on the node, if the digests differ
-     * @param outOfStep whether none of the node's replicas has kept up with its leader for some seconds
      */
     public record News(
             long term,
             long clock,
             long gcThreshold,
             ClusterView view,
-            @Nullable List<Long> expectedReplicas,
-            @Nullable Boolean outOfStep) {}
+            @Nullable List<Long> expectedReplicas) {}
 
     /** Asks whether the directory has something newer than these replicas. */
     public record CheckReplicas(List<Route> replicas) implements Call<NewerRanges> {}

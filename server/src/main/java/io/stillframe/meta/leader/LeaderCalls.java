@@ -138,8 +138,7 @@ public final class LeaderCalls {
                 ranges.now(),
                 leader.durableGcThreshold(),
                 view(report.membersVersion()),
-                expected.digest() == report.replicaDigest() ? null : List.copyOf(expected.rangeIds()),
-                leader.fitness.isOutOfStep(report.node()));
+                expected.digest() == report.replicaDigest() ? null : List.copyOf(expected.rangeIds()));
     }
 
     private ClusterView view(long membersVersion) {
