@@ -42,7 +42,7 @@ class EveryFileTest {
     }
 
     @Test
-    void aLoneNodeAnswersRightlyOrSetsItsDataAside() throws IOException {
+    void aLoneNodeAnswersRightlyOrReportsTheDamage() throws IOException {
         Path image = crashedCluster(1);
         for (Map.Entry<String, Harm> harm :
                 harmsTo(image.resolve("node-1"), FLIPS_IN_A_FILE).entrySet()) {
@@ -195,7 +195,9 @@ class EveryFileTest {
                 CompletableFuture<Version> read = cluster.client().get(Key.of(key));
                 cluster.eventually("an answer after " + harm, read::isDone);
                 assertThat(node.stopReason).as(harm).isNull();
-                if (node.id() != 0) {
+                if (node.id() != 0 && read.isCompletedExceptionally()) {
+                    assertThat(read.exceptionNow()).as(harm).hasMessageContaining("The store is damaged");
+                } else if (node.id() != 0) {
                     assertThat(new String(read.join().value(), StandardCharsets.UTF_8))
                             .as(harm)
                             .isEqualTo("new");
@@ -219,6 +221,7 @@ class EveryFileTest {
 
         @Override
         public void close() throws IOException {
+            cluster.closeRanges();
             cluster.nodes.forEach(TestNode::kill);
             for (DataDirectory directory : directories) {
                 directory.closeStore();

@@ -57,7 +57,8 @@ class FitnessTest {
         afflict(hung, Ailment.HUNG_DISK);
 
         String reason = "calls itself ready";
-        KnownIssue.expectedToFail(reason, () -> assertThat(hung.isServing()).as(reason).isFalse());
+        KnownIssue.expectedToFail(
+                reason, () -> assertThat(hung.isServing()).as(reason).isFalse());
     }
 
     @Test

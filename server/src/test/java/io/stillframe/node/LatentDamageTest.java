@@ -3,7 +3,6 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.KnownIssue;
-import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -11,7 +10,6 @@ import io.stillframe.disk.BadSector;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
-import io.stillframe.range.host.RangeHost;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
@@ -53,9 +51,7 @@ class LatentDamageTest {
 
     @AfterEach
     void close() throws IOException {
-        // A copy of the metadata group may still be under way, and a node that stops must let go of its snapshot.
-        cluster.nodes.stream().filter(TestNode::isUp).forEach(node -> ((RangeHost) node.node.ranges()).close());
-        cluster.runFor(Duration.ofSeconds(1));
+        cluster.closeRanges();
         saved.close();
     }
 
@@ -225,7 +221,7 @@ class LatentDamageTest {
     void aNodeIsRebuiltWithoutRoomForItsDataTwice() throws IOException {
         writeAndStopComparing();
         long before = storeBytes(3);
-        cluster.nodes.get(2).node.ranges().integrity().damage().noted(new DamagedStoreException("a table fails its checksum", null));
+        saved.setAside(3);
         cluster.awaitAllOn(1, 2, 4);
         cluster.runFor(REST);
 

@@ -80,6 +80,16 @@ final class SavedCluster implements AutoCloseable {
         return "round/" + round;
     }
 
+    /** Restarts the node as after damage in its log. */
+    void setAside(int number) throws IOException {
+        TestNode node = cluster.nodes.get(number - 1);
+        DataDirectory directory = directories.get(number - 1);
+        node.kill();
+        directory.closeStore();
+        directory.setAside();
+        node.startOn(directory);
+    }
+
     @Override
     public void close() throws IOException {
         cluster.nodes.forEach(TestNode::kill);

@@ -8,6 +8,7 @@ import io.stillframe.client.ClientOptions;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
+import io.stillframe.range.host.RangeHost;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
@@ -129,6 +130,16 @@ final class TestCluster {
 
     void runFor(Duration duration) {
         simulator.runFor(duration);
+    }
+
+    /** A copy may be under way, and a real store cannot close until that has let go of its snapshot. */
+    void closeRanges() {
+        for (TestNode node : nodes) {
+            if (node.isUp() && node.node.ranges() instanceof RangeHost host) {
+                host.close();
+            }
+        }
+        runFor(Duration.ofSeconds(1));
     }
 
     void awaitServing() {

@@ -40,7 +40,7 @@ class RocksFailureTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aDamagedBlockFailsReadsAndStopsGcInsteadOfLookingEmpty(boolean folded) throws IOException {
+    void aDamagedBlockFailsReadsAndNeverLooksEmptyToGc(boolean folded) throws IOException {
         try (TestStore subject = loadedAndClosed(folded)) {
             try (RandomAccessFile file =
                     new RandomAccessFile(largestFile(subject.directory).toFile(), "rw")) {
@@ -56,7 +56,14 @@ class RocksFailureTest {
                                     .isTrue()))
                     .isInstanceOf(DamagedStoreException.class);
             subject.put(everyKey(2));
-            assertThatThrownBy(() -> subject.collectThrough(2)).hasCauseInstanceOf(DamagedStoreException.class);
+            if (folded) {
+                assertThatThrownBy(() -> subject.collectThrough(2)).hasCauseInstanceOf(DamagedStoreException.class);
+            } else {
+                // GC goes around a damaged segment, which stays until its span is cleared.
+                subject.collectThrough(2);
+                assertThat(subject.store.damagedAmong(List.of(Span.ALL))).containsExactly(Span.ALL);
+                assertThatThrownBy(() -> subject.read(Selection.stateAt(2))).isInstanceOf(DamagedStoreException.class);
+            }
         }
     }
 
