@@ -81,7 +81,7 @@ public final class LeaseShedder {
             return false;
         }
         int heir = heirs.get(node.random().nextInt(heirs.size()));
-        return leadership.failedHandovers() < TRIALS_MAX && !replica.isStalled()
+        return (leadership.failedHandovers() < TRIALS_MAX && !replica.isStalled())
                 ? leadership.handOver(heir)
                 : leadership.handOverRegardless(heir);
     }
