@@ -82,6 +82,9 @@ public final class CopyReceiver {
         boolean hasAllParts;
         long heardNanos;
 
+        /** Whether another copy has been offered since the last part. Its sender may have given up, as over damage. */
+        boolean rivalled;
+
         Copy(int sender, CopyOffer offer, RangeState state, Replica replica, Reservation memory) {
             this.memory = memory;
             this.sender = sender;
@@ -153,6 +156,7 @@ public final class CopyReceiver {
         Verdict verdict;
         if (current != null) {
             verdict = current.offer.copyId() == offer.copyId() ? Verdict.SEND_NEXT : Verdict.REFUSED;
+            current.rivalled |= verdict == Verdict.REFUSED;
         } else if (makesWayFor(from, offer)) {
             verdict = Verdict.REFUSED;
         } else {
@@ -338,6 +342,7 @@ public final class CopyReceiver {
     private void askForNext(Copy copy, CopyStep written) {
         pace.inTurn(written.wireBytes(), () -> {
             copy.writing = false;
+            copy.rivalled = false;
             copy.heardNanos = node.loop().nanoTime();
             reply(copy, Verdict.SEND_NEXT);
         });
@@ -362,8 +367,8 @@ public final class CopyReceiver {
         for (Copy copy : List.copyOf(copies.values())) {
             boolean alive = liveness.heldFrom(copy.sender) != Promises.NO_EPOCH;
             long silence = node.loop().nanoTime() - copy.heardNanos;
-            boolean silent =
-                    silence > (alive ? node.valueOf(SILENCE) + longestTurnNanos() : node.valueOf(SILENCE_OF_DEAD));
+            long turnNanos = copy.rivalled ? 0 : longestTurnNanos();
+            boolean silent = silence > (alive ? node.valueOf(SILENCE) + turnNanos : node.valueOf(SILENCE_OF_DEAD));
             if (!copy.writing && (silent || !copy.isCurrent())) {
                 forget(copy);
             }
