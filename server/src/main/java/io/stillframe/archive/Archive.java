@@ -44,6 +44,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -204,7 +205,7 @@ public final class Archive implements AutoCloseable {
     }
 
     public Contents contents() {
-        return manifests.readAll();
+        return manifests.readAllButLost();
     }
 
     /** The complete backups whose manifests can be read, by rising {@code asOf}. */
@@ -273,13 +274,13 @@ public final class Archive implements AutoCloseable {
      */
     public @Nullable Chain following(String clusterId, long reached) {
         return new RestorableTimes(
-                        manifests.readNew().stream().filter(keys::opens).toList())
+                        latestContents().backups().stream().filter(keys::opens).toList())
                 .following(clusterId, reached);
     }
 
     /** Like {@link #contents}, for a caller who asks every second: as in {@link #following}, only new manifests are read. */
     public Contents latestContents() {
-        return manifests.readNewContents();
+        return manifests.readNewButLost();
     }
 
     /** Opens a chain that was chosen earlier, whatever has been added to the collection since. */
@@ -427,7 +428,7 @@ public final class Archive implements AutoCloseable {
     /** Whether the cluster has a chain to the time that this key can extend. Asking again reads only its manifests anew. */
     public boolean covers(String clusterId, long timestamp) {
         Supplier<@Nullable Chain> search =
-                () -> new RestorableTimes(manifests.readNew()).chainTo(clusterId, keys.encrypts(), timestamp);
+                () -> new RestorableTimes(latestContents().backups()).chainTo(clusterId, keys.encrypts(), timestamp);
         Chain remembered = search.get();
         if (remembered == null) {
             return false;
@@ -511,9 +512,11 @@ public final class Archive implements AutoCloseable {
     private Manifest extendChain(BackupSpec spec, Manifest manifest, RandomGenerator random) {
         List<String> intent = List.of(intents.announce(spec, random));
         Set<String> going = intents.beingDeleted();
-        if (!new RestorableTimes(manifests.readNew())
+        Predicate<List<Manifest>> leadToIt = backups -> new RestorableTimes(backups)
                 .without(going)
-                .coversPartOf(spec.clusterId(), manifest.encrypted(), spec.from(), spec.asOf())) {
+                .coversPartOf(spec.clusterId(), manifest.encrypted(), spec.from(), spec.asOf());
+        // Only a reading of every manifest can show that none does.
+        if (!leadToIt.test(latestContents().backups()) && !leadToIt.test(manifests.readNew())) {
             intents.withdraw(intent);
             throw new ChainBroken();
         }

@@ -7,6 +7,8 @@ import io.stillframe.archive.format.Manifest;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param backups the complete backups, by rising {@code asOf}
  * @param damaged what is wrong with each manifest that cannot be read, by its backup's id
+ * @param mayHeal whether the store failed to read one of those, which may be sound
  */
-public record Contents(List<Manifest> backups, NavigableMap<String, String> damaged) {
+public record Contents(List<Manifest> backups, NavigableMap<String, String> damaged, boolean mayHeal) {
     private static final String MAY_BE_DAMAGED = "the newest backup may be one that cannot be read. ";
 
     /** The periods, with both ends, in which every moment can be restored. */
@@ -61,6 +64,17 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
         return chain;
     }
 
+    Contents plus(Contents other) {
+        NavigableMap<String, String> both = new TreeMap<>(damaged);
+        both.putAll(other.damaged);
+        return new Contents(
+                Stream.concat(backups.stream(), other.backups.stream())
+                        .sorted(Manifests.OLDEST_FIRST)
+                        .toList(),
+                both,
+                mayHeal || other.mayHeal);
+    }
+
     /** A damaged manifest that may be newer than the backup. */
     private Optional<String> damagedAfter(Manifest backup) {
         return damaged.keySet().stream()
@@ -69,6 +83,6 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
     }
 
     private ArchiveException besides(String refusal, String damagedId) {
-        return ArchiveException.refused(refusal + damaged.get(damagedId));
+        return new ArchiveException(refusal + damaged.get(damagedId), mayHeal, null);
     }
 }

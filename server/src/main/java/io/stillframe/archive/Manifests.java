@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.CheckedJson;
 import io.stillframe.archive.format.DamagedRecord;
@@ -28,10 +29,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -48,7 +51,7 @@ final class Manifests {
     private record Reading(
             String id,
             @Nullable Manifest manifest,
-            @Nullable String damage) {}
+            @Nullable ArchiveException damage) {}
 
     private final Destination destination;
     private final Keyring keys;
@@ -78,21 +81,75 @@ final class Manifests {
 
     /** Like {@link #readAll}, for a caller who looks every few seconds: a manifest that was read before is not read again. */
     List<Manifest> readNew() {
-        return readNewContents().backups();
+        return readNew(ids -> read(ids, DamagedRecord.class::isInstance)).backups();
     }
 
-    Contents readNewContents() {
+    /**
+     * Like {@link #readAll}, but it does without old manifests that the store cannot read. Those may be sound and needed,
+     * so nothing may be deleted on the word of this.
+     */
+    Contents readAllButLost() {
+        return readButLost(ids());
+    }
+
+    /** The same for {@link #readNew}. */
+    Contents readNewButLost() {
+        return readNew(this::readButLost);
+    }
+
+    private Contents readButLost(List<String> ids) {
+        try {
+            return read(ids, DamagedRecord.class::isInstance);
+        } catch (ArchiveException failure) {
+            if (!mayPass(failure)) {
+                throw failure;
+            }
+            return readAgain(ids).filter(Contents::mayHeal).orElseThrow(() -> failure);
+        }
+    }
+
+    /** Only a manifest that fails twice more, and was started before a full that can be read, counts as lost. */
+    private Optional<Contents> readAgain(List<String> ids) {
+        // Newest first, so that an outage of the whole store ends this at its first read.
+        Optional<String> newestFull = ids().stream()
+                .sorted(Comparator.reverseOrder())
+                .filter(this::isReadableFull)
+                .findFirst();
+        Predicate<ArchiveException> isDamageOrLoss = failure -> failure instanceof DamagedRecord || mayPass(failure);
+        return newestFull.map(full -> {
+            Contents some = read(ids, isDamageOrLoss);
+            Set<String> failed = some.damaged().keySet();
+            Predicate<String> old = id -> Layout.startedBefore(id, full);
+            return new Contents(some.backups(), new TreeMap<>(), false)
+                    .plus(read(failed.stream().filter(old.negate()).toList(), DamagedRecord.class::isInstance))
+                    .plus(read(failed.stream().filter(old).toList(), isDamageOrLoss));
+        });
+    }
+
+    private boolean isReadableFull(String id) {
+        Manifest known = remembered.get(id);
+        Manifest backup = known != null
+                ? known
+                : read(id, DamagedRecord.class::isInstance).manifest();
+        return backup != null && backup.startsChain();
+    }
+
+    private static boolean mayPass(ArchiveException failure) {
+        return failure.isRetryable() || failure instanceof SetupException;
+    }
+
+    private Contents readNew(Function<List<String>, Contents> reader) {
         List<String> ids = ids();
         remembered.keySet().retainAll(Set.copyOf(ids));
         // A copy, since another thread may forget some meanwhile.
         Map<String, Manifest> known = new HashMap<>(remembered);
         Contents added =
-                read(ids.stream().filter(id -> !known.containsKey(id)).toList(), DamagedRecord.class::isInstance);
+                reader.apply(ids.stream().filter(id -> !known.containsKey(id)).toList());
         for (Manifest backup : added.backups()) {
             known.put(backup.id(), backup);
             remembered.put(backup.id(), backup);
         }
-        return new Contents(known.values().stream().sorted(OLDEST_FIRST).toList(), added.damaged());
+        return new Contents(known.values().stream().sorted(OLDEST_FIRST).toList(), added.damaged(), added.mayHeal());
     }
 
     /** Has {@link #readNew} read these again, so that it sees damage that came later. */
@@ -118,17 +175,19 @@ final class Manifests {
     private Contents read(List<String> ids, Predicate<ArchiveException> isDamage) {
         List<Manifest> backups = new ArrayList<>();
         NavigableMap<String, String> damaged = new TreeMap<>();
+        List<ArchiveException> failures = new ArrayList<>();
         Parallel<Reading> reads = new Parallel<>(destination.concurrentReads(), reading -> {
             if (reading.manifest() != null) {
                 backups.add(reading.manifest());
             } else if (reading.damage() != null) {
-                damaged.put(reading.id(), reading.damage());
+                damaged.put(reading.id(), reading.damage().getMessage());
+                failures.add(reading.damage());
             }
         });
         ids.forEach(id -> reads.submit(() -> read(id, isDamage)));
         reads.awaitAll();
         backups.sort(OLDEST_FIRST);
-        return new Contents(backups, damaged);
+        return new Contents(backups, damaged, failures.stream().anyMatch(Manifests::mayPass));
     }
 
     /** Without those whose manifests came after their files were erased. */
@@ -227,7 +286,7 @@ final class Manifests {
             if (!isDamage.test(failure)) {
                 throw failure;
             }
-            return new Reading(id, null, failure.getMessage());
+            return new Reading(id, null, failure);
         }
     }
 
