@@ -32,8 +32,10 @@ final class HeldRows {
         if (othersBytes + bytes > limitBytes && !alone) {
             return false;
         }
-        budget.take(bytes - heldBytes);
-        heldBytes = bytes;
+        // Its excess is not charged, since that would take the room of all other replies.
+        long chargedBytes = Math.min(bytes, limitBytes);
+        budget.take(chargedBytes - heldBytes);
+        heldBytes = chargedBytes;
         return true;
     }
 

@@ -2,12 +2,15 @@ package io.stillframe.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
+import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,11 +45,7 @@ class WaitingReadsTest extends ModelTestBase {
 
     @Test
     void multiGetsAreRefusedOnceTheirBudgetIsFull() {
-        List<CompletableFuture<List<Version>>> reads = new ArrayList<>();
-        while (reads.size() < READS) {
-            reads.add(client.multiGet(KEYS));
-            simulator.runFor(Duration.ofMillis(5));
-        }
+        List<CompletableFuture<List<Version>>> reads = startMultiGets();
         assertThat(budget.heldBytes()).isBetween(budget.limitBytes() / 2, budget.limitBytes());
 
         letGo();
@@ -73,6 +72,49 @@ class WaitingReadsTest extends ModelTestBase {
         assertThat(await(scans.getFirst()).rows()).extracting(Version::key).isEqualTo(KEYS);
         scans.forEach(this::await);
         assertThat(budget.heldBytes()).isZero();
+    }
+
+    @Test
+    void oneReadThatIsLargerThanTheBudgetLeavesRoomForRepliesAndSmallReads() {
+        NodeMemory small = new NodeMemory(384 << 20);
+        HeldRows large = new HeldRows(small.gatheredReads());
+        HeldRows little = new HeldRows(small.gatheredReads());
+        MemoryBudget replies = small.budget(NodeMemory.Share.REPLIES);
+
+        assertThat(large.tryHold(8, 8 << 20)).isTrue();
+        assertThat(large.tryHold(16, 16 << 20)).isTrue();
+
+        assertThat(replies.heldBytes()).isLessThan(replies.limitBytes() / 2);
+        assertThat(little.tryHold(1, 5000)).isTrue();
+        assertThat(new HeldRows(small.gatheredReads()).tryHold(1, 1 << 20)).isFalse();
+        large.release();
+        little.release();
+        assertThat(replies.heldBytes()).isZero();
+    }
+
+    @Test
+    void multiGetsOutlastAShortWaitForOneRange() {
+        List<CompletableFuture<List<Version>>> reads = startMultiGets();
+
+        letGo();
+
+        simulator.await(
+                "all reads to end", Duration.ofMinutes(1), () -> reads.stream().allMatch(CompletableFuture::isDone));
+        List<String> errors = reads.stream()
+                .filter(CompletableFuture::isCompletedExceptionally)
+                .map(read -> Futures.messageOf(read.exceptionNow()))
+                .distinct()
+                .toList();
+        KnownIssue.expectedToFail("too many large reads are waiting", () -> assertThat(errors).isEmpty());
+    }
+
+    private List<CompletableFuture<List<Version>>> startMultiGets() {
+        List<CompletableFuture<List<Version>>> reads = new ArrayList<>();
+        while (reads.size() < READS) {
+            reads.add(client.multiGet(KEYS));
+            simulator.runFor(Duration.ofMillis(5));
+        }
+        return reads;
     }
 
     private void letGo() {
