@@ -39,7 +39,7 @@ final class Remote implements AutoCloseable {
         this.addresses = addresses;
         this.environment = NettyEnvironment.forClient(certs == null ? null : Tls.load(certs));
         this.loop = environment.newLoop("command");
-        this.caller = new RpcCaller(environment, loop, Self.CLIENT);
+        this.caller = new RpcCaller(environment, loop, Self.OPERATOR);
     }
 
     /** Lets the cluster recognise a repeat of a call that starts something. */

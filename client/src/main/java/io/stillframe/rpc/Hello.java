@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param protocol the version of the frames and messages
  * @param format the version of what nodes replicate to each other: log entries and replica data
  * @param linkTo the node that a peer link is meant for, or {@link RangeDescriptor#NO_NODE} on other connections
+ * @param application false for a node, even one that has no id yet, and for an operator. Releases up to 0.5.0 neither
+ *     send nor read it.
  */
-public record Hello(Support protocol, Support format, String clusterId, int nodeId, int linkTo, long clock) {
+public record Hello(
+        Support protocol, Support format, String clusterId, int nodeId, int linkTo, long clock, boolean application) {
     public static final Support PROTOCOL = new Support(1, 1);
     public static final Support FORMAT = new Support(2, 2);
 
@@ -27,16 +30,20 @@ public record Hello(Support protocol, Support format, String clusterId, int node
         }
     }
 
+    /** A hello that does not say whether it is an application's. */
+    public Hello(Support protocol, Support format, String clusterId, int nodeId, int linkTo, long clock) {
+        this(protocol, format, clusterId, nodeId, linkTo, clock, nodeId == RangeDescriptor.NO_NODE);
+    }
+
     public static Hello of(Self self, int linkTo) {
-        return new Hello(PROTOCOL, FORMAT, self.clusterId(), self.nodeId(), linkTo, self.now());
+        return new Hello(PROTOCOL, FORMAT, self.clusterId(), self.nodeId(), linkTo, self.now(), self == Self.CLIENT);
     }
 
     /** Reads the other end's first frame. Throws, with that end's reason, if it is a refusal. */
     public static Hello read(byte[] frame) {
         ByteReader in = new ByteReader(frame);
         return switch (FrameKind.read(in)) {
-            case HELLO ->
-                new Hello(readSupport(in), readSupport(in), in.readString(), in.readInt(), in.readInt(), in.readLong());
+            case HELLO -> readFields(in);
             case REFUSAL -> throw Frames.readRefusal(in);
             default -> throw ByteReader.malformed("the first frame is not a hello");
         };
@@ -53,6 +60,7 @@ public record Hello(Support protocol, Support format, String clusterId, int node
                 .writeVarint(nodeId)
                 .writeVarint(linkTo)
                 .writeLong(clock)
+                .writeBoolean(application)
                 .toBytes();
     }
 
@@ -83,6 +91,21 @@ public record Hello(Support protocol, Support format, String clusterId, int node
     private static String mismatch(String what, Support node, Support caller) {
         return "the node supports %s versions %s and the caller %s; upgrade the older one"
                 .formatted(what, node, caller);
+    }
+
+    private static Hello readFields(ByteReader in) {
+        Hello base =
+                new Hello(readSupport(in), readSupport(in), in.readString(), in.readInt(), in.readInt(), in.readLong());
+        return in.hasMore()
+                ? new Hello(
+                        base.protocol,
+                        base.format,
+                        base.clusterId,
+                        base.nodeId,
+                        base.linkTo,
+                        base.clock,
+                        in.readBoolean())
+                : base;
     }
 
     private static Support readSupport(ByteReader in) {

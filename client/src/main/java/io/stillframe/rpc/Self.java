@@ -6,8 +6,16 @@ import io.stillframe.protocol.RangeDescriptor;
 public interface Self {
     String NO_CLUSTER = "";
 
-    /** A client, which belongs to no cluster and has no clock that matters. */
-    Self CLIENT = new Self() {
+    /** An application's client. Only its connections count towards a node's limit on clients. */
+    Self CLIENT = new Outsider();
+
+    /** The command line, when it inspects or steers a cluster. */
+    Self OPERATOR = new Outsider();
+
+    /** Belongs to no cluster and has no clock that matters. */
+    final class Outsider implements Self {
+        private Outsider() {}
+
         @Override
         public String clusterId() {
             return NO_CLUSTER;
@@ -22,7 +30,7 @@ public interface Self {
         public long now() {
             return 0;
         }
-    };
+    }
 
     String clusterId();
 

@@ -105,7 +105,8 @@ class WaitingReadsTest extends ModelTestBase {
                 .map(read -> Futures.messageOf(read.exceptionNow()))
                 .distinct()
                 .toList();
-        KnownIssue.expectedToFail("too many large reads are waiting", () -> assertThat(errors).isEmpty());
+        KnownIssue.expectedToFail(
+                "too many large reads are waiting", () -> assertThat(errors).isEmpty());
     }
 
     private List<CompletableFuture<List<Version>>> startMultiGets() {

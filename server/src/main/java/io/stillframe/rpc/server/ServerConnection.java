@@ -123,12 +123,12 @@ final class ServerConnection implements Network.Receiver {
         connection.send(own.toFrame());
     }
 
-    /** Nodes and operators get in however many applications there are. */
+    /** Nodes and operators get in however many applications there are. Without TLS, only the hello tells them apart. */
     private boolean isApplication(Hello caller) {
         return switch (connection.peerRole()) {
             case READ, WRITE -> true;
             case ADMIN -> false;
-            case NODE -> caller.nodeId() == RangeDescriptor.NO_NODE;
+            case NODE -> caller.application();
         };
     }
 

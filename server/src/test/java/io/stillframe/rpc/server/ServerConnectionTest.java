@@ -132,6 +132,28 @@ class ServerConnectionTest implements AutoCloseable {
     }
 
     @Example
+    void joiningNodesAndOperatorsGetInWhenApplicationsHaveEveryPlace() {
+        Hello client = Hello.of(Self.CLIENT, 0);
+        IntStream.range(0, server.clients.max()).forEach(_ -> new Wire(Role.NODE).greet(client));
+        Hello joining = Hello.of(new Identity(Self.NO_CLUSTER, 0, 0), 0);
+        Hello operator = Hello.of(Self.OPERATOR, 0);
+
+        assertThat(new Wire(Role.NODE).greet(joining).closed).isFalse();
+        assertThat(new Wire(Role.NODE).greet(operator).closed).isFalse();
+        assertThatThrownBy(() -> new Wire(Role.NODE).greet(client)).hasMessageContaining("no room");
+        assertThatThrownBy(() -> new Wire(Role.WRITE).greet(operator)).hasMessageContaining("no room");
+    }
+
+    @Example
+    void aHelloOfAnEarlierReleaseIsAnApplicationsUnlessItNamesANode() {
+        for (Self self : List.of(Self.CLIENT, new Identity("blue", 2, 99))) {
+            byte[] frame = Hello.of(self, 0).toFrame();
+
+            assertThat(Hello.read(Arrays.copyOf(frame, frame.length - 1))).isEqualTo(Hello.of(self, 0));
+        }
+    }
+
+    @Example
     void aCallerWhoseFrameIsSlowToArriveHearsFromTheNodeOnceItIsGreeted() {
         Wire stranger = new Wire(Role.WRITE);
         Wire caller = client(Role.WRITE);
