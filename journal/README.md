@@ -4,6 +4,7 @@ Each entry records one design decision: the problem, the options with their figu
 An entry describes the code of its time. [The docs](../README.md#documentation) describe today's.
 
 Start with [the order of an export's waits](export-order.md), which is the idea that the rest serves.
+[`bugs/`](bugs) has one file for each bug found since 0.5.0: how it showed, its cause, its fix and what that cost.
 
 ## Exports and backups
 

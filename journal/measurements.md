@@ -242,3 +242,31 @@ Medians of three runs, with the worst in brackets.
 | Backup, MB/s saved by a node | 29.3 (29.2) | 36.5 (36.3) | 1.25 | Better |
 | Backup, MB/s scanned by a node | 38.7 (37.6) | 61.7 (61.2) | 1.59 | Better |
 | Restore, MB/s | 73 (60) | 237 (207) | 3.25 | Better |
+
+## A backup under load, in versions 0.5.0 and 0.6.0
+
+Version 0.5.0 ("this version") against 0.3.0, with the script held to cores 0 to 11. Medians of three runs, with the worst in brackets.
+
+| | 0.3.0 | This version |
+|---|--:|--:|
+| Peak operations a second | 698,000 (611,000) | 603,000 (560,000) |
+| Write p99 alone, ms | 3.7 (4.3) | 4.9 (5.7) |
+| Write p99 with backups, ms | 4.5 (4.7) | 4.7 (5.8) |
+| Longest stall with backups, ms | 11 (11) | 16 (18) |
+| Backup, MB/s a node | 43 (43) | 44 (43) |
+| Restore, MB/s | 240 (212) | 244 (243) |
+| Loading, keys a second | 224,000 (170,000) | 175,000 (170,000) |
+
+The runs overlap in every row, but **this version's medians are worse** for the peak, the tails and loading.
+
+Version 0.6.0 at `7ef79a0`, in turn with 0.5.0 at `6b5492b`, on an idle machine of 32 AMD EPYC cores. Later fixes are not in it. No run had
+an error, and every restore matched. The data fits in memory, so the second reading of each backup's pages costs no disk here.
+
+| Version | Peak | Write p99 alone, ms | With backups | Longest stall with backups, ms | Backup, MB/s a node | Restore, MB/s |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.5.0 | 399,066 | 4.1 | 4.4 | 13 | 43.5 | 251 |
+| 0.6.0 | 544,197 | 3.8 | 5.0 | 16 | 43.3 | 253 |
+| 0.5.0 | 729,285 | 3.9 | 4.5 | 13 | 43.1 | 230 |
+| 0.6.0 | 641,865 | 4.2 | 5.0 | 15 | 42.8 | 270 |
+| 0.5.0 | 758,578 | 4.2 | 5.8 | 40 | 43.1 | 258 |
+| 0.6.0 | 602,883 | 3.5 | 4.7 | 17 | 43.1 | 240 |

@@ -14,4 +14,5 @@ that restored keys which a rollback had deleted.
 **Left.** A node that stops in the moment before it hears can still go back, and so can those of a cluster that stays on
 0.5.0.
 
-**Cost.** There is no way back to 0.5.0 once the last node is upgraded.
+**Cost.** There is no way back to 0.5.0 once the last node is upgraded. The second tester of the operator's tools showed that a
+node loses it sooner, as soon as it saves a range's receipts in the new form. The manual now says so.
