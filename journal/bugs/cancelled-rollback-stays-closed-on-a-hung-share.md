@@ -6,10 +6,11 @@
 
 **Cause.** A read that hangs keeps its buffers, and undoing drew on the same budget.
 
-**Fix.** Reading collections leaves room for one lane of undoing.
+**Fix.** Undoing has a budget of its own.
 
 **Tests.** `HungMemoryTest.rollbacksThatHangCanBeCancelled`.
 
-**Left.** Lanes that hang while they hold values of over 1 MiB can pass their budget, and still take that room.
+**A fix that failed.** At first reading collections only left room for one lane of undoing. The tester of the fixes to the guards
+showed that lanes which hang after a value of 4 MB pass their limit, and take that room.
 
-**Cost.** Restores have 6 MiB less, which is one lane of four on a heap of 512 MiB.
+**Cost.** Undoing can hold 2.3% of the heap beside the budgets that the metrics show, and has fewer lanes on a small heap.

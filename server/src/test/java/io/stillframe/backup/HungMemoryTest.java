@@ -7,6 +7,8 @@ import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
+import io.stillframe.environment.NodeMemory;
+import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.Version;
 import java.util.List;
 import java.util.stream.Stream;
@@ -29,6 +31,11 @@ class HungMemoryTest extends ClusterFixture {
         cluster.nodes.forEach(node -> node.hang(TestNode.DESTINATION_THREADS));
         cluster.set("restore.rate", "unlimited");
         pass(10);
+        for (TestNode node : cluster.nodes) {
+            // As lanes do that hang after a large value.
+            MemoryBudget budget = node.memory().budget(NodeMemory.Share.RESTORES);
+            budget.take(budget.limitBytes() - budget.heldBytes());
+        }
 
         jobs.forEach(job -> cluster.call(new JobCalls.CancelJob(job.job())));
 

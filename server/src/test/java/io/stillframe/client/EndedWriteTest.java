@@ -2,6 +2,7 @@ package io.stillframe.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -44,6 +45,19 @@ class EndedWriteTest extends ModelTestBase {
 
         deliverDelayedAttempts();
         assertThat(cluster.history).isEmpty();
+    }
+
+    @Test
+    void noAttemptLandsAfterItsClientWasClosed() {
+        cluster.interceptor = (_, _, _) -> {};
+        CompletableFuture<Long> put = client.put(KEY, bytes("late"));
+        simulator.runFor(Duration.ofMillis(100));
+
+        client.close();
+        assertThat(refusalOf(put)).isEqualTo(ErrorCode.UNKNOWN);
+
+        deliverDelayedAttempts();
+        KnownIssue.expectedToFail("Expecting empty", () -> assertThat(cluster.history).isEmpty());
     }
 
     @Test

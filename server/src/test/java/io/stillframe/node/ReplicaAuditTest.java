@@ -3,6 +3,7 @@ package io.stillframe.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -45,6 +46,15 @@ class ReplicaAuditTest {
         assertThat(values()).containsOnly(VALUE);
         assertThat(cluster.get(KEY)).isEqualTo(VALUE);
         assertThat(cluster.status().warnings()).singleElement().asString().contains("node " + victim + "'s replica");
+    }
+
+    @Test
+    void aReplicaThatDiffersAnswersNoRead() {
+        cluster.call(new Admin.MoveLease(Key.of(KEY), 2));
+        corrupt(2, "wrong");
+
+        String read = cluster.get(KEY);
+        KnownIssue.expectedToFail("wrong", () -> assertThat(read).isEqualTo(VALUE));
     }
 
     @Test

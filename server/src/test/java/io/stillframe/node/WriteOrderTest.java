@@ -2,6 +2,7 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
@@ -199,6 +200,18 @@ class WriteOrderTest {
         cluster.runFor(Duration.ofMinutes(7));
 
         assertThat(timeToWrite(west, WEST)).isLessThan(QUICK);
+    }
+
+    @Test
+    void aRebootInAPartitionSlowsNoWriteOfTheMajority() {
+        cutOffYonder();
+        cluster.withId(4).kill();
+        cluster.withId(4).disk.forgetClock();
+        cluster.withId(4).start();
+        cluster.runFor(Duration.ofMinutes(3));
+
+        Duration took = timeToWrite(west, WEST);
+        KnownIssue.expectedToFail("a write's time", () -> assertThat(took).as("a write's time").isLessThan(QUICK));
     }
 
     @Test

@@ -54,8 +54,8 @@ public final class Loader {
     private final Function<Request, CompletableFuture<Response>> sender;
     private final MemoryBudget memory;
 
-    /** It leaves a lane for undoing, since a read of a hung collection never gives its memory back. */
-    private final MemoryBudget forCollections;
+    /** Beside the restores' budget and not in it, since a read of a hung collection never gives its memory back. */
+    private final MemoryBudget forUndoing;
 
     private final Throttle throttle;
 
@@ -68,7 +68,7 @@ public final class Loader {
             MemoryBudget memory,
             Flow flow) {
         this.memory = memory;
-        this.forCollections = memory.branch("reading collections", memory.limitBytes() - LANE_BYTES);
+        this.forUndoing = new MemoryBudget("undoing restores", memory.limitBytes() / 3);
         this.cluster = cluster;
         this.post = post;
         this.random = random;
@@ -151,7 +151,7 @@ public final class Loader {
                                 : 0),
                 throttle,
                 assignment,
-                plan(forCollections, work.chain().size(), ready),
+                plan(memory, work.chain().size(), ready),
                 () -> archives.close(work.location(), opened));
     }
 
@@ -161,7 +161,7 @@ public final class Loader {
                 new Stalls(loop, () -> 0),
                 new Throttle(Flow.unlimited()),
                 assignment,
-                plan(memory, 0, completedFuture(feeds)),
+                plan(forUndoing, 0, completedFuture(feeds)),
                 () -> {});
     }
 
