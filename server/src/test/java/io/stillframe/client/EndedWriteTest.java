@@ -57,7 +57,8 @@ class EndedWriteTest extends ModelTestBase {
         assertThat(refusalOf(put)).isEqualTo(ErrorCode.UNKNOWN);
 
         deliverDelayedAttempts();
-        KnownIssue.expectedToFail("Expecting empty", () -> assertThat(cluster.history).isEmpty());
+        KnownIssue.expectedToFail(
+                "Expecting empty", () -> assertThat(cluster.history).isEmpty());
     }
 
     @Test

@@ -211,7 +211,8 @@ class WriteOrderTest {
         cluster.runFor(Duration.ofMinutes(3));
 
         Duration took = timeToWrite(west, WEST);
-        KnownIssue.expectedToFail("a write's time", () -> assertThat(took).as("a write's time").isLessThan(QUICK));
+        KnownIssue.expectedToFail(
+                "a write's time", () -> assertThat(took).as("a write's time").isLessThan(QUICK));
     }
 
     @Test
