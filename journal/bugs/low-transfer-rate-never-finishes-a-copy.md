@@ -13,4 +13,7 @@ part.
 
 **Wrong guesses.** The first fix took the rate from the receiver's own pace, which the setting does not limit.
 
-**Cost.** At a low rate, a copy that a living sender has abandoned blocks the next for longer: five minutes at the lowest.
+**A bug that it brought.** A copy that its sender had given up, as over damage, then blocked the next for minutes at a low rate.
+`LatentDamageTest` caught it. The longer wait now ends as soon as another copy of the range is offered.
+
+**Cost.** At a low rate, a copy that a living sender has abandoned keeps its memory for up to five minutes.
