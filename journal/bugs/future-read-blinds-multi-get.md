@@ -1,9 +1,10 @@
 # A refused read of the future made a multi-get blind to a suspension
 
-**Found by** the third tester of clients, before 0.6.0 was released.
+**Found by** the third tester of clients, by reading, before 0.6.0 was released.
 
-**How it showed.** After one `FUTURE` answer from each node, [a suspended client's
-multi-get](suspended-clients-multi-get-is-no-snapshot.md) again returned a state that never existed.
+**How it showed.** Only in a test: after one `FUTURE` answer from each node, [a suspended client's
+multi-get](suspended-clients-multi-get-is-no-snapshot.md) again trusted two rounds that agreed. The tester's script on real
+nodes gave no wrong answer.
 
 **Cause.** After such an answer a connection keeps a clock of its own, and it no longer told the shared clock what it heard. The
 multi-get looks at the shared one.

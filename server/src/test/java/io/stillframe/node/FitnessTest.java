@@ -208,6 +208,18 @@ class FitnessTest {
     }
 
     @Test
+    void theOnlyNodeThatCanReplaceALostOneIsNotDrainedWhileItStillHoldsNothing() {
+        cluster = whole(3);
+        TestNode emptied = cluster.withId(3);
+        emptied.kill();
+        emptied.disk = TestNode.emptyDisk();
+        emptied.start();
+        cluster.simulator.await("its new id", Duration.ofMinutes(1), () -> emptied.id() == 4);
+
+        assertThatThrownBy(() -> cluster.call(new Admin.DrainNode(4, false))).hasMessageContaining("only 2 other");
+    }
+
+    @Test
     void aDrainEndsBesideAMemberThatIsDown() {
         cluster = whole(4);
         cluster.set("placement.balance", "off");

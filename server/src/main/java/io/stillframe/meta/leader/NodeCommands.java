@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /** The operator's commands on nodes, and the cluster's health. */
@@ -48,6 +49,8 @@ final class NodeCommands {
             throw refusal("node %d has been %s".formatted(id, member.state()));
         }
         if (!undo && member.state() == NodeStatus.State.ACTIVE) {
+            // A node that holds nothing yet may be the one that ranges are waiting for.
+            requireOthers(id, _ -> true);
             directory.holdings(id).rangeIds().forEach(rangeId -> requireSuccessor(id, rangeId));
         }
         members.setState(id, undo ? NodeStatus.State.ACTIVE : NodeStatus.State.DRAINING);
@@ -58,10 +61,14 @@ final class NodeCommands {
     private void requireSuccessor(int id, long rangeId) {
         List<Integer> holders =
                 Objects.requireNonNull(directory.get(rangeId)).range().members();
+        requireOthers(id, other -> holders.contains(other) || fitness.isFit(other));
+    }
+
+    private void requireOthers(int id, IntPredicate counts) {
         int factor = settings.get().get(Setting.REPLICATION_FACTOR);
         long others = members.all().stream()
                 .filter(other -> other.id() != id && other.state() == NodeStatus.State.ACTIVE)
-                .filter(other -> holders.contains(other.id()) || fitness.isFit(other.id()))
+                .filter(other -> counts.test(other.id()))
                 .count();
         if (others < factor) {
             throw refusal(
