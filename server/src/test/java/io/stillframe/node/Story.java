@@ -85,6 +85,7 @@ final class Story {
             case "cut" ->
                 cut(rest.subList(0, rest.indexOf("from")), rest.subList(rest.indexOf("from") + 1, rest.size()));
             case "retire" -> each(rest, this::retire);
+            case "reset-connections" -> cluster.simulator.network().breakConnections(1);
             case "heal" -> cluster.simulator.network().heal();
             default -> throw new IllegalArgumentException("unknown step " + verb);
         }
