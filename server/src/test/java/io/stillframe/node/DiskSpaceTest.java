@@ -3,6 +3,7 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.meta.DiskUse;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
@@ -76,6 +77,22 @@ class DiskSpaceTest {
         cluster.runFor(Duration.ofMinutes(3));
 
         assertThat(exhausted.disk.store().latest(Key.of("k")).isLive()).isTrue();
+    }
+
+    @Test
+    void twoFullFollowersBothKeepTheirKeys() {
+        cluster.put("k", "v");
+        cluster.runFor(Duration.ofSeconds(5));
+        List<TestNode> followers = cluster.nodes.subList(0, 2);
+        fill(followers, SimDisk.EXHAUSTED);
+        cluster.client().delete(Key.of("k"));
+        cluster.runFor(Duration.ofMinutes(3));
+
+        KnownIssue.expectedToFail(
+                "followers with the key",
+                () -> assertThat(followers)
+                        .as("followers with the key")
+                        .allMatch(node -> node.disk.store().latest(Key.of("k")).isLive()));
     }
 
     private TestNode withKeyAndNothingToSpare() {

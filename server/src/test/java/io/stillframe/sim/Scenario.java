@@ -24,13 +24,7 @@ public enum Scenario {
     public Simulator run(long seed) {
         Simulator simulator = Simulator.withKnobs(seed);
         try {
-            switch (this) {
-                case LOG -> new LogScenario(simulator).run();
-                case RAFT -> new RaftScenario(simulator).run();
-                case RECOVERY -> new RecoveryScenario(simulator).run();
-                case CONTINUOUS -> new ContinuousScenario(simulator).run();
-                case CLUSTER -> new ClusterScenario(simulator).run();
-            }
+            SeededSalts.during(seed, () -> play(simulator));
             return simulator;
         } catch (AssertionError | RuntimeException e) {
             String replay =
@@ -39,6 +33,16 @@ public enum Scenario {
                     "Seed %d failed at %.3f s: %s%n  Replay: %s"
                             .formatted(seed, simulator.nowNanos() / 1e9, e.getMessage(), replay),
                     e);
+        }
+    }
+
+    private void play(Simulator simulator) {
+        switch (this) {
+            case LOG -> new LogScenario(simulator).run();
+            case RAFT -> new RaftScenario(simulator).run();
+            case RECOVERY -> new RecoveryScenario(simulator).run();
+            case CONTINUOUS -> new ContinuousScenario(simulator).run();
+            case CLUSTER -> new ClusterScenario(simulator).run();
         }
     }
 }

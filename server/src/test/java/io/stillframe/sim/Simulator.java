@@ -27,7 +27,6 @@ public final class Simulator {
     private long nowNanos;
     private long scheduled;
     private long traceHash;
-    private boolean framesAreSalted;
 
     private record Event(long atNanos, long order, Runnable action) implements Comparable<Event> {
         @Override
@@ -140,12 +139,7 @@ public final class Simulator {
     }
 
     void traceFrame(byte[] frame) {
-        trace(framesAreSalted ? frame.length : Arrays.hashCode(frame));
-    }
-
-    /** Encryption takes its salts from the system, and checksums of its files are in frames. Only lengths then repeat. */
-    public void expectSaltedFrames() {
-        framesAreSalted = true;
+        trace(Arrays.hashCode(frame));
     }
 
     public long traceHash() {

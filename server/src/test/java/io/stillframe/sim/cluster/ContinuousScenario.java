@@ -51,7 +51,6 @@ public final class ContinuousScenario {
 
     public ContinuousScenario(Simulator simulator) {
         this.simulator = simulator;
-        simulator.expectSaltedFrames();
         world = World.choose(simulator);
         simulator.log(world.shape()::toString);
         hosts = world.shape().hosts().stream()
