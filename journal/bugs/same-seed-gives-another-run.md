@@ -10,6 +10,9 @@ section's tail compresses, and 99 bytes are written with one digit less than 101
 
 **Fix.** In a simulation, salts follow the seed. The trace takes every byte of every frame again.
 
+**Fixes that failed.** Seeding every draw made a process's first run differ from its later ones, since temporary files and the
+setting up of ciphers draw only once. Only the format's own draws are seeded now.
+
 **Tests.** The same test.
 
 **Cost.** None in the product.

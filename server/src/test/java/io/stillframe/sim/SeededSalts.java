@@ -4,6 +4,7 @@ import java.security.Provider;
 import java.security.SecureRandom;
 import java.security.SecureRandomSpi;
 import java.security.Security;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
@@ -42,14 +43,14 @@ final class SeededSalts extends Provider {
             (SEEDED.isBound() && isForSalt() ? SEEDED.get() : SYSTEM).nextBytes(bytes);
         }
 
-        /** Others, such as the names of temporary files, draw numbers only in a process's first run. */
+        /** Others, such as temporary files and the setting up of ciphers, draw only in a process's first run. */
         private static boolean isForSalt() {
-            return StackWalker.getInstance()
+            List<String> callers = StackWalker.getInstance()
                     .walk(frames -> frames.map(StackWalker.StackFrame::getClassName)
-                            .filter(name -> name.startsWith("io.stillframe.") && !name.equals(Source.class.getName()))
-                            .findFirst()
-                            .filter(name -> name.startsWith("io.stillframe.archive.format."))
-                            .isPresent());
+                            .dropWhile(name -> name.equals(Source.class.getName()))
+                            .limit(2)
+                            .toList());
+            return callers.getLast().startsWith("io.stillframe.archive.format.");
         }
 
         @Override
