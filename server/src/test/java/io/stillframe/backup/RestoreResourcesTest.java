@@ -56,6 +56,14 @@ class RestoreResourcesTest extends ClusterFixture {
     }
 
     @Test
+    void aReplacementIsNotRefusedForOneDiskThatIsAlreadyFull() {
+        cluster.load(KEYS, 1);
+        leaveRoom(cluster.nodes.subList(0, 1), 0);
+
+        cluster.completed(cluster.startReplace(NEWEST, "key/001"));
+    }
+
+    @Test
     void overwrittenVersionsNeedNoRoom() {
         for (int i = 0; i < 4; i++) {
             cluster.load(KEYS, VALUE_BYTES);

@@ -73,6 +73,17 @@ class StalePromotionTest extends ClusterFixture {
         assertOpensAt(lastOfSource);
     }
 
+    @Test
+    void aDamagedIdentityHoldsBackOnlyTheOpening() {
+        JobInfo newest = changeAndBackUp();
+        destination.files().ceilingEntry("identity/").getValue()[20] ^= 1;
+
+        assertPromotionWaits("identity");
+
+        standby.call(new JobCalls.PromoteJob(job.job(), true));
+        assertOpensAt(newest);
+    }
+
     private JobInfo changeAndBackUp() {
         cluster.load(20, 10);
         pass(2);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.archive.Contents;
+import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.backup.jobs.Following.Promotion;
 import io.stillframe.backup.jobs.Following.Round;
@@ -12,6 +13,7 @@ import io.stillframe.backup.jobs.Following.Way;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
+import io.stillframe.runtime.Futures;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +31,8 @@ record NextRound(Round round, @Nullable Configuration configuration) {
                 following.round() == null ? plan.asOf() + 1 : following.round().asOf();
         Contents contents = archive.latestContents();
         long newest = contents.newestAsOf(source);
-        Optional<String> doubt = contents.doubtAboutNewest(source, plan.asOf())
-                .or(() -> archive.ownership()
-                        .successorOf(source)
-                        .map(owner ->
-                                "cluster " + owner + " has taken the collection over, and may have later writes"));
+        Optional<String> doubt =
+                contents.doubtAboutNewest(source, plan.asOf()).or(() -> doubtAboutOwner(archive, source));
         if (newest < least && doubt.isPresent()) {
             throw new StillframeException(ErrorCode.UNAVAILABLE, doubt.get());
         }
@@ -57,6 +56,16 @@ record NextRound(Round round, @Nullable Configuration configuration) {
         }
         Chain part = changes.start(BACKUPS_MAX, least);
         return Optional.of(of(archive, Way.CHANGES, part, mayOpen && part.asOf() >= newest));
+    }
+
+    private static Optional<String> doubtAboutOwner(Archive archive, String source) {
+        try {
+            return archive.ownership()
+                    .successorOf(source)
+                    .map(owner -> "cluster " + owner + " has taken the collection over, and may have later writes");
+        } catch (ArchiveException e) {
+            return Optional.of(Futures.messageOf(e));
+        }
     }
 
     private static NextRound of(Archive archive, Way way, Chain chain, boolean last) {

@@ -5,6 +5,7 @@ import io.stillframe.archive.Chain;
 import io.stillframe.archive.RestoreSlice;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.mvcc.VersionView;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Span;
@@ -25,7 +26,8 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration) {
             requireSomeKey(archive, chain, order.span());
         }
         // A replacement may have to write every key, and those that it overwrites stay as history.
-        space.require(archive, chain, order.span());
+        RestoreSpace needed = order.mode() == RestoreMode.REPLACE ? space.besideFullMinority() : space;
+        needed.require(archive, chain, order.span());
         return new RestoreSource(chain, archive.configurationOf(chain));
     }
 

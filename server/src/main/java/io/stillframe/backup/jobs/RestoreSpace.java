@@ -38,6 +38,12 @@ record RestoreSpace(List<Long> roomByNode, int replicas) {
         return new RestoreSpace(room, Math.min(room.size(), leader.settings().get(Setting.REPLICATION_FACTOR)));
     }
 
+    /** A range takes writes while a minority of its disks are full, so a change to live keys need not wait for those. */
+    RestoreSpace besideFullMinority() {
+        int withRoom = (int) roomByNode.stream().filter(room -> room > 0).count();
+        return new RestoreSpace(roomByNode, Math.min(replicas, Math.max(withRoom, replicas / 2 + 1)));
+    }
+
     /** Runs on a worker. It reads data only if the manifests and catalogs leave a doubt. */
     void require(Archive archive, Chain chain, Span span) {
         long storedBytes = chain.storedBytes();
