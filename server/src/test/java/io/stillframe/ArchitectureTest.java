@@ -14,7 +14,6 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import io.stillframe.audit.SpanHasher;
 import io.stillframe.backup.admission.Admission;
 import io.stillframe.backup.admission.Permit;
-import io.stillframe.backup.export.SecondOpinions;
 import io.stillframe.range.SealedData;
 import io.stillframe.storage.Store;
 import java.util.List;
@@ -40,13 +39,12 @@ class ArchitectureTest {
             List.of("runtime", "flow"),
             List.of("protocol"));
 
-    /** The audit has a pace of its own, and the rule below keeps it out of the export queue. A second opinion
-     * is paced by the permit of the page that it confirms. */
+    /** The audit has a pace of its own, and the rule below keeps it out of the export queue. */
     @Test
     void onlyAPermitReadsAnExportPage() {
         noClasses()
                 .that()
-                .doNotBelongToAnyOf(Permit.class, SpanHasher.class, SecondOpinions.class)
+                .doNotBelongToAnyOf(Permit.class, SpanHasher.class)
                 .should()
                 .accessTargetWhere(target(name("read")).and(target(owner(assignableTo(SealedData.class)))))
                 .check(PRODUCT);

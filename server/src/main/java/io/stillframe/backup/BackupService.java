@@ -10,6 +10,7 @@ import io.stillframe.backup.continuous.ChangeSurvey;
 import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.export.Exporter;
 import io.stillframe.backup.export.SecondOpinions;
+import io.stillframe.backup.export.SecondReadings;
 import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.readback.PartChecker;
@@ -82,7 +83,7 @@ public final class BackupService implements AutoCloseable {
                 limits(cluster.settings()));
         exporter = new Exporter(
                 ranges.sealedData(),
-                new SecondOpinions(environment, cluster, ranges),
+                new SecondOpinions(cluster, ranges),
                 admission,
                 transfers,
                 environment.memory().budget(Share.UPLOADS),
@@ -102,6 +103,7 @@ public final class BackupService implements AutoCloseable {
                 governor.newFlow(Urgency.AUDIT),
                 environment.memory().budget(Share.RESTORES));
         work = new WorkHost(cluster, this::newWorker);
+        SecondReadings.serve(cluster, ranges, admission);
         ChangeSurvey.serve(cluster, ranges);
         DestinationCheck.serve(cluster, transfers);
         cluster.whenLeading(leader -> {

@@ -212,9 +212,23 @@ class LatentDamageTest {
         long job = startExport(true);
         cluster.runFor(Duration.ofMinutes(3));
 
-        JobState state = show(job).state();
-        String reason = "no second replica confirms the page";
-        KnownIssue.expectedToFail(reason, () -> assertThat(state).as(reason).isEqualTo(JobState.COMPLETE));
+        assertThat(show(job).state()).isEqualTo(JobState.COMPLETE);
+        assertThat(show(job).versions()).isEqualTo(KEYS);
+    }
+
+    @Test
+    void aBackupEndsWhileOneReplicaHasStalledOnDamageAndAnotherIsDown() throws IOException {
+        writeAndStopComparing();
+        cluster.nodes.get(2).kill();
+        int key = DAMAGED_KEYS.getFirst();
+        damageValue(2, key);
+        assertThat(cluster.result(cluster.client().putIfVersion(Key.of("key" + key), new byte[1], 0)))
+                .isEmpty();
+        long job = startExport(true);
+        cluster.runFor(Duration.ofMinutes(3));
+
+        assertThat(show(job).state()).isEqualTo(JobState.COMPLETE);
+        assertThat(show(job).versions()).isEqualTo(KEYS);
     }
 
     @Test

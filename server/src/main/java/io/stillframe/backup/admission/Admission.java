@@ -18,6 +18,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,10 @@ public final class Admission implements AutoCloseable {
 
     private record Waiter<T>(int bytesMax, PageWork<T> work, CompletableFuture<T> result) {}
 
-    private record Running(long job, long sinceNanos) {}
+    private record PaidPage<T>(SealedData source, PageWork<T> work, CompletableFuture<T> result) {}
+
+    /** A page that was paid for elsewhere has no job here. */
+    private record Running(@Nullable Long job, long sinceNanos) {}
 
     private final Loop loop;
     private final Executor workers;
@@ -49,11 +53,14 @@ public final class Admission implements AutoCloseable {
     /** Waiters by job, in the order of the jobs' turns. */
     private final SequencedMap<Long, Deque<Waiter<?>>> turns = new LinkedHashMap<>();
 
+    private final Deque<PaidPage<?>> paid = new ArrayDeque<>();
+
     /** Oldest first. */
     private final Deque<Running> running = new ArrayDeque<>();
 
     private ExportLimits limits;
     private Loop.@Nullable Timer wakeUp;
+    private boolean paidWentLast;
     private long scannedBytes;
     private long periodStartNanos;
     private Supplier<Stream<Long>> jobsAtWork = Stream::empty;
@@ -80,11 +87,23 @@ public final class Admission implements AutoCloseable {
 
     /** The same for a page that has room for only so many bytes. */
     public <T> CompletableFuture<T> submit(long job, int bytesMax, PageWork<T> work) {
-        Invariants.check(loop.inLoop(), "an export queues on the jobs' loop, holding no snapshot and no range");
+        requireHoldingNothing();
         Waiter<T> waiter = new Waiter<>(bytesMax, work, new CompletableFuture<>());
         turns.computeIfAbsent(job, _ -> new ArrayDeque<>()).add(waiter);
         admit();
         return waiter.result();
+    }
+
+    /**
+     * Queues the second reading of a page that has paid its rate on another node, and that keeps nothing. It waits only
+     * for a slot, and takes turns with this node's own pages.
+     */
+    public <T> CompletableFuture<T> submitPaid(SealedData source, PageWork<T> work) {
+        requireHoldingNothing();
+        PaidPage<T> page = new PaidPage<>(source, work, new CompletableFuture<>());
+        paid.add(page);
+        admit();
+        return page.result();
     }
 
     /** Takes a page out of the queue, so that it never completes. False if it has already been admitted. */
@@ -172,13 +191,17 @@ public final class Admission implements AutoCloseable {
         ticking.cancel();
     }
 
+    private void requireHoldingNothing() {
+        Invariants.check(loop.inLoop(), "an export queues on the jobs' loop, holding no snapshot and no range");
+    }
+
     private void tick() {
         double seconds = Math.max(1, loop.nanoTime() - periodStartNanos) / 1e9;
         periodStartNanos = loop.nanoTime();
         boolean hasUsualWork = Stream.of(
                         turns.keySet().stream(), running.stream().map(Running::job), jobsAtWork.get())
                 .flatMap(jobs -> jobs)
-                .anyMatch(job -> !rates.hasDeadline(job));
+                .anyMatch(job -> job != null && !rates.hasDeadline(job));
         rates.endPeriod(seconds, hasUsualWork);
         admit();
     }
@@ -188,13 +211,33 @@ public final class Admission implements AutoCloseable {
             wakeUp.cancel();
             wakeUp = null;
         }
-        while (running() < limits.slots() && !turns.isEmpty() && !memoryIsFull.getAsBoolean()) {
-            Duration delay = startNext();
-            if (delay.isPositive()) {
-                wakeUp = loop.schedule(delay, this::admit);
-                return;
-            }
+        boolean started = true;
+        while (started && running() < limits.slots()) {
+            started = paidWentLast ? tryStartOwn() || tryStartPaid() : tryStartPaid() || tryStartOwn();
         }
+    }
+
+    private boolean tryStartOwn() {
+        if (wakeUp != null || turns.isEmpty() || memoryIsFull.getAsBoolean()) {
+            return false;
+        }
+        Duration delay = startNext();
+        if (delay.isPositive()) {
+            wakeUp = loop.schedule(delay, this::admit);
+            return false;
+        }
+        paidWentLast = false;
+        return true;
+    }
+
+    private boolean tryStartPaid() {
+        PaidPage<?> page = paid.poll();
+        if (page == null) {
+            return false;
+        }
+        start(page);
+        paidWentLast = true;
+        return true;
     }
 
     /** Starts a page of the first job whose rates allow it, and gives zero. Otherwise it says how long to wait. */
@@ -237,17 +280,28 @@ public final class Admission implements AutoCloseable {
     }
 
     private <T> void start(long job, Waiter<T> waiter, int budgetBytes) {
+        ExportRates.Advance advance = rates.payForPage(job, budgetBytes);
+        Permit permit = new Permit(data, budgetBytes);
+        runInSlot(job, permit, waiter.work(), waiter.result(), scanned -> {
+            scannedBytes += scanned;
+            rates.settle(advance, scanned, permit.savedBytes());
+        });
+    }
+
+    private <T> void start(PaidPage<T> page) {
+        runInSlot(null, new Permit(page.source(), limits.pageBytes()), page.work(), page.result(), _ -> {});
+    }
+
+    private <T> void runInSlot(
+            @Nullable Long job, Permit permit, PageWork<T> work, CompletableFuture<T> result, LongConsumer onScanned) {
         Running page = new Running(job, loop.nanoTime());
         running.add(page);
-        ExportRates.Advance advance = rates.payForPage(job, budgetBytes);
         workers.execute(() -> {
-            Permit permit = new Permit(data, budgetBytes);
-            Runnable answer = Blocking.outcomeOf(() -> waiter.work().run(permit), waiter.result());
+            Runnable answer = Blocking.outcomeOf(() -> work.run(permit), result);
             long scanned = permit.expire();
             loop.execute(() -> {
                 running.remove(page);
-                scannedBytes += scanned;
-                rates.settle(advance, scanned, permit.savedBytes());
+                onScanned.accept(scanned);
                 answer.run();
                 admit();
             });

@@ -6,6 +6,9 @@ import java.util.zip.CRC32C;
 
 /** Of a series of versions, with their timestamps and deletes, however they were cut into pages and packs. */
 record PageChecksum(long crc, long bytes) {
+    /** The answer of a replica that is damaged. */
+    static final PageChecksum UNREADABLE = new PageChecksum(0, -1);
+
     static PageChecksum of(List<Pack> packs) {
         Builder builder = new Builder();
         packs.forEach(builder::add);

@@ -45,6 +45,7 @@ class AdmissionTest {
     private final Governor governor = new Governor(loop);
     private final Admission admission =
             new Admission(loop, node.newWorkers("export", 8), data, governor, fixed(ByteRate.UNLIMITED));
+    private int confirmedPages;
 
     /** A range in which every page scans its limit, and a little more, and returns a share of that. */
     private static final class Endless implements SealedData {
@@ -98,6 +99,38 @@ class AdmissionTest {
 
         assertThat(admission.running()).isEqualTo(4);
         assertThat(admission.waiting(1)).isEqualTo(296);
+    }
+
+    @Test
+    void secondReadingsShareTheSlots() {
+        node.machine().stallDisk(ofSeconds(10).toNanos());
+        export(1, 3);
+        confirm(10);
+        simulator.runFor(ofSeconds(1));
+
+        assertThat(admission.running()).isEqualTo(4);
+    }
+
+    @Test
+    void secondReadingsTakeTurnsWithTheNodesOwnPages() {
+        configure(new ExportLimits(1, ByteRate.UNLIMITED, MIB, false));
+        confirm(50);
+        export(1, 4);
+        simulator.runFor(ofSeconds(1));
+
+        assertThat(pagesByJob.get(1L)).isBetween(confirmedPages - 2, confirmedPages + 2);
+    }
+
+    @Test
+    void secondReadingsWaitForNeitherTheRateNorMemory() {
+        configure(fixed(1));
+        export(1, 4);
+        simulator.runFor(ofSeconds(1));
+        admission.watchMemory(() -> true);
+        confirm(1);
+        simulator.runFor(ofSeconds(1));
+
+        assertThat(confirmedPages).isGreaterThan(10);
     }
 
     @Test
@@ -282,6 +315,19 @@ class AdmissionTest {
         for (int i = 0; i < lanes; i++) {
             loop.execute(() -> readForever(job));
         }
+    }
+
+    private void confirm(int atOnce) {
+        for (int i = 0; i < atOnce; i++) {
+            loop.execute(this::confirmForever);
+        }
+    }
+
+    private void confirmForever() {
+        admission.submitPaid(data, AdmissionTest::read).thenRun(() -> {
+            confirmedPages++;
+            confirmForever();
+        });
     }
 
     private void readForever(long job) {
