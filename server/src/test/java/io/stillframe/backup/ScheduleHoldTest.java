@@ -120,6 +120,32 @@ class ScheduleHoldTest extends ClusterFixture {
     }
 
     @Test
+    void aBackupByHandWaitsForItsShareThoughAnotherStartsUnderTheMountPoint() {
+        cluster.set("export.rate", "1KiB");
+        JobInfo job = cluster.until(cluster.startFull(), shown -> shown.doneBytes() > 0);
+        Map<String, byte[]> share = unmountBeside(archive.unfinished().getFirst());
+
+        pass(40);
+        mount(share);
+
+        assertExact(cluster.hurry(job));
+    }
+
+    @Test
+    void theFilesOfABackupThatWasCancelledDuringAnUnmountGoOnceItsShareIsBack() {
+        cluster.set("export.rate", "1KiB");
+        JobInfo job = cluster.until(cluster.startFull(), shown -> shown.doneBytes() > 0);
+        Map<String, byte[]> share = unmountBeside(archive.unfinished().getFirst());
+
+        cluster.call(new JobCalls.CancelJob(job.job()));
+        pass(40);
+        mount(share);
+        pass(70);
+
+        assertThat(archive.unfinished()).isEmpty();
+    }
+
+    @Test
     void aCollectionThatLostItsIdentityIsStillItsOwn() {
         begin(false);
 
@@ -216,6 +242,25 @@ class ScheduleHoldTest extends ClusterFixture {
         Map<String, byte[]> share = Map.copyOf(destination.files());
         destination.files().clear();
         return share;
+    }
+
+    /** Leaves a stray collection in which, as in a directory, no upload makes the running backup's folder. */
+    private Map<String, byte[]> unmountBeside(String runningBackup) {
+        String clusterId = cluster.status().clusterId();
+        Map<String, byte[]> share = unmount();
+        new Archive(destination.withoutFaults(), null).ownership().claim(clusterId, false, new Random(1));
+        destination.beforeEachCall((operation, name) -> {
+            if (operation == Operation.PUT && name.contains(runningBackup)) {
+                throw MemoryDestination.outage();
+            }
+        });
+        return share;
+    }
+
+    private void mount(Map<String, byte[]> share) {
+        destination.files().clear();
+        destination.files().putAll(share);
+        endOutage();
     }
 
     private void assertUnbroken() {

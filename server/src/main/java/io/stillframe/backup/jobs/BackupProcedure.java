@@ -46,6 +46,9 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     private static final String DELETED =
             "it was deleted from the collection before its job had ended. Run the backup again";
 
+    /** The collection that has a backup's mark, and the timestamp that its history should start after, or 0. */
+    private record Start(String collectionId, long after) {}
+
     @Override
     public CompletableFuture<Job> step(Job job, PhaseRun run) {
         return switch (job.phase()) {
@@ -92,7 +95,8 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                             run.waitFor("every range's leader to tell the time");
                             return term.cluster().nowForBackup();
                         })
-                        .thenApply(now -> job.with(plan(job, start, now)).in(Phase.WORKING)));
+                        .thenApply(now -> job.with(plan(job, start.after(), now).into(start.collectionId()))
+                                .in(Phase.WORKING)));
     }
 
     /** The schedule is about to take the new key, and its job takes it from there. */
@@ -138,22 +142,22 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                 });
     }
 
-    /** The job's location, with the id of the collection that its schedule may since have started there. */
+    /** The job's location, with the id of the collection that it began in, or that its schedule has since started there. */
     private Location expectedAt(Job job) {
         Location ofSchedule = schedules.locationOf(job.order().schedule());
-        Location location = job.order().collection();
-        return ofSchedule == null || ofSchedule.id() == null ? location : location.withId(ofSchedule.id());
+        String id = ofSchedule == null || ofSchedule.id() == null ? job.plan().collectionId() : ofSchedule.id();
+        return id == null ? job.order().collection() : job.order().collection().withId(id);
     }
 
-    /** Runs on a worker, and gives the timestamp that the backup's history should start after, or 0. */
-    private long markAndFindStart(Archive archive, Job job, long oldestRetained, boolean leavesNoGap, Claim claim) {
+    /** Runs on a worker. */
+    private Start markAndFindStart(Archive archive, Job job, long oldestRetained, boolean leavesNoGap, Claim claim) {
         DestinationCheck.requireCollection(archive, job.order().collection());
         long start = job.kind() == JobKind.INCREMENTAL
                 ? parent(archive, job, oldestRetained).asOf()
                 : startOfFull(archive, oldestRetained, leavesNoGap);
-        claim.makeOn(archive);
+        String collectionId = claim.makeOn(archive);
         archive.mark(job.name());
-        return start;
+        return new Start(collectionId, start);
     }
 
     /** No encrypted incremental can follow a plain one, so a schedule's first encrypted full holds the time between. */

@@ -2,6 +2,7 @@ package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.format.Window;
+import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
 import java.time.Duration;
@@ -107,6 +108,11 @@ final class Janitor {
 
     /** Only the job's own row can say that none of its files is needed. A manifest may merely look absent. */
     private static void sweep(Archive archive, Job job) {
+        String collectionId = job.plan().collectionId();
+        if (collectionId != null && !archive.hasStarted(job.name())) {
+            // Another collection may have been started under the bare mount point.
+            DestinationCheck.requireCollection(archive, job.order().collection().withId(collectionId));
+        }
         if (job.succeeds()) {
             archive.removeLeftovers(job.name());
         } else {

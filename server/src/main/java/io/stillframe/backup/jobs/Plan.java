@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param source the cluster whose backups a restore reads
  * @param baseline what a restore goes back to if it is given up; null until its span is fenced
  * @param following null until a standby has followed, or been promoted
+ * @param collectionId that of the collection in which a backup began; null if a release before 0.6.0 planned it
  */
 public record Plan(
         long from,
@@ -31,43 +32,104 @@ public record Plan(
         long visibleAt,
         @Nullable String source,
         @Nullable Baseline baseline,
-        @Nullable Following following) {
+        @Nullable Following following,
+        @Nullable String collectionId) {
     static final long BEHIND_GATE = 1;
     static final long HOLDS_UP_BACKUPS = 0;
     static final long NOT_LOADING = Long.MAX_VALUE;
     static final Plan NONE = toExport(0, 0);
 
     static Plan toExport(long from, long asOf) {
-        return new Plan(from, asOf, List.of(), 0, 0, 0, 0, null, null, null);
+        return new Plan(from, asOf, List.of(), 0, 0, 0, 0, null, null, null, null);
+    }
+
+    Plan into(String collection) {
+        return new Plan(
+                from,
+                asOf,
+                chain,
+                expectedBytes,
+                fencedAfter,
+                emptyAt,
+                visibleAt,
+                source,
+                baseline,
+                following,
+                collection);
     }
 
     Plan toRestore(Chain backups, long checkedAt, boolean allowsBackups) {
         String cluster = backups.backups().getFirst().clusterId();
         long empty = allowsBackups ? NOT_LOADING : HOLDS_UP_BACKUPS;
-        return new Plan(0, backups.asOf(), backups.ids(), 0, checkedAt, empty, 0, cluster, null, following);
+        return new Plan(
+                0, backups.asOf(), backups.ids(), 0, checkedAt, empty, 0, cluster, null, following, collectionId);
     }
 
     Plan fenced(Baseline start, long bytes) {
         long empty = holdsUpBackups() ? HOLDS_UP_BACKUPS : start.at();
-        return new Plan(from, asOf, chain, bytes, fencedAfter, empty, visibleAt, source, start, following);
+        return new Plan(
+                from, asOf, chain, bytes, fencedAfter, empty, visibleAt, source, start, following, collectionId);
     }
 
     Plan withVisibleAt(long timestamp) {
-        return new Plan(from, asOf, chain, expectedBytes, fencedAfter, emptyAt, timestamp, source, baseline, following);
+        return new Plan(
+                from,
+                asOf,
+                chain,
+                expectedBytes,
+                fencedAfter,
+                emptyAt,
+                timestamp,
+                source,
+                baseline,
+                following,
+                collectionId);
     }
 
     Plan withAsOf(long reached) {
         return new Plan(
-                from, reached, chain, expectedBytes, fencedAfter, emptyAt, visibleAt, source, baseline, following);
+                from,
+                reached,
+                chain,
+                expectedBytes,
+                fencedAfter,
+                emptyAt,
+                visibleAt,
+                source,
+                baseline,
+                following,
+                collectionId);
     }
 
     Plan withBaselineAt(long timestamp) {
         Baseline moved = new Baseline(timestamp, isPristine());
-        return new Plan(from, asOf, chain, expectedBytes, fencedAfter, emptyAt, visibleAt, source, moved, following);
+        return new Plan(
+                from,
+                asOf,
+                chain,
+                expectedBytes,
+                fencedAfter,
+                emptyAt,
+                visibleAt,
+                source,
+                moved,
+                following,
+                collectionId);
     }
 
     Plan with(Following next) {
-        return new Plan(from, asOf, chain, expectedBytes, fencedAfter, emptyAt, visibleAt, source, baseline, next);
+        return new Plan(
+                from,
+                asOf,
+                chain,
+                expectedBytes,
+                fencedAfter,
+                emptyAt,
+                visibleAt,
+                source,
+                baseline,
+                next,
+                collectionId);
     }
 
     Following standby() {
