@@ -14,4 +14,11 @@ One node is enough, even without a majority: the runbooks stop the old nodes fir
 
 **Cost.** Following takes up to three seconds longer where the old machines are silent.
 
-**Left.** A client that reaches a drill and none of its own nodes cannot tell that from a disaster.
+**Still open: no fix keeps the promise to follow.** Take two runs. In one, production has burnt down and an operator restores it.
+In the other, production is cut off from the client and the new nodes, and an operator types the same commands as a drill.
+The client and the restored cluster receive the same messages in both, so the client moves in both or in neither. The
+collection does not tell them apart either: production need not be writing backups, and a restore may use a copy.
+
+Only the operator knows which it is. Following only after a further command, such as the take-over of the schedules, would
+strand the clients of everyone who keeps to the runbook of 0.5.0, or has no schedule.
+`DisasterTest.aClientThatIsCutOffFromItsClusterDoesNotLeaveItForADrill` has it as a known issue.

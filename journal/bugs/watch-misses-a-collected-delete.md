@@ -13,8 +13,19 @@ from landing below that time.
 **Tests.** `WatchCommandTest.aKeyWithoutAValueIsWatchedFromTheTimeOfItsRead` and
 `CollectionTest.aWatchNoticesADeleteThatHasBeenCollected`.
 
-**Still open.** A Java program that passes 0 to `UnchangedSince` sees only the retained history. Failing it would break every
-such program as soon as anything is collected. `CollectionTest` has that as a known issue.
+**Still open.** A Java program that passes 0 to `UnchangedSince` sees only the retained history. `CollectionTest` has that as a
+known issue. No fix is possible while deletes are collected and a key without a version reads as timestamp 0:
+
+| Order of events | The write must |
+|---|---|
+| Read the key as absent, set, delete, collect, write if unchanged since 0 | Fail |
+| Set, delete, collect, read the key as absent, write if unchanged since 0 | Succeed, or a loop of read and write [never ends](exec-answers-nil-for-ever-after-an-old-delete.md) |
+
+The leader has the same data and gets the same request in both. A client that remembered its reads could not tell either:
+let a second thread read the key after the collection in the first row, and it does not know whose 0 it is given. Keeping
+a trace of every deleted key for ever would let deletes free less than they must, and a filter of them would starve other
+keys. Giving an absent key the time of its read would break `putIfVersion(key, value, read.timestamp())`. So the caller has to
+pass the time of its read, as `WATCH` does.
 
 **Cost.** Two more round trips for a `WATCH` of a key without a value. Such a watch fails once it is older than
 `history.retention`.

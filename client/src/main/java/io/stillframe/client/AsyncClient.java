@@ -24,8 +24,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * The asynchronous client. Each method means what the {@link StillframeClient} method of the same name does.
@@ -161,15 +161,16 @@ public final class AsyncClient implements AutoCloseable {
 
     /** See {@link StillframeClient#write}. */
     public CompletableFuture<Response.Written> write(Write write) {
-        return writeWhile(Operation.ALWAYS, write);
+        return writeFor(Operation.PRESENT, write);
     }
 
     /**
-     * For a proxy, whose own caller may go away. A write that is no longer wanted is dropped, unless a leader may have
-     * it already. Unlike cancelling, this leaves the future open until the client has let go of the write.
+     * For a proxy, which says for how long its own caller may have been gone, or {@code Long.MAX_VALUE} once that is
+     * certain. The write expires no later than one timeout after the caller may have left. It is then dropped, unless a
+     * leader may have it already. Unlike cancelling, this leaves the future open until the client has let go of the write.
      */
-    public CompletableFuture<Response.Written> writeWhile(BooleanSupplier wanted, Write write) {
-        return write(write, wanted, Response.Written.class::cast);
+    public CompletableFuture<Response.Written> writeFor(LongSupplier goneNanos, Write write) {
+        return write(write, goneNanos, Response.Written.class::cast);
     }
 
     /** See {@link StillframeClient#now}. */
@@ -203,10 +204,18 @@ public final class AsyncClient implements AutoCloseable {
         return onLoop(attachment -> attachment.control().call(address, call, timeout));
     }
 
-    /** Closes the connections, and fails what is outstanding. The loop is left running. */
+    /**
+     * Fails what is outstanding, and closes the connections. A write that a leader may have keeps its future open until
+     * it is answered or has expired, so the loop must be left running until then.
+     */
     @Override
     public void close() {
-        attachments.close();
+        drain();
+    }
+
+    /** Closes the client. The future completes once nothing is outstanding. */
+    CompletableFuture<Void> drain() {
+        return attachments.close();
     }
 
     private CompletableFuture<OptionalLong> writeIfVersion(Step step, long version) {
@@ -214,12 +223,11 @@ public final class AsyncClient implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> write(List<Condition> conditions, Step step, Function<Response, T> toResult) {
-        return write(new Write(conditions, List.of(step), false), Operation.ALWAYS, toResult);
+        return write(new Write(conditions, List.of(step), false), Operation.PRESENT, toResult);
     }
 
-    private <T> CompletableFuture<T> write(Write write, BooleanSupplier wanted, Function<Response, T> toResult) {
-        Attachment attachment = attachments.current();
-        return Futures.attempt(() -> {
+    private <T> CompletableFuture<T> write(Write write, LongSupplier goneNanos, Function<Response, T> toResult) {
+        return attachments.request(attachment -> {
             for (Condition condition : write.conditions()) {
                 if (condition instanceof Condition.UnchangedSince since) {
                     attachment.checkIsOwn(since.timestamp());
@@ -227,14 +235,13 @@ public final class AsyncClient implements AutoCloseable {
             }
             Dispatcher dispatcher = attachment.dispatcher();
             Operation<T> operation = new WriteOperation<>(dispatcher, inNode ? write : WriteCopy.of(write), toResult);
-            operation.wanted = wanted;
+            operation.goneNanos = goneNanos;
             return dispatcher.submit(operation);
         });
     }
 
     private <T> CompletableFuture<T> repeatable(Request request, long usersTimestamp, Function<Response, T> toResult) {
-        Attachment attachment = attachments.current();
-        return Futures.attempt(() -> {
+        return attachments.request(attachment -> {
             attachment.checkIsOwn(usersTimestamp);
             Dispatcher dispatcher = attachment.dispatcher();
             return dispatcher.submit(new RepeatableOperation<>(dispatcher, request, usersTimestamp, toResult));
@@ -242,7 +249,7 @@ public final class AsyncClient implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> onLoop(Function<Attachment, CompletableFuture<T>> action) {
-        return onLoop(attachments.current(), action);
+        return attachments.request(attachment -> onLoop(attachment, action));
     }
 
     private <T> CompletableFuture<T> onLoop(Attachment attachment, Function<Attachment, CompletableFuture<T>> action) {

@@ -7,6 +7,7 @@ import io.stillframe.protocol.Timestamps;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Loop;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -57,8 +58,14 @@ record Attachment(
     /** Fails what is outstanding: with UNKNOWN if it may have been written. Any thread may call this. */
     void close(String reason) {
         dispatcher.close(reason);
+        drain();
+    }
+
+    /** The same, except that writes which may still land are seen through. The future completes once none is left. */
+    CompletableFuture<Void> drain() {
+        CompletableFuture<Void> drained = dispatcher.drain();
         dispatcher.loop.execute(clock::close);
-        data.close();
         control.close();
+        return drained.thenRun(data::close);
     }
 }

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,8 +23,22 @@ final class Attachments {
     private static final Logger LOG = LoggerFactory.getLogger(Attachments.class);
     private static final Duration SILENCE = Duration.ofSeconds(3);
 
-    /** While the listener runs, its own thread's requests go to the restored cluster. */
-    private record Listening(Thread thread, Attachment next) {}
+    /** While the listener runs, its requests go to the restored cluster, and so do those that are chained to them. */
+    private record Listening(Attachment next, ThreadLocal<Boolean> inside) {
+        Listening(Attachment next) {
+            this(next, ThreadLocal.withInitial(() -> false));
+        }
+
+        void run(Runnable listenersCode) {
+            boolean before = inside.get();
+            inside.set(true);
+            try {
+                listenersCode.run();
+            } finally {
+                inside.set(before);
+            }
+        }
+    }
 
     private final ClientEnvironment environment;
     private final Loop loop;
@@ -51,20 +66,37 @@ final class Attachments {
         attachment = attach(options.clusterId(), highestSeen, 0);
     }
 
-    /** The one for a request that the calling thread makes now. */
     Attachment current() {
-        Listening now = listening;
-        return now != null && now.thread() == Thread.currentThread() ? now.next() : attachment;
+        return attachment;
     }
 
-    /** Any thread may call this. */
-    void close() {
+    /** Makes a request of the calling thread's, in the cluster that it is meant for. */
+    <T> CompletableFuture<T> request(Function<Attachment, CompletableFuture<T>> request) {
+        Listening now = listening;
+        if (now == null || !now.inside().get()) {
+            return Futures.attempt(() -> request.apply(attachment));
+        }
+        CompletableFuture<T> answer = Futures.attempt(() -> request.apply(now.next()));
+        CompletableFuture<T> result = new CompletableFuture<>();
+        answer.whenComplete(
+                (value, failure) -> now.run(() -> Futures.into(result).accept(value, failure)));
+        result.whenComplete((unused, unusedFailure) -> answer.cancel(false));
+        return result;
+    }
+
+    /** Any thread may call this. The future completes once nothing is outstanding. */
+    CompletableFuture<Void> close() {
         closed = true;
         Listening now = listening;
-        if (now != null) {
-            now.next().close(Dispatcher.CLOSED);
+        return now == null ? close(attachment) : CompletableFuture.allOf(close(now.next()), close(attachment));
+    }
+
+    /** A node that stops does not wait, since it tells nobody the outcome of its writes. */
+    private CompletableFuture<Void> close(Attachment open) {
+        if (self != Self.CLIENT) {
+            open.close(Dispatcher.CLOSED);
         }
-        attachment.close(Dispatcher.CLOSED);
+        return open.drain();
     }
 
     private Attachment attach(@Nullable String clusterId, AtomicLong highestSeen, long formerTime) {
@@ -100,10 +132,11 @@ final class Attachments {
 
     private void tellListener(Origin origin, Attachment next) {
         Attachment old = attachment;
-        listening = new Listening(Thread.currentThread(), next);
+        Listening now = new Listening(next);
+        listening = now;
         try {
             if (!closed) {
-                Objects.requireNonNull(options.onRestore()).accept(origin);
+                now.run(() -> Objects.requireNonNull(options.onRestore()).accept(origin));
             }
             attachment = next;
         } finally {

@@ -69,7 +69,7 @@ public record ClientOptions(
      * That saves restarting the application after a disaster. It is off by default because the writes after {@link
      * Origin#asOf} are then gone, although they were acknowledged: turn it on if the listener deals with that, such as by
      * dropping caches and reconciling. Requests that are outstanding fail, and none is retried there. The listener of a
-     * {@link StillframeClient} runs on a thread of its own, and until it returns only that thread's requests go to the
+     * {@link StillframeClient} runs on a thread of its own, and until it returns only its requests go to the
      * new cluster. If it throws, the client logs that, stays, and asks again later. See journal/disaster-recovery.md.
      */
     public ClientOptions withFollowRestore(Consumer<Origin> listener) {

@@ -2,6 +2,7 @@ package io.stillframe.client;
 
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.StillframeException;
@@ -18,12 +19,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each operation to its range's leader, or to whatever it must wait for, until it ends or its time is up. */
 final class Dispatcher {
     static final String CLOSED = "the client is closed";
+
+    static final Duration DRAIN_TIME_MAX = Duration.ofNanos(Limits.RETRY_WINDOW_NANOS);
 
     private static final Duration SWEEP_PERIOD = Duration.ofMillis(100);
 
@@ -48,7 +52,14 @@ final class Dispatcher {
     private long lastSerial;
     private boolean dispatching;
     private boolean sweeping;
+
+    /** It takes no new operations. */
     private volatile boolean closed;
+
+    /** It sends nothing either. */
+    private volatile boolean stopped;
+
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
     /** Reads never wait behind writes, which wait for disks, and small requests never wait behind large ones. */
     private record Windows(NodeWindow reads, NodeWindow writes, NodeWindow large) {}
@@ -90,18 +101,42 @@ final class Dispatcher {
 
     /** Runs a task on the loop. A closed client's loop may be gone, and then nothing else would fail the result. */
     void handOver(Runnable task, CompletableFuture<?> result) {
-        boolean wasClosed = closed;
-        loop.execute(task);
-        if (closed) {
-            result.completeExceptionally(
-                    new StillframeException(wasClosed ? ErrorCode.UNAVAILABLE : ErrorCode.UNKNOWN, CLOSED));
+        AtomicBoolean taken = new AtomicBoolean();
+        loop.execute(() -> {
+            if (!taken.getAndSet(true)) {
+                task.run();
+            }
+        });
+        if (closed && !taken.getAndSet(true)) {
+            result.completeExceptionally(new StillframeException(ErrorCode.UNAVAILABLE, CLOSED));
         }
     }
 
-    /** Any thread may call this. */
+    /** Fails all that is outstanding. Any thread may call this. */
     void close(String reason) {
         closed = true;
-        loop.execute(() -> List.copyOf(oldestFirst.values()).forEach(operation -> giveUp(operation, reason)));
+        stopped = true;
+        loop.execute(() -> {
+            List.copyOf(oldestFirst.values()).forEach(operation -> giveUp(operation, reason));
+            ended.completeAsync(() -> null, Runnable::run);
+        });
+    }
+
+    /**
+     * Closes, but sees through the writes that a leader may have: each is answered or expires within the retry window.
+     * Any thread may call this. The future completes once nothing is outstanding.
+     */
+    CompletableFuture<Void> drain() {
+        closed = true;
+        loop.execute(() -> {
+            List.copyOf(oldestFirst.values()).stream()
+                    .filter(operation -> !operation.mayStillLand())
+                    .forEach(operation -> giveUp(operation, CLOSED));
+            Loop.Timer timer = loop.schedule(DRAIN_TIME_MAX, () -> close(CLOSED));
+            ended.thenRun(timer::cancel);
+            closeIfDrained();
+        });
+        return ended;
     }
 
     boolean isClosed() {
@@ -140,7 +175,7 @@ final class Dispatcher {
 
     /** Sends as much of the window's queue as there is room for. */
     void refill(NodeWindow window) {
-        if (!closed && window.next() != null) {
+        if (!stopped && window.next() != null) {
             toRefill.add(window);
             if (!dispatching) {
                 dispatchWoken();
@@ -155,6 +190,13 @@ final class Dispatcher {
     void remove(Operation<?> operation) {
         oldestFirst.remove(operation.serial);
         budget.release(operation.bytes);
+        closeIfDrained();
+    }
+
+    private void closeIfDrained() {
+        if (closed && !stopped && oldestFirst.isEmpty()) {
+            close(CLOSED);
+        }
     }
 
     private void observe(List<Version> versions) {
@@ -201,11 +243,11 @@ final class Dispatcher {
 
     private void dispatch(Operation<?> operation) {
         operation.leaveQueue();
-        if (closed || operation.isFinished()) {
+        if (stopped || operation.isFinished()) {
             return;
         }
         if (operation.isUnwanted()) {
-            operation.giveUp("its caller has stopped waiting");
+            operation.giveUp(closed ? CLOSED : "its caller has stopped waiting");
             return;
         }
         CachedRange range = routes.find(operation.key);

@@ -11,8 +11,8 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.rpc.RpcConnection;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,7 @@ abstract class Operation<T> implements RpcConnection.Listener {
     /** An answer this late may mean that the range has a new leader, even if the old one still answers pings. */
     static final long OVERDUE_NANOS = Duration.ofMillis(400).toNanos();
 
-    static final BooleanSupplier ALWAYS = () -> true;
+    static final LongSupplier PRESENT = () -> 0;
 
     /** A node that answers other requests is more likely to be merely slow. */
     private static final long OVERDUE_ON_BUSY_NODE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -46,7 +46,8 @@ abstract class Operation<T> implements RpcConnection.Listener {
     /** The latest reason for the delay, for the error message if the deadline passes. */
     String problem = "the range has no leader that answers; check `stillframe status`";
 
-    BooleanSupplier wanted = ALWAYS;
+    /** For how long its caller may have been gone. */
+    LongSupplier goneNanos = PRESENT;
 
     @Nullable
     LeaderSearch search;
@@ -127,7 +128,14 @@ abstract class Operation<T> implements RpcConnection.Listener {
 
     /** Whether its caller has ended the future or gone, and no attempt is left to account for. */
     final boolean isUnwanted() {
-        return (result.isDone() || !wanted.getAsBoolean()) && !isInFlight() && !unsettled;
+        boolean gone =
+                result.isDone() || dispatcher.isClosed() || goneNanos.getAsLong() >= dispatcher.timeout.toNanos();
+        return gone && !isInFlight() && !unsettled;
+    }
+
+    /** Whether a leader may have an attempt that changes something. */
+    final boolean mayStillLand() {
+        return unsettled || (isInFlight() && mayWrite());
     }
 
     /** Whether it has waited so long for its node that the range may have a new leader. */

@@ -17,11 +17,13 @@ import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.LoopThread;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -167,11 +169,21 @@ public final class StillframeClient implements AutoCloseable {
         return await(async.call(address, call, timeout));
     }
 
-    /** Fails what is outstanding, closes the connections and ends the client's threads. */
+    /**
+     * Fails what is outstanding, closes the connections and ends the client's threads. It first waits for writes that a
+     * leader may have, until they are answered or have expired, so nothing lands afterwards. In a callback it cannot wait.
+     */
     @Override
     public void close() {
-        async.close();
-        threads.close();
+        CompletableFuture<Void> drained = async.drain();
+        if (LoopThread.isCurrent()) {
+            drained.thenRun(threads::close);
+        } else {
+            // The limit matters only if a callback blocks the loop.
+            drained.completeOnTimeout(null, Dispatcher.DRAIN_TIME_MAX.toSeconds() + 1, TimeUnit.SECONDS)
+                    .join();
+            threads.close();
+        }
     }
 
     /** An interrupt cannot recall a write, so it is left for the caller to find once the outcome is final. */

@@ -90,7 +90,8 @@ final class WriteOperation<T> extends Operation<T> {
     @Override
     Request nextAttempt(RpcConnection connection) {
         if (issuedAt == NOT_ISSUED) {
-            long leftNanos = startNanos + dispatcher.timeout.toNanos() - dispatcher.loop.nanoTime();
+            long usedNanos = Math.max(dispatcher.loop.nanoTime() - startNanos, goneNanos.getAsLong());
+            long leftNanos = dispatcher.timeout.toNanos() - usedNanos;
             long expiry = connection.clusterTimeIn(Math.min(leftNanos, Limits.RETRY_WINDOW_NANOS)) - 1;
             issuedAt = Math.max(0, expiry - Limits.RETRY_WINDOW_NANOS);
         }

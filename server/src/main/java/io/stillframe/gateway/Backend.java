@@ -8,8 +8,8 @@ import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** The store, as one network loop sees it. Calls are made on that loop, and complete on it. */
 interface Backend {
@@ -36,8 +36,8 @@ interface Backend {
         return work.apply(this);
     }
 
-    /** The same for one connection. Once that has closed, writes that no leader has been given yet are dropped. */
-    default Backend forConnection(BooleanSupplier isOpen) {
+    /** The same for one connection, whose writes expire once its client may have been gone for a timeout. See {@link Presence}. */
+    default Backend forConnection(LongSupplier goneNanos) {
         return this;
     }
 

@@ -19,8 +19,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,7 @@ record ClientBackend(
         LocalReads local,
         AtomicLong highestSeen,
         @Nullable ClientBackend large,
-        BooleanSupplier wanted)
+        LongSupplier goneNanos)
         implements Backend {
     static ClientBackend open(
             Environment environment, Loop loop, Loop largeLoop, ClientOptions cluster, Self self, LocalReads local) {
@@ -46,20 +46,20 @@ record ClientBackend(
                 local,
                 highestSeen,
                 null,
-                () -> true);
+                () -> 0);
         return new ClientBackend(
                 new AsyncClient(environment, loop, cluster, self, highestSeen),
                 loop,
                 local,
                 highestSeen,
                 large,
-                () -> true);
+                () -> 0);
     }
 
     @Override
-    public ClientBackend forConnection(BooleanSupplier isOpen) {
+    public ClientBackend forConnection(LongSupplier goneNanos) {
         return new ClientBackend(
-                client, loop, local, highestSeen, large == null ? null : large.forConnection(isOpen), isOpen);
+                client, loop, local, highestSeen, large == null ? null : large.forConnection(goneNanos), goneNanos);
     }
 
     @Override
@@ -88,7 +88,7 @@ record ClientBackend(
 
     @Override
     public CompletableFuture<Response.Written> write(Write write) {
-        return client.writeWhile(wanted, write);
+        return client.writeFor(goneNanos, write);
     }
 
     @Override

@@ -31,6 +31,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     private final RequestParser parser;
     private final ReplyQueue replies = new ReplyQueue();
     private final ArrayDeque<ByteBuf> unparsed = new ArrayDeque<>(1);
+    private final Presence presence = new Presence(System::nanoTime);
     private final Future<?> stallChecks;
 
     private long unsentBytes;
@@ -45,7 +46,8 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         this.channel = channel;
         memory = session.memory();
         this.session = session;
-        scheduler = new Sequencer(backend.forConnection(channel::isOpen));
+        scheduler =
+                new Sequencer(backend.forConnection(() -> channel.isOpen() ? presence.goneNanos() : Long.MAX_VALUE));
         this.backend = backend;
         parser = new RequestParser(bytes -> memory.gather(session.heldBytes() + bytes));
         long periodNanos = gateway.limits().stallTimeout().toNanos() / CHECKS_PER_STALL_TIMEOUT;
@@ -69,6 +71,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             inputEnded = true;
+            presence.onInputEnded();
             pump();
         }
     }
@@ -203,13 +206,17 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
             replies.drainTo(chunk, CHUNK_BYTES);
             int bytes = chunk.capacity();
             unsentBytes += bytes;
-            channel.write(chunk).addListener(_ -> onSent(bytes));
+            presence.onSending();
+            channel.write(chunk).addListener(sent -> onSent(bytes, sent.isSuccess()));
         }
         channel.flush();
     }
 
-    private void onSent(int bytes) {
+    private void onSent(int bytes, boolean accepted) {
         unsentBytes -= bytes;
+        if (accepted) {
+            presence.onSent(unsentBytes > 0);
+        }
         checksWithoutSend = 0;
         schedulePump();
     }

@@ -5,6 +5,7 @@ import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.Pace;
@@ -117,6 +118,21 @@ class DisasterTest extends ClusterFixture {
 
         assertThat(followed).isEmpty();
         assertThat(cluster.await(() -> cluster.client.get(PAYMENT)).value()).isEqualTo(new byte[] {'8'});
+    }
+
+    /** To the client and the drill, this is the same as a disaster. */
+    @Test
+    void aClientThatIsCutOffFromItsClusterDoesNotLeaveItForADrill() {
+        TestCluster drill = anotherCluster("drill", 1);
+        drill.completed(drill.startRestore(NEWEST, ""));
+        AsyncClient client =
+                cluster.newClient(_ -> ClientOptions.of(drill.nodes.getFirst().address())
+                        .withCluster(lostCluster)
+                        .withFollowRestore(followed::add));
+
+        cluster.await(() -> client.get(PAYMENT).handle((_, _) -> true));
+
+        KnownIssue.expectedToFail("Expecting empty", () -> assertThat(followed).isEmpty());
     }
 
     @Test

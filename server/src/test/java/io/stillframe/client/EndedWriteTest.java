@@ -2,7 +2,6 @@ package io.stillframe.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -47,8 +46,10 @@ class EndedWriteTest extends ModelTestBase {
         assertThat(cluster.history).isEmpty();
     }
 
-    @Test
-    void noAttemptLandsAfterItsClientWasClosed() {
+    @ParameterizedTest
+    @ValueSource(ints = {20, 3_600})
+    void noAttemptLandsAfterItsClientWasClosed(int timeoutSeconds) {
+        useTimeout(Duration.ofSeconds(timeoutSeconds));
         cluster.interceptor = (_, _, _) -> {};
         CompletableFuture<Long> put = client.put(KEY, bytes("late"));
         simulator.runFor(Duration.ofMillis(100));
@@ -57,8 +58,41 @@ class EndedWriteTest extends ModelTestBase {
         assertThat(refusalOf(put)).isEqualTo(ErrorCode.UNKNOWN);
 
         deliverDelayedAttempts();
-        KnownIssue.expectedToFail(
-                "Expecting empty", () -> assertThat(cluster.history).isEmpty());
+        assertThat(cluster.history).isEmpty();
+    }
+
+    @Test
+    void closingSeesASentWriteThroughAFailoverAndDropsTheRest() {
+        cluster.node(1).pause(Duration.ofMinutes(1).toNanos());
+        CompletableFuture<Long> sent = client.put(KEY, bytes("sent"));
+        CompletableFuture<?> read = client.get(KEY);
+        simulator.runFor(Duration.ofMillis(100));
+
+        CompletableFuture<Void> drained = client.drain();
+        CompletableFuture<Long> late = client.put(KEY, bytes("late"));
+        assertThat(refusalOf(read)).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(refusalOf(late)).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(drained).isNotDone();
+
+        cluster.lead("key", 2);
+        await(drained);
+        assertThat(sent).isCompleted();
+        assertThat(cluster.history).map(ModelTestBase::text).containsExactly("sent");
+    }
+
+    @Test
+    void aWriteExpiresOneTimeoutAfterItsCallerMayHaveLeft() {
+        cluster.interceptor = (_, _, _) -> {};
+        long leftNanos = simulator.nowNanos();
+        simulator.runFor(OPTIONS.timeout().minusSeconds(5));
+        client.writeFor(
+                () -> simulator.nowNanos() - leftNanos,
+                new Write(List.of(), List.of(Step.put(KEY, bytes("old"))), false));
+
+        simulator.runFor(Duration.ofSeconds(5));
+
+        deliverDelayedAttempts();
+        assertThat(cluster.history).isEmpty();
     }
 
     @Test
@@ -93,8 +127,9 @@ class EndedWriteTest extends ModelTestBase {
     void aWriteWhoseCallerHasGoneBeforeAnyLeaderTookItIsDropped() {
         cluster.interceptor = (_, _, reply) -> reply.accept(new Response.Redirect(null));
         AtomicBoolean connected = new AtomicBoolean(true);
-        CompletableFuture<Response.Written> put =
-                client.writeWhile(connected::get, new Write(List.of(), List.of(Step.put(KEY, bytes("old"))), false));
+        CompletableFuture<Response.Written> put = client.writeFor(
+                () -> connected.get() ? 0 : Long.MAX_VALUE,
+                new Write(List.of(), List.of(Step.put(KEY, bytes("old"))), false));
         simulator.runFor(Duration.ofMillis(500));
 
         connected.set(false);

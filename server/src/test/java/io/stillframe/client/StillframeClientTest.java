@@ -8,9 +8,11 @@ import io.stillframe.net.Connection.Role;
 import io.stillframe.net.Loopback;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.FindNodes;
+import io.stillframe.protocol.FindOrigin;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Locate;
+import io.stillframe.protocol.Origin;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
@@ -22,10 +24,12 @@ import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.rpc.Self;
 import io.stillframe.rpc.server.RpcServer;
+import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +65,10 @@ class StillframeClientTest {
                         FindNodes.class,
                         Role.READ,
                         _ -> CompletableFuture.completedFuture(new FindNodes.Reply(Map.of(1, address))))
+                .onCall(
+                        FindOrigin.class,
+                        Role.READ,
+                        _ -> CompletableFuture.completedFuture(new FindOrigin.Reply(new Origin("blue", "lost", 1))))
                 .onRequest((request, reply) -> reply.accept(answer(request)))
                 .listen(address);
     }
@@ -101,6 +109,45 @@ class StillframeClientTest {
 
         assertThatThrownBy(() -> client.get(KEY)).hasMessageContaining("closed");
         assertThatThrownBy(() -> client.scan(Span.ALL, 1)).hasMessageContaining("closed");
+    }
+
+    @Test
+    void closingWaitsForAWriteThatItsNodeHas() {
+        client.get(KEY);
+        CompletableFuture<Boolean> arrived = new CompletableFuture<>();
+        beforeAnswer = () -> {
+            arrived.complete(true);
+            // The client is closed once it refuses reads.
+            while (!client.async().now().isCompletedExceptionally()) {
+                LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+            }
+        };
+        CompletableFuture<Long> put = client.async().put(KEY, new byte[1]);
+        arrived.join();
+
+        client.close();
+
+        assertThat(put).isCompleted();
+    }
+
+    @Test
+    void requestsChainedInARestoreListenerGoToTheRestoredCluster() {
+        CompletableFuture<AsyncClient> follower = new CompletableFuture<>();
+        CompletableFuture<Long> reconciled = new CompletableFuture<>();
+        ClientOptions options = ClientOptions.of(address).withCluster("lost").withFollowRestore(_ -> {
+            AsyncClient async = follower.join();
+            CompletableFuture<Boolean> chained = new CompletableFuture<>();
+            beforeAnswer = chained::join;
+            CompletableFuture<Long> put = async.get(KEY).thenCompose(_ -> async.put(KEY, new byte[1]));
+            chained.complete(true);
+            put.whenComplete(Futures.into(reconciled)).join();
+        });
+        try (StillframeClient following = StillframeClient.connect(options)) {
+            follower.complete(following.async());
+            following.async().get(KEY);
+
+            assertThat(reconciled.join()).isPositive();
+        }
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -28,6 +29,13 @@ class ClosingTest {
     private static final class SlowBackend extends MemoryBackend {
         final CompletableFuture<Void> letGo = new CompletableFuture<>();
         final AtomicInteger calls = new AtomicInteger();
+        volatile LongSupplier goneNanos = () -> 0;
+
+        @Override
+        public Backend forConnection(LongSupplier gone) {
+            goneNanos = gone;
+            return this;
+        }
 
         @Override
         public synchronized CompletableFuture<List<Version>> get(List<Key> keys, long asOf) {
@@ -58,6 +66,22 @@ class ClosingTest {
             GatewayTest.await(() -> memory.budget(Share.COMMANDS).heldBytes() == 0);
 
             assertThat(backend.calls).as("only the first read").hasValue(1);
+        }
+    }
+
+    @Test
+    void theTimeoutOfAWriteThatHasNotStartedRunsFromAPlainClose() throws Exception {
+        try (TestGateway server = new TestGateway(backend, limits, null)) {
+            try (RawClient client = server.connect()) {
+                client.send("GET a\r\nSET a 1\r\n");
+                GatewayTest.await(() -> backend.calls.get() > 0);
+                assertThat(backend.goneNanos.getAsLong()).isZero();
+            }
+            GatewayTest.await(() -> backend.goneNanos.getAsLong() > 0);
+
+            assertThat(backend.calls).hasValue(1);
+            assertThat(backend.goneNanos.getAsLong()).isLessThan(Long.MAX_VALUE);
+            backend.letGo.complete(null);
         }
     }
 
