@@ -94,7 +94,7 @@ def run_local(options):
             second.configure(recovery.NODES, options.memory)
             continuous = Continuous(cluster.cli, backups, events)
             other_tasks = [continuous.run, recovery.Recoveries(second, continuous, events).run]
-        recording.run(faults.run_once_aged if options.aged else faults.run, cluster.await_health, other_tasks)
+        recording.run(faults.run_once_aged if options.aged else faults.run, cluster.restart, other_tasks)
     passed = run_check(options)
     if passed and not keep:
         shutil.rmtree(options.dir)

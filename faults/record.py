@@ -3,7 +3,8 @@
 Times are seconds on the recorder's monotonic clock. Keys and values are ASCII. Each event has a `type`:
 
 request   `connection`, `node`, `start`, `end`, `command`, and `reply` or `error`. The commands of one pipeline have the
-          same `start`. A transaction is ["EXEC", command...], and `watched` is what it read under WATCH.
+          same `start`. A transaction is ["EXEC", command...], and `watched` is what it read under WATCH,
+          which was answered by the time `watched_by`. `must_fail` marks an increment of a word.
 backup    `start`, `id`, `kind` (full, history or incremental), `after`, `as_of`, `latest` (no time was asked for), and
           `versions`: the [key, timestamp, value] that `backup dump` printed. `restored_versions` counts those
           under RESTORED_PREFIX, and `background_keys` those that the load generator loaded.

@@ -29,7 +29,10 @@ def place_writes(operations, backups, findings):
             _place(authors.get(change), change, timestamp, placed, findings)
     _place_deletes(sorted(deletes), writes, placed, findings)
     for write in writes:
-        if write.outcome is Outcome.DONE and not write.timestamp:
+        if write.must_fail:
+            findings.expect(Promise.FAILED_STEP, write.outcome is not Outcome.DONE and write not in placed,
+                            lambda: f"{write} did not fail as a whole")
+        elif write.outcome is Outcome.DONE and not write.timestamp:
             findings.expect(Promise.SAVED, write in placed, lambda: f"no trace of {write}")
         elif write.outcome in (Outcome.REFUSED, Outcome.UNMET):
             findings.expect(Promise.REFUSED, write not in placed, lambda: f"{write} took effect at {placed[write]}")

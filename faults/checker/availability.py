@@ -66,5 +66,7 @@ def _impact(kind, start, operations):
 
 
 def is_error(operation):
+    if operation.must_fail and (operation.error or "").startswith("ERR"):
+        return False
     # Clients ask on purpose for moments that GC may have passed.
     return bool(operation.error) and not ("ASOF" in operation.command and operation.error.startswith("TOOOLD"))

@@ -1,6 +1,7 @@
 """What a recorded request means."""
 
 import enum
+import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -55,6 +56,9 @@ class Operation:
     outcome: Outcome
     changes: tuple = ()
     condition: Claim | None = None
+    watched_by: float = math.inf  # When its condition's key was already watched.
+    replaced: tuple = ()  # The claims that its `SET ... GET`s answered.
+    must_fail: bool = False
     sums: tuple = ()  # What its increments answered.
     claims: tuple = ()  # What it read.
     span: tuple | None = None  # Of a scan: where the keys that it did not return have no value.
@@ -75,9 +79,13 @@ def parse(event):
     name, *arguments = operation.command
     if "watched" in event:
         operation.condition = Claim(*event["watched"])
+        operation.watched_by = event.get("watched_by", math.inf)
     if name in _WRITES:
         _WRITES[name](operation, *arguments)
-        if outcome is Outcome.DONE:
+        if event.get("must_fail"):
+            operation.must_fail = True
+            operation.changes = tuple(change for change in operation.changes if change.amount is None)
+        elif outcome is Outcome.DONE:
             _read_write_reply(operation, name)
     elif outcome is Outcome.DONE:
         _READS[name](operation, *arguments)
@@ -99,6 +107,8 @@ def _read_write_reply(operation, name):
         operation.sums = (reply,)
     elif name == "EXEC":
         operation.sums = tuple(item for item in reply if isinstance(item, int))
+        operation.replaced = tuple(Claim(step[1], item) for step, item in zip(operation.command[1:], reply, strict=True)
+                                   if step[-1] == "GET")
 
 
 def _put(operation, key, value, option=None, operand=None):
@@ -130,7 +140,7 @@ def _transaction(operation, *commands):
     operation.changes = tuple(_step(*command) for command in commands)
 
 
-def _step(name, key, operand):
+def _step(name, key, operand, *_options):
     return Change(key, amount=int(operand)) if name == "INCRBY" else Change(key, operand)
 
 

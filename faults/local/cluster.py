@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import signal
 import socket
 
 from faults.local import disks, isolation
@@ -73,6 +74,18 @@ class Cluster:
             disks.forget_position(node.folder)
             if node.volume:
                 node.volume.unmount()
+
+    def restart(self) -> None:
+        """Every node must be whole before it, and then open all that it wrote as the same node."""
+        self.await_health()
+        ids = self.ids_of(self.nodes)
+        for node in self.nodes:
+            node.stop(signal.SIGTERM)
+        for node in self.nodes:
+            node.start()
+        self.await_health()
+        if self.ids_of(self.nodes) != ids:
+            raise Failed(f"one of the nodes {ids} gave up its data at the last restart")
 
     def status(self):
         return persist(lambda: self.cli("status"), HEAL_SECONDS)

@@ -1,5 +1,6 @@
 """Each kind of fault. A method breaks its victims and then starts to mend them."""
 
+import concurrent.futures
 import itertools
 import random
 import shutil
@@ -7,7 +8,7 @@ import signal
 import time
 
 from faults.local import disks
-from faults.local.cluster import HEAL_SECONDS
+from faults.local.cluster import HEAL_SECONDS, FaultyNode
 from harness.waits import Failed, persist
 
 # Its peers must have missed it for three seconds.
@@ -69,6 +70,40 @@ class Injector:
         self.power_cut([rebooted])
         persist(lambda: self._cluster.require_serving([node for node in victims if node is not dead]), HEAL_SECONDS)
         dead.start()
+
+    def reboot_then_kill(self, victims: list[FaultyNode]) -> None:
+        """The moment that the cluster calls itself whole after a reboot, it must be able to lose another node."""
+        self.kill(victims, disks.forget_position)
+        self._cluster.await_health()
+        other = random.choice([node for node in self._cluster.nodes if node not in victims])
+        victims.append(other)
+        self.kill([other])
+
+    def staggered_start(self, victims: list[FaultyNode]) -> None:
+        for node in victims:
+            node.stop()
+            disks.forget_position(node.folder)
+        for node in random.sample(victims, len(victims)):
+            node.start()
+            _let_it_last()
+
+    def overlap(self, victims: list[FaultyNode]) -> None:
+        """Two nodes each meet a fault that loses no data, and the second begins before the first has ended."""
+        faults = [self.kill, self.freeze, self.restart, self.torn_tail]
+        if victims[0].host:
+            faults += [self.cut, self.power_cut, self.full_disk, self.failed_disk]
+        chosen, start = random.sample(faults, 2), time.monotonic()
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            running = []
+            for fault, node in zip(chosen, random.sample(victims, 2)):
+                self._record.add("note", what=f"overlapping {fault.__name__}")
+                running.append(pool.submit(fault, [node]))
+                time.sleep(random.uniform(0, 2))
+        for fault in running:
+            fault.result()
+        if self.full_disk in chosen:  # The checker must know of it, since a backup may then give up its history.
+            self._cluster.await_health()
+            self._record.add("fault", kind="full-disk", nodes=[], start=start, end=time.monotonic(), tolerated=False)
 
     def lost_node_command(self, victims):
         self.lost_node(victims, by_command=True)

@@ -12,8 +12,8 @@ from faults.recorder.settings import Settings
 from harness.waits import Failed
 
 FAULTS = ["kill", "kill-coordinator", "kill-all", "freeze", "restart", "storm", "empty-disk", "copied-disk",
-          "rolled-back-disk", "damaged-log", "damaged-table", "torn-tail", "drain", "lose-node", *DRILLS,
-          *destinations.FAULTS]
+          "rolled-back-disk", "damaged-log", "damaged-table", "torn-tail", "drain", "lose-node",
+          "staggered-start", "reboot-then-kill", "overlap", *DRILLS, *destinations.FAULTS]
 ISOLATED_FAULTS = ["cut", "cut-one-way", "cut-one-link", "cut-all", "full-disk", "power-cut", "power-cut-all",
                    "rolled-back-unseen", "cut-zone", "lost-node", "lost-node-command", "dead-then-reboot",
                    "failed-disk", "truncation", "truncation-all"]
@@ -21,7 +21,7 @@ ISOLATED_FAULTS = ["cut", "cut-one-way", "cut-one-link", "cut-all", "full-disk",
 CLOCK_FAULTS = ["clock-jump", "clock-jump-restart", "clock-jump-all"]
 # These leave no majority, so clients may get errors. Wrong answers are never excused.
 OUTAGES = {"kill-all", "cut-all", "storm", "power-cut-all", "rolled-back-unseen", "lost-node", "truncation-all",
-           "lost-node-command", "dead-then-reboot"}
+           "lost-node-command", "dead-then-reboot", "staggered-start", "overlap"}
 # Only the victim of one of these may give up its data, and join again under a new id.
 DATA_LOSSES = {"empty-disk", "copied-disk", "rolled-back-disk", "rolled-back-unseen", "damaged-log", "damaged-table",
                "lost-node", "lost-node-command"}

@@ -1,6 +1,7 @@
 """What clients do."""
 
 import random
+import time
 
 from faults.record import GROUP_PREFIX
 from faults.recorder import keyspace
@@ -21,6 +22,7 @@ class Client:
             self.put: 16, self.set: 4, self.delete: 4, self.get: 14, self.put_if_version: 8, self.set_if_equal: 3,
             self.increment: 8, self.transfer: 6, self.write_group: 6, self.transaction: 4, self.multi_get: 8,
             self.get_group: 4, self.scan: 4, self.get_as_of: 4, self.scan_as_of: 2, self.pipeline: 4, self.now: 1,
+            self.failing_increment: 2, self.swap_bulky: 0.5, self.take_and_release: 3, self.watch_lock: 3,
         }
         while not stop.wait(random.uniform(0, 2 * pause_seconds)):
             if self._session.connect():
@@ -78,12 +80,30 @@ class Client:
 
     def transaction(self):
         watched, other, counter = in_one_group([*random.sample(GROUP_REGISTERS, 2), GROUP_COUNTERS[0]])
+        self._if_unchanged(watched, ("SET", other, unique()), ("INCRBY", counter, unique()))
+
+    def take_and_release(self) -> None:
+        lock = random.choice(keyspace.LOCKS)
+        self._session.pipeline([("SF.PUT", lock, unique()), ("SF.DEL", lock)])
+
+    def watch_lock(self) -> None:
+        lock = random.choice(keyspace.LOCKS)
+        self._if_unchanged(lock, ("SET", lock[:-1] + GROUP_REGISTERS[0], unique()))
+
+    def failing_increment(self) -> None:
+        other, word = in_one_group([random.choice(GROUP_REGISTERS), keyspace.GROUP_WORD])
+        self._call("SF.TXN", "PUT", other, unique(), "INCRBY", word, "1", must_fail=True)
+
+    def swap_bulky(self) -> None:
+        value = unique().zfill(keyspace.BULKY_BYTES)
+        self._call("EXEC", *(("SET", key, value, "GET") for key in keyspace.BULKY))
+
+    def _if_unchanged(self, watched: str, *steps: tuple[str, ...]) -> None:
         replies = self._session.pipeline([("WATCH", watched), ("GET", watched)])
         if any(isinstance(reply, Error) for reply in replies):
             self._call("UNWATCH")
         else:
-            steps = ("SET", other, unique()), ("INCRBY", counter, unique())
-            self._call("EXEC", *steps, watched=[watched, replies[1]])
+            self._call("EXEC", *steps, watched=[watched, replies[1]], watched_by=time.monotonic())
 
     def multi_get(self):
         self._call("MGET", *random.sample(keyspace.HOT_REGISTERS + COUNTERS, random.randint(2, 10)))

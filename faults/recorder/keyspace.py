@@ -11,6 +11,13 @@ COUNTERS = [f"{key}/count" for key in REGISTERS[25::100]]
 GROUPS = [f"{GROUP_PREFIX}{number:02}}}" for number in range(24)]
 GROUP_REGISTERS = "abc"
 GROUP_COUNTERS = "xy"
+# Holds a word, so that each increment of it fails.
+GROUP_WORD = "w"
+# Mostly absent. Clients set and delete them while others watch.
+LOCKS = [group + "l" for group in GROUPS[::12]]
+# Together they pass the 16 KiB that a receipt keeps of a reply. Each is small beside the lowest export rate.
+BULKY = [f"{GROUP_PREFIX}-}}{number}" for number in range(9)]
+BULKY_BYTES = 2000
 
 RESTORED = [f"{RESTORED_PREFIX}{number:04}" for number in range(200)]
 

@@ -7,6 +7,7 @@ import random
 import threading
 import time
 import traceback
+from collections.abc import Callable
 
 from faults.record import CLIENT_PREFIXES, RESTORED_PREFIX
 from faults.recorder import java, keyspace, monitor
@@ -25,6 +26,8 @@ from harness.waits import Failed, persist
 
 # Every task has far shorter limits of its own.
 STOPPING_SECONDS = 3600
+# A page that differs is looked into at once, and `status` then warns of it.
+INQUEST_SECONDS = 3
 BUSY_CLIENTS_PER_NODE = 4
 IDLE_CLIENTS_PER_NODE = 6
 
@@ -63,18 +66,19 @@ class Recorder:
         self._restores = Restores(cli, self._nodes, self._tls, self._chain.uri, record, upgrading)
         self._standby = options.standby and Standby(cli.program, options.dir / "standby", options.standby, record)
 
-    def run(self, inject_faults=None, check_cluster=lambda: None, other_tasks=()):
-        """`inject_faults(stop)` runs beside the clients, and leaves the cluster whole. `check_cluster()` runs last.
+    def run(self, inject_faults=None, restart_cluster=lambda: None, other_tasks=()):
+        """`inject_faults(stop)` runs beside the clients, and leaves the cluster whole.
 
+        `restart_cluster()` runs near the end, and must change no data.
         Each of `other_tasks` is called with `stop` too.
         """
         try:
-            self._run(inject_faults, check_cluster, other_tasks)
+            self._run(inject_faults, restart_cluster, other_tasks)
         finally:
             if self._standby:
                 self._guard(self._standby.stop)
 
-    def _run(self, inject_faults, check_cluster, other_tasks):
+    def _run(self, inject_faults, restart_cluster, other_tasks):
         first_as_of = self._prepare()
         print("Clients are running.", flush=True)
         settled = threading.Event()
@@ -103,8 +107,8 @@ class Recorder:
                     self._guard(self._chain.take, "incremental")
         print("The last backups and restores are running.", flush=True)
         self._guard(self._settle, first_as_of)
+        self._guard(self._compare_after_restart, restart_cluster)
         self._guard(self._require_equal_replicas)
-        self._guard(check_cluster)
         settled.set()
         for thread in monitors:
             thread.join(PATIENCE_SECONDS)
@@ -123,6 +127,7 @@ class Recorder:
         self._settings.set("replication.dead-after", self._settings.get("replication.dead-after"))
         self._cli("config", "set", "replication.check-rate", "2MiB")
         self._timestamps += self._insist([("SF.PUT", key, keyspace.unique().zfill(200)) for key in keyspace.RESTORED])
+        self._insist([("SF.PUT", group + keyspace.GROUP_WORD, "word") for group in keyspace.GROUPS])
         as_of = self._chain.take("full")
         if self._standby:
             self._standby.follow(self._chain.uri)
@@ -168,6 +173,19 @@ class Recorder:
         self._restores.restore(CLIENT_PREFIXES[0], last_as_of)
         for prefix in itertools.islice(itertools.cycle(CLIENT_PREFIXES[::-1]), self._options.restores):
             self._restores.restore_some_moment(prefix, first_as_of, last_as_of)
+
+    def _compare_after_restart(self, restart_cluster: Callable[[], None]) -> None:
+        """A second replica confirms each page of a fingerprint, so these two read all three of a range."""
+        before = self._fingerprint()
+        restart_cluster()
+        for source in ("leaders", "followers"):
+            persist(lambda: self._cli("config", "set", "export.from", source), PATIENCE_SECONDS)
+            if (after := self._fingerprint()) != before:
+                raise Failed(f"the fingerprint was {before}, and after a restart the {source}' is {after}")
+        time.sleep(INQUEST_SECONDS)
+
+    def _fingerprint(self) -> str:
+        return self._cli("fingerprint", timeout=PATIENCE_SECONDS)["fingerprint"]
 
     def _require_equal_replicas(self):
         """A follower that lost a write may never be read, and the cluster's own comparison would quietly mend it."""

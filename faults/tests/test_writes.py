@@ -57,6 +57,40 @@ class WriteTest(HistoryTest):
         self.changes((A, 10, "1"))
         self.assert_breaks(Promise.REFUSED)
 
+    def test_an_increment_of_a_word_is_refused_even_without_a_fault(self):
+        self.fault("kill", 0, 1)
+        self.send(f"SF.TXN PUT {GROUP_A} 1 INCRBY {GROUP_B} 1", error="ERR not an integer", must_fail=True)
+        self.assert_holds(Promise.FAILED_STEP)
+
+    def test_an_increment_of_a_word_that_is_accepted(self):
+        self.send(f"SF.TXN PUT {GROUP_A} 1 INCRBY {GROUP_B} 1", ["10", 1], must_fail=True)
+        self.assert_breaks(Promise.FAILED_STEP)
+
+    def test_a_failed_increment_that_leaves_the_put_beside_it(self):
+        self.send(f"SF.TXN PUT {GROUP_A} 1 INCRBY {GROUP_B} 1", error="UNKNOWN", must_fail=True)
+        self.changes((GROUP_A, 10, "1"))
+        self.assert_breaks(Promise.FAILED_STEP)
+
+    def test_a_watched_key_that_was_set_and_deleted_meanwhile(self):
+        self._set_delete_and_exec(watched_by=5)
+        self.assert_breaks(Promise.WATCH)
+
+    def test_a_watched_key_that_was_set_and_deleted_before(self):
+        self._set_delete_and_exec(watched_by=25)
+        self.assert_holds(Promise.WATCH)
+
+    def _set_delete_and_exec(self, watched_by):
+        self.send(f"SF.PUT {GROUP_A} 1", "10")
+        self.send(f"SF.DEL {GROUP_A}", "20")
+        self.send(["EXEC", ["SET", GROUP_B, "2"]], ["OK"], watched=[GROUP_A, None], watched_by=watched_by)
+        self.changes((GROUP_A, 10, "1"), (GROUP_A, 20, None), (GROUP_B, 30, "2"))
+
+    def test_a_write_that_returns_its_own_value_as_the_old_one(self):
+        self.send(["EXEC", ["SET", GROUP_A, "1", "GET"]], [None])
+        self.send(["EXEC", ["SET", GROUP_A, "2", "GET"]], ["2"])
+        self.changes((GROUP_A, 10, "1"), (GROUP_A, 20, "2"))
+        self.assert_breaks(Promise.REPLACED)
+
     def test_two_winners_of_one_condition(self):
         self.send(f"SF.PUT {A} 1 IFVERSION 0", "10")
         self.send(f"SF.PUT {A} 2 IFVERSION 0", "20")
