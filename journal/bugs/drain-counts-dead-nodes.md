@@ -6,9 +6,12 @@
 
 **Cause.** The check counted members, alive or not.
 
-**Fix.** A drain is refused if one of the node's ranges has no fit node to go to.
+**Fix.** A drain is refused if one of the node's ranges has no fit node to go to. It is also refused if fewer nodes than the factor
+would be left, not counting those [marked as dead](half-dead-roster-sets-time-back.md). Without that, a node that had just been added
+to replace a dead one could be drained while it held nothing.
 
-**Tests.** `FitnessTest.aDrainDoesNotCountOnADeadNode` and `aDrainEndsBesideAMemberThatIsDown`.
+**Tests.** `FitnessTest.aDrainDoesNotCountOnADeadNode`, `norIsTheOnlyOneThatCanReplaceADeadNode` and
+`aDrainEndsBesideAMemberThatIsDown`.
 
 **Cost.** None that is known.
 

@@ -4,21 +4,24 @@
 fix](two-wrong-clocks-of-five-move-cluster-time.md) had brought it in.
 
 **How it showed.** Three machines of six had died and been repaired away, but not removed. After the other three were off for 30
-s, cluster time lagged by that, and a read as of a time of day showed a later write.
+s, cluster time lagged by that, and a read as of a time of day showed a later write. With three of four left, one slow clock among them did the same.
 
-**Cause.** Only a majority of all nodes' wall clocks could set the time, and dead nodes count among all.
+**Cause.** Only a majority of all nodes' wall clocks could set the time, and a silent node counted as a slow clock. Nothing told
+a dead node from one that starts late.
 
-**Fix.** Where no majority answers, and no silent node is a member of any range of those that do, time starts from the earliest
-of their clocks.
+**Fix.** The metadata leader marks a member's row as dead after `replication.dead-after`, and clears that at its next report. Every
+node saves the rows. A start leaves out the silent nodes that were marked before it. If there is still no majority, and no silent
+node is a member of any range of those that answer, time starts from the earliest of their clocks.
 
-**Tests.** `WallClockTest.deadNodesThatHoldNothingDoNotHoldTimeBackAfterAPowerCut`.
+**Tests.** `WallClockTest.deadNodesThatHoldNothingDoNotHoldTimeBackAfterAPowerCut` and
+`aDeadNodeThatHoldsNothingDoesNotSideWithOneSlowClock`. The three tests after those keep two fast clocks of five from moving time.
 
-**Wrong guesses.** Taking the earliest answer whenever a majority is missing would let two wrong clocks of five set the time
-again.
+**Wrong guesses.** Taking the earliest answer whenever a majority is missing, or counting only those that answer, would let two
+wrong clocks of five set the time again. So would marks that are made during a slow start, or marks that count for a jump.
 
-**Left.** Where a majority answers, a dead node still counts as a slow clock, so one real slow clock of three holds time back.
-Counting only those that answer would let two fast clocks of five set it while two idle nodes are late. Telling the two apart
-needs a stored record that a node is dead. `WallClockTest` has this as a known issue.
+**Left.** A node that dies in the power cut itself has no mark. Two right clocks, a slow one and a silent node then look exactly
+like two fast clocks, a right one and a late node. The earlier time is taken, since only that can be put right: remove the node, or
+set the slow clock.
 
-**Cost.** A minority that holds every replica, starts first and has only fast clocks sets the time. Answers to a survey are
-longer.
+**Cost.** A start believes most of the living nodes, which can be a minority of all. So can those that hold every replica and start
+first. Each death and return is one more commit of the metadata group, and one write of `peers.json` on each node.

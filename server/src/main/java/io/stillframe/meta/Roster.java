@@ -75,6 +75,11 @@ public final class Roster {
                 .toList();
     }
 
+    /** The nodes that the metadata leader has {@linkplain Member#dead given up on}. */
+    public List<Integer> dead() {
+        return members.values().stream().filter(Member::dead).map(Member::id).toList();
+    }
+
     public int highestId() {
         return members.lastKey();
     }

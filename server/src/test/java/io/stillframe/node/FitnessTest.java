@@ -220,6 +220,19 @@ class FitnessTest {
     }
 
     @Test
+    void norIsTheOnlyOneThatCanReplaceADeadNode() {
+        cluster = whole(3);
+        cluster.set("replication.dead-after", "10s");
+        cluster.withId(3).kill();
+        cluster.runFor(Duration.ofSeconds(20));
+        TestNode added = cluster.add("");
+        added.start();
+        cluster.simulator.await("its id", Duration.ofMinutes(1), () -> added.id() == 4);
+
+        assertThatThrownBy(() -> cluster.call(new Admin.DrainNode(4, false))).hasMessageContaining("only 2 other");
+    }
+
+    @Test
     void aDrainEndsBesideAMemberThatIsDown() {
         cluster = whole(4);
         cluster.set("placement.balance", "off");

@@ -2,7 +2,6 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.protocol.Key;
 import java.time.Duration;
 import java.util.List;
@@ -141,10 +140,52 @@ class WallClockTest {
         setWallErrors(cluster.nodes.subList(0, 1), JUMP.negated());
         startStaggered(cluster, 3);
 
-        Duration error = offBy(cluster, cluster.nodes.getLast());
-        KnownIssue.expectedToFail(
-                "the error of cluster time",
-                () -> assertThat(error).as("the error of cluster time").isLessThan(Duration.ofSeconds(1)));
+        assertThat(offBy(cluster, cluster.nodes.getLast())).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void nodesThatCameBackFromTheDeadCountAgainstTwoFastClocks() {
+        TestCluster cluster = fiveThatHoldEverything();
+        cluster.nodes.subList(3, 5).forEach(TestNode::kill);
+        cluster.runFor(Duration.ofSeconds(20));
+        cluster.nodes.subList(3, 5).forEach(TestNode::start);
+        cluster.runFor(Duration.ofSeconds(20));
+        switchOff(cluster);
+
+        setWallErrors(cluster.nodes.subList(0, 2), JUMP);
+        startStaggered(cluster, 3);
+
+        assertThat(offBy(cluster, cluster.nodes.getLast())).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void twoFastClocksOfFiveDoNotSetTheTimeHoweverLateTheLastNodesAre() {
+        TestCluster cluster = fiveThatHoldEverything();
+        long before = cluster.put("k", "old");
+        switchOff(cluster);
+
+        setWallErrors(cluster.nodes.subList(0, 2), JUMP);
+        cluster.nodes.subList(0, 3).forEach(TestNode::start);
+        cluster.runFor(Duration.ofMinutes(12));
+
+        assertThat(Duration.ofNanos(cluster.put("k", "new") - before)).isLessThan(Duration.ofMinutes(14));
+    }
+
+    @Test
+    void norDoTheyMakeItJumpBesideTwoDeadNodes() {
+        TestCluster cluster = fiveThatHoldEverything();
+        cluster.nodes.subList(3, 5).forEach(TestNode::kill);
+        cluster.runFor(Duration.ofSeconds(20));
+        for (TestNode node : cluster.nodes.subList(0, 3)) {
+            node.kill();
+            node.start();
+            cluster.runFor(Duration.ofSeconds(5));
+        }
+
+        setWallErrors(cluster.nodes.subList(0, 2), JUMP);
+        cluster.runFor(Duration.ofMinutes(12));
+
+        assertThat(offBy(cluster, cluster.nodes.get(2))).isLessThan(Duration.ofSeconds(1));
     }
 
     @Test
@@ -203,6 +244,14 @@ class WallClockTest {
         cluster.runFor(Duration.ofSeconds(20));
 
         assertThat(Duration.ofNanos(cluster.put("k", "new") - before)).isLessThan(Duration.ofMinutes(2));
+    }
+
+    private static TestCluster fiveThatHoldEverything() {
+        TestCluster cluster = TestCluster.of(5);
+        cluster.set("replication.factor", "5");
+        cluster.set("replication.dead-after", "10s");
+        cluster.awaitAllOn(1, 2, 3, 4, 5);
+        return cluster;
     }
 
     /** The others have died one by one and been repaired away, but not removed. */

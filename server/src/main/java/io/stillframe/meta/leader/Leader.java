@@ -6,6 +6,7 @@ import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.meta.NodeStatus;
+import io.stillframe.meta.Setting;
 import io.stillframe.meta.Settings;
 import io.stillframe.meta.calls.Handlers;
 import io.stillframe.meta.calls.Internal;
@@ -76,6 +77,7 @@ public final class Leader {
         }
         fitness = new Fitness(cluster, catalog.directory(), members);
         repeat(Fitness.REVIEW_PERIOD, fitness::review);
+        repeat(Fitness.REVIEW_PERIOD, () -> members.noteDeaths(settings.get(Setting.DEAD_AFTER)));
         Operations operations = new Operations(cluster, catalog, members, fitness, () -> !ended.isDone());
         Placer placer = new Placer(loop, catalog, members, fitness, operations, this::settings, this::isLeading);
         nodeCommands = new NodeCommands(catalog.directory(), members, fitness, this::settings);

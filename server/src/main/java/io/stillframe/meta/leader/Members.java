@@ -92,14 +92,23 @@ final class Members {
         if (moved || back || !known.zone().equals(report.zone())) {
             NodeStatus.State state = back ? NodeStatus.State.ACTIVE : known.state();
             settleAt(new Member(known.id(), known.token(), report.address(), report.zone(), state, 0));
+        } else if (known.dead()) {
+            save(known.withDead(false));
         }
         heard.put(known.id(), new Heard(loop.nanoTime(), report.figures()));
     }
 
     void setState(int id, NodeStatus.State state) {
-        Changes changes = rows.changes();
-        save(withState(get(id), state), changes);
-        changes.commit();
+        save(get(id).withState(state));
+    }
+
+    /** Every node keeps this on disk, since after a power cut a dead node and a late one are equally silent. */
+    void noteDeaths(Duration deadAfter) {
+        List<Member> died = all().stream()
+                .filter(member -> member.state().mayReturn() && !member.dead())
+                .filter(member -> !isLive(member.id()) && silentNanos(member.id()) > deadAfter.toNanos())
+                .toList();
+        died.forEach(member -> save(member.withDead(true)));
     }
 
     boolean isLive(int id) {
@@ -161,7 +170,7 @@ final class Members {
             }
         }
         Changes changes = rows.changes();
-        previous.forEach(other -> save(withState(other, NodeStatus.State.REPLACED), changes));
+        previous.forEach(other -> save(other.withState(NodeStatus.State.REPLACED), changes));
         save(member, changes);
         changes.commit();
     }
@@ -178,13 +187,15 @@ final class Members {
         return loop.nanoTime() - (last == null ? termStartNanos : last.lastNanos());
     }
 
-    private static Member withState(Member member, NodeStatus.State state) {
-        return new Member(member.id(), member.token(), member.address(), member.zone(), state, 0);
+    private void save(Member member) {
+        Changes changes = rows.changes();
+        save(member, changes);
+        changes.commit();
     }
 
     private void save(Member member, Changes changes) {
         long version = byVersion.isEmpty() ? 1 : byVersion.lastKey() + 1;
-        Member row = new Member(member.id(), member.token(), member.address(), member.zone(), member.state(), version);
+        Member row = member.withVersion(version);
         index(row);
         changes.put(table, Integer.toString(row.id()), row);
     }

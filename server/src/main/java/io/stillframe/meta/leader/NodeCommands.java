@@ -68,7 +68,7 @@ final class NodeCommands {
         int factor = settings.get().get(Setting.REPLICATION_FACTOR);
         long others = members.all().stream()
                 .filter(other -> other.id() != id && other.state() == NodeStatus.State.ACTIVE)
-                .filter(other -> counts.test(other.id()))
+                .filter(other -> !other.dead() && counts.test(other.id()))
                 .count();
         if (others < factor) {
             throw refusal(

@@ -20,9 +20,10 @@ import java.util.stream.Stream;
  * What the nodes have said of their timelines, and what follows from it.
  *
  * @param nodes all that may be running
+ * @param dead those that were known to be dead when this node started
  * @param answers by node; never empty
  */
-record TimeSurvey(List<Integer> nodes, NavigableMap<Integer, Surveyed> answers) {
+record TimeSurvey(List<Integer> nodes, List<Integer> dead, NavigableMap<Integer, Surveyed> answers) {
     List<Integer> answering() {
         return List.copyOf(answers.keySet());
     }
@@ -99,7 +100,7 @@ record TimeSurvey(List<Integer> nodes, NavigableMap<Integer, Surveyed> answers) 
         }
         long agreeing =
                 surveys().filter(each -> agree(each.wallNanos(), wallTime())).count();
-        return agreeing > nodes.size() / 2 && (believesWallClocks() || !isAhead(wallTime()));
+        return agreeing > electorate().size() / 2 && (believesWallClocks() || !isAhead(wallTime()));
     }
 
     long highestTimestamp() {
@@ -145,11 +146,21 @@ record TimeSurvey(List<Integer> nodes, NavigableMap<Integer, Surveyed> answers) 
                 .count();
     }
 
-    /** Dead nodes that were never removed can leave no majority of all nodes. Then every clock that is left must agree. */
+    /** Nodes that died unnoticed can leave no majority. Then every clock that is left must agree. */
     private long wallTime() {
-        return answers.size() <= nodes.size() / 2 && haveOutlivedTheSilent()
+        List<Integer> voters = electorate();
+        return answers.size() <= voters.size() / 2 && haveOutlivedTheSilent()
                 ? surveys().mapToLong(TimelinePort.Survey::wallNanos).min().orElseThrow()
-                : wallTimeOf(nodes);
+                : wallTimeOf(voters);
+    }
+
+    /** Whose wall clocks count. A start does not wait for nodes that had died before it. A jump needs a majority of all. */
+    private List<Integer> electorate() {
+        return believesWallClocks()
+                ? nodes.stream()
+                        .filter(node -> answers.containsKey(node) || !dead.contains(node))
+                        .toList()
+                : nodes;
     }
 
     /** Whether the nodes that answer hold replicas, and no other node is a member of their ranges. */

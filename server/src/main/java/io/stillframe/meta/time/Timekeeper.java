@@ -49,6 +49,9 @@ public final class Timekeeper {
     private final Roster roster;
     private final TimelinePort timelines;
 
+    /** Later deaths do not count, or the first nodes of a slow start would outvote the rest. */
+    private final List<Integer> deadAtStart;
+
     private List<Charter> saved;
     private CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
     private boolean changing;
@@ -74,6 +77,7 @@ public final class Timekeeper {
         this.disk = disk;
         this.roster = roster;
         this.timelines = timelines;
+        deadAtStart = roster.dead();
         saved = disk.savedTimelines();
         timelines.resume(saved, disk.clockMemo());
         nextTurnNanos = cluster.loop().nanoTime();
@@ -155,7 +159,7 @@ public final class Timekeeper {
 
     private void change(Standing standing) {
         changing = true;
-        new TimelineChange(cluster, roster, random, this::hasOutlivedHoldover, standing.dueJumpNanos())
+        new TimelineChange(cluster, roster, deadAtStart, random, this::hasOutlivedHoldover, standing.dueJumpNanos())
                 .run()
                 .whenComplete((settled, failure) -> {
                     changing = false;

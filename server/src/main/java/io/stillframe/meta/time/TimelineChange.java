@@ -54,17 +54,20 @@ final class TimelineChange {
     private final Predicate<TimeSurvey> outlivedHoldover;
     private final long dueJumpNanos;
     private final List<Integer> nodes;
+    private final List<Integer> dead;
     private final int highestNodeId;
 
     /**
      * Prepares an attempt.
      *
+     * @param dead see {@link TimeSurvey#dead}
      * @param outlivedHoldover whether every timeline in a survey has long stopped; asked when there is no other proof
      * @param dueJumpNanos how far this node has for long seen the wall clocks ahead, or 0
      */
     TimelineChange(
             Cluster cluster,
             Roster roster,
+            List<Integer> dead,
             RandomGenerator random,
             Predicate<TimeSurvey> outlivedHoldover,
             long dueJumpNanos) {
@@ -74,6 +77,7 @@ final class TimelineChange {
         this.outlivedHoldover = outlivedHoldover;
         this.dueJumpNanos = dueJumpNanos;
         this.nodes = roster.nodes();
+        this.dead = dead;
         this.highestNodeId = roster.highestId();
     }
 
@@ -166,7 +170,7 @@ final class TimelineChange {
     private CompletableFuture<TimeSurvey> survey(List<Integer> asked, Call<Surveyed> call) {
         return askAll(asked, call).thenApply(answers -> {
             require(answers.containsKey(cluster.nodeId()), "this node is too busy");
-            TimeSurvey survey = new TimeSurvey(nodes, answers);
+            TimeSurvey survey = new TimeSurvey(nodes, dead, answers);
             require(survey.highestNodeId() <= highestNodeId, "this node does not know all nodes yet");
             return survey;
         });
