@@ -55,9 +55,8 @@ T or less. If its log also has no change above the round's start, the range is q
 - The applied timestamp will not do either, since a write may be on its way. With that bug planted, 80 seeds passed. It has
   a test of its own now.
 - After every node has restarted, cluster time resumes above the logs of a majority of each range. So each round seals one
-  range, which puts T in such a log. I first relied on the metadata group's log, which may be absent then. One case is
-  left: all nodes restart, that range has no majority for ten minutes, and the wall clocks have gone back. Writes stamped
-  below T then reach the collection only with the next hourly incremental.
+  range, which puts T in such a log. I first relied on the metadata group's log, which may be absent then. If that range has
+  no majority either, [the time that the timeline's members save](bugs/partial-start-stamps-writes-below-the-rounds.md) stands in.
 - Leaving out quiet ranges is safe only if every key has a leaseholder that answered. Listing leases would cost as much as
   all ranges, so each node sends a sum that cancels along a tiling. With that check planted out, 11 of 80 seeds fail.
 

@@ -22,4 +22,5 @@ rest on its old clock, and the new one can lie outside them.
 
 **Cost.** A write to memory on each tick.
 
-**Left.** After a reboot in this state, writes slow for six minutes, and are refused for about five more.
+**Left.** After a reboot in this state, writes slow for six minutes, and are refused for about five more:
+[why that stays](reboot-beside-absent-nodes-slows-writes.md).

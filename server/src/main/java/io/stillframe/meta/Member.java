@@ -9,7 +9,14 @@ import com.fasterxml.jackson.annotation.JsonInclude;
  * @param version rises with each change to any member, so that nodes fetch only what is new
  * @param dead whether it was silent for {@link Setting#DEAD_AFTER}, and has not reported since
  */
-public record Member(int id, String token, String address, String zone, NodeStatus.State state, long version, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean dead) {
+public record Member(
+        int id,
+        String token,
+        String address,
+        String zone,
+        NodeStatus.State state,
+        long version,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean dead) {
     public Member(int id, String token, String address, String zone, NodeStatus.State state, long version) {
         this(id, token, address, zone, state, version, false);
     }

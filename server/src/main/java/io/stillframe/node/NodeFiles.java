@@ -27,7 +27,7 @@ final class NodeFiles {
     private final Loop loop;
     private @Nullable ClusterView unsavedView;
     private boolean savingView;
-    private volatile List<Charter> timelinesAtStart = List.of();
+    private volatile SavedTimelines timelinesAtStart = new SavedTimelines(Identity.FORMAT, List.of(), 0);
 
     // These belong to the worker.
     private @Nullable Identity identityOnDisk;
@@ -52,7 +52,8 @@ final class NodeFiles {
 
     private record SavedView(int format, ClusterView view) {}
 
-    private record SavedTimelines(int format, List<Charter> timelines) {}
+    /** Releases up to 0.5.0 saved no time. */
+    record SavedTimelines(int format, List<Charter> timelines, long time) {}
 
     NodeFiles(NodeDisk disk, Executor worker, Loop loop) {
         this.disk = disk;
@@ -98,7 +99,7 @@ final class NodeFiles {
                 shutOutEarlierReleases(view);
             }
             SavedTimelines timelines = readIfSound(NodeDisk.Item.TIMELINES, SavedTimelines.class, "timelines");
-            timelinesAtStart = timelines == null ? List.of() : timelines.timelines();
+            timelinesAtStart = Objects.requireNonNullElse(timelines, timelinesAtStart);
             return new Saved(identity, view);
         });
     }
@@ -138,15 +139,15 @@ final class NodeFiles {
     }
 
     /** What {@link #load} found. */
-    List<Charter> timelinesAtStart() {
+    SavedTimelines timelinesAtStart() {
         return timelinesAtStart;
     }
 
-    CompletableFuture<Void> saveTimelines(List<Charter> timelines) {
+    CompletableFuture<Void> saveTimelines(List<Charter> timelines, long time) {
         return run(() -> {
                     disk.write(
                             NodeDisk.Item.TIMELINES,
-                            CheckedFile.encode(new SavedTimelines(Identity.FORMAT, timelines)));
+                            CheckedFile.encode(new SavedTimelines(Identity.FORMAT, timelines, time)));
                     return timelines;
                 })
                 .thenAccept(_ -> {});

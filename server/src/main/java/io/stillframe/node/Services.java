@@ -162,7 +162,12 @@ final class Services implements AgentConfig.Host {
 
     @Override
     public List<Charter> savedTimelines() {
-        return files.timelinesAtStart();
+        return files.timelinesAtStart().timelines();
+    }
+
+    @Override
+    public long savedTime() {
+        return files.timelinesAtStart().time();
     }
 
     @Override
@@ -171,8 +176,8 @@ final class Services implements AgentConfig.Host {
     }
 
     @Override
-    public CompletableFuture<Void> saveTimelines(List<Charter> timelines) {
-        return files.saveTimelines(timelines);
+    public CompletableFuture<Void> saveTimelines(List<Charter> timelines, long time) {
+        return files.saveTimelines(timelines, time);
     }
 
     @Override

@@ -32,7 +32,7 @@ final class TestCluster {
     final Simulator simulator;
     final List<TestNode> nodes = new ArrayList<>();
     private final List<String> join = List.of(TestNode.addressOf(1), TestNode.addressOf(2), TestNode.addressOf(3));
-    private final MemoryDestination destination = new MemoryDestination();
+    final MemoryDestination destination = new MemoryDestination();
     private final SimProcess outside;
     private final Loop loop;
     private final RpcCaller caller;
@@ -114,6 +114,19 @@ final class TestCluster {
         call(new Admin.SplitRanges(keys.stream().map(Key::of).toList()));
         keys.forEach(key -> put(key, key));
         return keys;
+    }
+
+    /** Moves the key's range to these nodes, and returns the last, which leads it. */
+    TestNode place(Key key, List<Integer> ids) {
+        eventually("the range of " + key + " on " + ids, () -> {
+            ids.forEach(id -> call(new Admin.MoveLease(key, id)));
+            return call(new Admin.ListRanges(key))
+                    .ranges()
+                    .getFirst()
+                    .replicas()
+                    .containsAll(ids);
+        });
+        return withId(ids.getLast());
     }
 
     void set(String name, String value) {

@@ -22,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A write that follows another is stamped above it. Requests go straight to the nodes, as from clients that share
@@ -42,8 +44,8 @@ class WriteOrderTest {
         cluster.set("placement.balance", "off");
         cluster.set("replication.dead-after", "24h");
         cluster.call(new Admin.SplitRanges(List.of(YONDER)));
-        west = place(WEST, List.of(3, 2, 1));
-        yonder = place(YONDER, List.of(5, 6, 7));
+        west = cluster.place(WEST, List.of(3, 2, 1));
+        yonder = cluster.place(YONDER, List.of(5, 6, 7));
         cluster.runFor(Duration.ofSeconds(10));
     }
 
@@ -149,8 +151,10 @@ class WriteOrderTest {
     }
 
     /** The restarted majority cannot tell how much time has passed, and the others are still writing. */
-    @Test
-    void aMajorityThatRestartsDuringAPartitionWaitsUntilTheOthersMustHaveStopped() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aMajorityThatRestartsDuringAPartitionWaitsUntilTheOthersMustHaveStopped(int secondsLater) {
+        cluster.runFor(Duration.ofSeconds(secondsLater));
         cutOffYonder();
         for (int id : List.of(1, 2, 3, 4)) {
             cluster.withId(id).kill();
@@ -215,6 +219,30 @@ class WriteOrderTest {
                 "a write's time", () -> assertThat(took).as("a write's time").isLessThan(QUICK));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void statusNamesThatWaitAndStartingTheNodesEndsIt(boolean withEmptyDisks) {
+        List<TestNode> absent = Stream.of(5, 6, 7).map(cluster::withId).toList();
+        Stream.of(5, 6, 7, 4).map(cluster::withId).forEach(node -> {
+            node.kill();
+            node.disk.forgetClock();
+        });
+        cluster.withId(4).start();
+        cluster.runFor(Duration.ofSeconds(50));
+
+        assertThat(cluster.status().warnings())
+                .anyMatch(
+                        warning -> warning.matches("writes .* wait .* nodes \\[5, 6, 7] do not answer.*Start them.*"));
+        for (TestNode node : absent) {
+            node.disk = withEmptyDisks ? TestNode.emptyDisk() : node.disk;
+            node.start();
+        }
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(uncertainty(west)).isLessThan(QUICK);
+        assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("cluster time"));
+    }
+
     @Test
     void aTimelineThatHasTooFewClocksLeftIsOutlived() {
         cutOffYonder();
@@ -244,18 +272,6 @@ class WriteOrderTest {
 
         assertThat(write(yonder, YONDER)).isGreaterThan(ahead);
         assertOrderBothWays();
-    }
-
-    private TestNode place(Key key, List<Integer> ids) {
-        cluster.eventually("the range of " + key + " on " + ids, () -> {
-            ids.forEach(id -> cluster.call(new Admin.MoveLease(key, id)));
-            return cluster.call(new Admin.ListRanges(key))
-                    .ranges()
-                    .getFirst()
-                    .replicas()
-                    .containsAll(ids);
-        });
-        return cluster.withId(ids.getLast());
     }
 
     private void cutOffYonder() {

@@ -10,8 +10,11 @@ public interface SavedTimelines {
     /** The timelines that bound this node when it last ran. */
     List<Charter> savedTimelines();
 
+    /** A time that the cluster had reached when they were saved, or 0. */
+    long savedTime();
+
     ClockMemo clockMemo();
 
     /** Completes on the control loop, once they are on disk. */
-    CompletableFuture<Void> saveTimelines(List<Charter> timelines);
+    CompletableFuture<Void> saveTimelines(List<Charter> timelines, long time);
 }

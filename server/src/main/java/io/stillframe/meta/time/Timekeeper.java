@@ -40,8 +40,20 @@ public final class Timekeeper {
     private static final Duration MEASURE_TIMEOUT = Duration.ofMillis(800);
     private static final Duration POLL_PAUSE = Duration.ofMillis(10);
 
+    private static final long SLOW_WIDTH_NANOS = Duration.ofMillis(50).toNanos();
+
     /** Bounds are this wide after a minute without a majority of the members' clocks. */
     private static final long STUCK_WIDTH_NANOS = ClusterClock.WIDTH_MAX.toNanos() / 6;
+
+    /**
+     * How often a member saves the time. Whoever outlives a timeline has heard a majority of its members, and has counted
+     * the holdover on from their time. That puts it above all that silent nodes can have stamped, whatever the wall clocks
+     * show, as long as this is shorter than the half minute that the holdover has to spare.
+     */
+    private static final long TIME_SAVE_NANOS = Duration.ofSeconds(15).toNanos();
+
+    /** Two nodes that outlive a timeline at once both fail, and the holdover starts again. So each waits for those before it. */
+    private static final Duration HOLDOVER_STAGGER = Duration.ofSeconds(5);
 
     private final Cluster cluster;
     private final RandomGenerator random;
@@ -54,6 +66,7 @@ public final class Timekeeper {
 
     private List<Charter> saved;
     private CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
+    private long timeSavedNanos;
     private boolean changing;
     private boolean hadNeed;
     private long nextTurnNanos;
@@ -79,9 +92,11 @@ public final class Timekeeper {
         this.timelines = timelines;
         deadAtStart = roster.dead();
         saved = disk.savedTimelines();
+        timelines.clock().observe(disk.savedTime());
         timelines.resume(saved, disk.clockMemo());
         nextTurnNanos = cluster.loop().nanoTime();
         unmeasuredNanos = nextTurnNanos;
+        timeSavedNanos = nextTurnNanos;
         answer(TimeCalls.SurveyTime.class, call -> survey(call.silent()));
         answer(TimeCalls.JoinDraft.class, call -> ok(timelines.joinDraft(call.draft(), call.startTime())));
         answer(TimeCalls.MeasureDraft.class, call -> measureDraft(call.draft()));
@@ -101,6 +116,9 @@ public final class Timekeeper {
         Standing standing = timelines.standing();
         if (saving.isDone() && !standing.binding().isEmpty()) {
             save(standing.binding());
+        }
+        if (standing.isMember() && saving.isDone() && cluster.loop().nanoTime() - timeSavedNanos > TIME_SAVE_NANOS) {
+            write(saved);
         }
         if (!standing.measured()) {
             unmeasuredNanos = cluster.loop().nanoTime();
@@ -132,6 +150,14 @@ public final class Timekeeper {
         if (!timelines.clock().mayStampWrites()) {
             warnings.add("node %d has lost track of cluster time, and takes no writes%s"
                     .formatted(cluster.nodeId(), obstacle == null ? "" : ": " + obstacle));
+        } else if (obstacle != null && timelines.clock().uncertaintyNanos() > SLOW_WIDTH_NANOS) {
+            warnings.add("writes on node %d wait %d ms for cluster time, and will be refused at %d ms: %s"
+                    .formatted(
+                            cluster.nodeId(),
+                            Duration.ofNanos(timelines.clock().uncertaintyNanos())
+                                    .toMillis(),
+                            ClusterClock.WIDTH_MAX.toMillis(),
+                            obstacle));
         }
         long leadNanos = timelines.standing().wallLeadNanos();
         long seconds = Math.round(Math.abs(leadNanos) / 1e9);
@@ -184,7 +210,9 @@ public final class Timekeeper {
             stopped = binding;
             stoppedSinceNanos = nowNanos;
         }
-        return nowNanos - stoppedSinceNanos > Timelines.HOLDOVER.toNanos();
+        int turn = Math.min(survey.answering().indexOf(cluster.nodeId()), Charter.MEMBERS_MAX);
+        return nowNanos - stoppedSinceNanos
+                > Timelines.HOLDOVER.plus(HOLDOVER_STAGGER.multipliedBy(turn)).toNanos();
     }
 
     /** A timeline that can neither be measured nor replaced would otherwise never stop, and never be outlived. */
@@ -253,9 +281,14 @@ public final class Timekeeper {
     /** Completes once these are on disk. Files are written in the order in which they were asked for. */
     private CompletableFuture<Void> save(List<Charter> binding) {
         if (!binding.equals(saved) || saving.isCompletedExceptionally()) {
-            saved = binding;
-            saving = disk.saveTimelines(binding);
+            write(binding);
         }
         return saving;
+    }
+
+    private void write(List<Charter> binding) {
+        saved = binding;
+        timeSavedNanos = cluster.loop().nanoTime();
+        saving = disk.saveTimelines(binding, timelines.clock().now());
     }
 }

@@ -88,7 +88,7 @@ final class TimelineChange {
                 return CompletableFuture.completedFuture(first.settlesTime());
             }
             // A timeline that binds and is never established would only be a burden, so the proof is tried out first.
-            return prove(first, first).thenCompose(before -> replace(before).thenApply(_ -> before.settlesTime()));
+            return prove(first, first, 0).thenCompose(before -> replace(before).thenApply(_ -> before.settlesTime()));
         });
     }
 
@@ -103,7 +103,7 @@ final class TimelineChange {
                     require(measured.size() > before.answering().size() / 2, "too few nodes could measure it");
                     return survey(before.answering(), new BindTimeline(charter));
                 })
-                .thenCompose(bound -> outlastPromises(bound).thenCompose(_ -> prove(bound, before)))
+                .thenCompose(bound -> outlastPromises(bound).thenCompose(_ -> prove(bound, before, 1)))
                 .thenCompose(after -> {
                     LOG.info("Cluster time is now kept by nodes {}", charter.members());
                     return askAll(
@@ -145,7 +145,7 @@ final class TimelineChange {
     }
 
     /** Shows that the nodes which did not answer cannot take writes by themselves. Gives the newest answers. */
-    private CompletableFuture<TimeSurvey> prove(TimeSurvey answered, TimeSurvey before) {
+    private CompletableFuture<TimeSurvey> prove(TimeSurvey answered, TimeSurvey before, int ownTimelines) {
         List<Integer> silent = answered.silent();
         if (silent.isEmpty()) {
             return CompletableFuture.completedFuture(answered);
@@ -153,18 +153,19 @@ final class TimelineChange {
         return survey(answered.answering(), new SurveyTime(silent)).thenApply(again -> {
             require(again.silent().equals(silent), "a node stopped answering");
             require(
-                    again.coversKeyspace() || hasExpired(before, again),
-                    "nodes " + silent + " do not answer, and may be serving some range by themselves");
+                    again.coversKeyspace() || hasExpired(before, again, ownTimelines),
+                    "nodes " + silent
+                            + " do not answer, and may be serving some range by themselves. Start them, or empty nodes at the addresses of those that are gone for good");
             return again;
         });
     }
 
     /** Only this attempt's own timeline may have been added. Of two such attempts, one sees the other at an old member. */
-    private boolean hasExpired(TimeSurvey before, TimeSurvey again) {
+    private boolean hasExpired(TimeSurvey before, TimeSurvey again, int ownTimelines) {
         List<Charter> old = before.binding();
         return outlivedHoldover.test(before)
                 && old.stream().allMatch(again::hasStopped)
-                && again.binding().size() <= old.size() + 1;
+                && again.binding().size() <= old.size() + ownTimelines;
     }
 
     private CompletableFuture<TimeSurvey> survey(List<Integer> asked, Call<Surveyed> call) {

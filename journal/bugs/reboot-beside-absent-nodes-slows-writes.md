@@ -1,0 +1,28 @@
+# A reboot beside absent nodes slows writes, and `status` gave no way out
+
+**Found by** reading and the simulator, in 0.5.0.
+
+**How it showed.** Three nodes of seven were absent, and held a range. A fourth rebooted. Writes to the healthy ranges slowed for
+six minutes, and were refused for five. `status` said nothing of it until they were refused. The manual's way out, `node remove`,
+is refused in just this state, since the range has no majority without those nodes.
+
+**Cause.** The nodes that are present cannot tell dead nodes from ones that are cut off and still write. Those would go by the old
+timeline, which has too few clocks left to be measured.
+
+**Fix.** Only of the report. From a wait of 50 ms on, `status` names the absent nodes and two ways out: start them, or start empty
+nodes at the addresses of those that are gone for good.
+
+**Tests.** `WriteOrderTest.statusNamesThatWaitAndStartingTheNodesEndsIt` follows both. `aRebootInAPartitionSlowsNoWriteOfTheMajority`
+has the wait as a known issue.
+
+**Why the wait stays.** All of these were reasoned, and none was built.
+
+| Cure | Why not |
+|---|---|
+| A new timeline at once | The two sides' times drift apart, and a client that reaches both sees its writes out of order |
+| Trust [the mark of death](half-dead-roster-sets-time-back.md) | A node that is cut off gets it too |
+| Accept `node lost` | Today a wrong word loses nothing unless a disk was also rolled back. Here a partition alone would reorder writes, and a node that is cut off looks lost |
+| Give the rebooted member a clock from its peers' bounds | Others' bounds may rest on its old clock, and the new one can lie outside them |
+| A shorter holdover | Every minority would stop writing sooner in a partition, and nodes of 0.5.0 would not keep to it |
+
+**Cost.** None.
