@@ -1,5 +1,6 @@
 package io.stillframe.sim;
 
+import io.stillframe.backup.CollectionScenario;
 import io.stillframe.sim.cluster.ClusterScenario;
 import io.stillframe.sim.cluster.ContinuousScenario;
 import io.stillframe.sim.cluster.RecoveryScenario;
@@ -18,7 +19,9 @@ public enum Scenario {
     /** Whole nodes as a standby, which is promoted and then has a prefix rolled back. */
     RECOVERY,
     /** Whole nodes and clients under continuous backup, with replacements, changes of key and deletions beside it. */
-    CONTINUOUS;
+    CONTINUOUS,
+    /** Two clusters that share one collection, under random commands. */
+    COLLECTION;
 
     /** Returns the finished run, or throws an error that says how to replay it. */
     public Simulator run(long seed) {
@@ -42,6 +45,7 @@ public enum Scenario {
             case RAFT -> new RaftScenario(simulator).run();
             case RECOVERY -> new RecoveryScenario(simulator).run();
             case CONTINUOUS -> new ContinuousScenario(simulator).run();
+            case COLLECTION -> new CollectionScenario(simulator).run();
             case CLUSTER -> new ClusterScenario(simulator).run();
         }
     }

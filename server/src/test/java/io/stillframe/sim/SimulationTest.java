@@ -83,6 +83,19 @@ class SimulationTest {
                         "deletions: refused for a backup that is being completed");
     }
 
+    @Test
+    void aSharedCollectionRestoresEveryListedMomentAndLosesNone() {
+        assertThat(eventsOf(Scenario.COLLECTION, 20))
+                .contains(
+                        "moments restored",
+                        "take-overs",
+                        "ChangeKey: accepted",
+                        "CancelJob: accepted",
+                        "deletions: done",
+                        "power cuts",
+                        "schedules without a gap");
+    }
+
     /** Runs the first seeds, each of which checks its scenario's invariants, and returns what happened in them. */
     private static Set<String> eventsOf(Scenario scenario, int seeds) {
         return LongStream.rangeClosed(1, seeds)

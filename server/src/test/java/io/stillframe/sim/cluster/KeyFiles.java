@@ -11,14 +11,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Keys for simulated nodes, which read real files. Their paths are in messages, so every run has the same ones. */
-final class KeyFiles {
-    static final int COUNT = 4;
+public final class KeyFiles {
+    public static final int COUNT = 4;
     private static final List<Path> PATHS =
             IntStream.range(0, COUNT).mapToObj(KeyFiles::write).toList();
 
     private KeyFiles() {}
 
-    static String path(int number) {
+    public static String path(int number) {
         return PATHS.get(number).toString();
     }
 
