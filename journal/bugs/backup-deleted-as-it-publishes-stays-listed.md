@@ -11,10 +11,14 @@ The full stayed listed with no files. It became the base of every later moment, 
 make anyway, and skip that manifest. Taking the manifest's own name would have made older readers call it damaged, and having
 the next coordinator take it back would have missed an upload that lands later still.
 
-**Cost.** An empty file, for good, for each such deletion. Abandoned rounds get one only if they were being published, for
-which each round checks its files once more: a read, a listing and a pass over its catalog.
+At first a backup that had its manifest got no such file, so a deposed coordinator's second copy could land after the deletion.
+A file for every deleted backup would make each listing longer for ever. So fulls now announce their manifests too, the sweep
+leaves the announcement of an attempt that did not end, and a deleter that finds one leaves the file.
 
-**Left.** Readers and deleters of 0.5.0 behave as before. A backup that had its manifest gets no such file when it is deleted,
-so a deposed coordinator's second copy of the manifest must still be taken back by that coordinator.
+**Cost.** An empty file, for good, for each such deletion. Abandoned rounds get one only if they were being published. Each
+backup checks its files once more after its announcement: a read, two listings and a pass over its catalog.
 
-**Test.** `LatePublisherTest`, where the publisher or the deleter now also dies after each of its next calls.
+**Left.** Readers, deleters and coordinators of 0.5.0 behave as before. By reading only: the S3 client repeats a request by
+itself, so the first of two could be applied after the second was answered and the backup deleted.
+
+**Test.** `LatePublisherTest`, where the publisher or the deleter also dies after each of its next calls.

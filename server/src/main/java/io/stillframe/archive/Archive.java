@@ -10,7 +10,6 @@ import io.stillframe.archive.destination.UploadLimits;
 import io.stillframe.archive.format.BackupReader;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
-import io.stillframe.archive.format.CatalogWriter;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.DataFileWriter;
 import io.stillframe.archive.format.DataFiles;
@@ -44,9 +43,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -184,7 +181,7 @@ public final class Archive implements AutoCloseable {
      * @throws BackupRejected if a file is not there as it was written, or the cluster may no longer write here
      */
     public Manifest publish(BackupSpec spec, List<Section> lists, List<Piece> unlisted, RandomGenerator random) {
-        return complete(spec, lists, unlisted, random, manifests::publish);
+        return publisher().publish(spec, lists, unlisted, random);
     }
 
     /**
@@ -193,15 +190,7 @@ public final class Archive implements AutoCloseable {
      * @throws ChainBroken if it is an incremental with nothing to follow any more
      */
     public Manifest publishInChain(BackupSpec spec, List<Section> lists, List<Piece> unlisted, RandomGenerator random) {
-        return complete(
-                spec,
-                lists,
-                unlisted,
-                random,
-                manifest -> eraser().takeBackIfErased(
-                                manifest.startsChain()
-                                        ? manifests.publish(manifest)
-                                        : extendChain(spec, manifest, random)));
+        return publisher().publishInChain(spec, lists, unlisted, random);
     }
 
     public Contents contents() {
@@ -486,75 +475,12 @@ public final class Archive implements AutoCloseable {
         return results;
     }
 
-    private Manifest complete(
-            BackupSpec spec,
-            List<Section> lists,
-            List<Piece> unlisted,
-            RandomGenerator random,
-            UnaryOperator<Manifest> publish) {
-        Manifest published = manifests.find(spec.id());
-        if (published == null) {
-            // An earlier attempt may have succeeded. A deleter removes the manifest first, and its tombstone last.
-            if (eraser().hasBegunOn(spec.id())) {
-                throw new BackupRejected("it is being deleted from the collection. Run the backup again");
-            }
-            Manifest manifest = storeCatalog(spec, lists, unlisted, random);
-            ownership().requireMayPublish(spec.clusterId());
-            published = publish.apply(manifest);
-        }
-        if (!published.clusterId().equals(spec.clusterId()) || published.asOf() != spec.asOf()) {
-            throw ArchiveException.refused("the collection already has a different backup with the id " + spec.id());
-        }
-        return published;
-    }
-
-    /** After any other failure the intent stays, since the manifest may still be on its way. */
-    private Manifest extendChain(BackupSpec spec, Manifest manifest, RandomGenerator random) {
-        List<String> intent = List.of(intents.announce(spec, random));
-        Set<String> going = intents.beingDeleted();
-        Predicate<List<Manifest>> leadToIt = backups -> new RestorableTimes(backups)
-                .without(going)
-                .coversPartOf(spec.clusterId(), manifest.encrypted(), spec.from(), spec.asOf());
-        // Only a reading of every manifest can show that none does.
-        if (!leadToIt.test(latestContents().backups()) && !leadToIt.test(manifests.readNew())) {
-            intents.withdraw(intent);
-            throw new ChainBroken();
-        }
-        if (RoundId.parse(spec.id()) != null && !eraser().isUntouched(manifest)) {
-            intents.withdraw(intent);
-            throw new BackupRejected("the files of round " + spec.id() + " were deleted before it was complete");
-        }
-        Manifest published = manifests.publish(manifest);
-        intents.withdraw(intent);
-        return published;
-    }
-
-    private Manifest storeCatalog(BackupSpec spec, List<Section> lists, List<Piece> unlisted, RandomGenerator random) {
-        FileCheck stored = new FileCheck(destination, spec.id());
-        CatalogWriter catalog = new CatalogWriter(spec, files.create(spec.id(), "catalog", random));
-        lists.forEach(list -> requireStored(stored, list));
-        new PieceLists(files, spec.id()).merge(lists, unlisted, piece -> {
-            catalog.add(piece);
-            requireStored(stored, piece.section());
-        });
-        Manifest manifest = catalog.finish(keys.given());
-        requireStored(stored, manifest.catalog());
-        return manifest;
-    }
-
     private static long timeOf(String id, List<Manifest> backups) {
         return backups.stream()
                 .filter(backup -> backup.id().equals(id))
                 .findFirst()
                 .orElseThrow()
                 .asOf();
-    }
-
-    private static void requireStored(FileCheck stored, @Nullable Section section) {
-        String fault = section == null ? null : stored.faultOf(section);
-        if (fault != null) {
-            throw new BackupRejected(fault + ". See what else writes to the destination, and run the backup again");
-        }
     }
 
     private void requireMounted() {
@@ -595,6 +521,10 @@ public final class Archive implements AutoCloseable {
     private Parents parents() {
         Set<String> going = intents.beingDeleted();
         return new Parents(new RestorableTimes(list()).without(going), keys);
+    }
+
+    private Publisher publisher() {
+        return new Publisher(destination, manifests, files, keys, ownership(), intents, eraser());
     }
 
     private Eraser eraser() {

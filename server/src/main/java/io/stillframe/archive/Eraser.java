@@ -68,7 +68,10 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
                                         backup -> !going.contains(backup.id()) && manifests.find(backup.id()) != null));
     }
 
-    /** Deletes what a complete backup's failed attempts left, and counts it. Without a manifest it deletes nothing. */
+    /**
+     * Deletes what a complete backup's failed attempts left, and counts it. Without a manifest it deletes nothing. Their
+     * intents stay, to tell whoever deletes the backup that a second manifest may come.
+     */
     int removeLeftovers(String id) {
         Listing folder = new Listing(destination, Layout.folderOf(id));
         Manifest backup = manifests.find(id);
@@ -92,6 +95,7 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
         if (folder.hasNameEndingWith(".catalog")) {
             bar(id);
         }
+        intents.withdrawPublicationsOf(id);
         return deleteDrafts(id) + folder.deleteRest();
     }
 
@@ -103,6 +107,7 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
             throw ArchiveException.refused("backup " + id + " has just got its manifest, and was not deleted");
         }
         erase(List.of(id));
+        intents.withdrawPublicationsOf(id);
         deleteDrafts(id);
     }
 
@@ -176,8 +181,13 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
                     bar(id);
                 }
             }
+            List<String> announced = intentsOf.getOrDefault(id, List.of());
+            // A deposed coordinator's copy would take the manifest's place. One that is announced later gives up.
+            if (complete.contains(id) && announced.stream().anyMatch(Intents::isPublication)) {
+                bar(id);
+            }
             destination.delete(List.of(Layout.manifestOf(id)));
-            intents.withdraw(intentsOf.getOrDefault(id, List.of()));
+            intents.withdraw(announced);
             folder.keep(tombstone);
             folder.deleteRest();
             destination.delete(List.of(tombstone));
@@ -198,7 +208,6 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
     }
 
     private int deleteDrafts(String id) {
-        intents.withdrawPublicationsOf(id);
         List<String> drafts = destination.list(Layout.MANIFESTS).stream()
                 .map(name -> Layout.MANIFESTS + "/" + name)
                 .filter(name -> Layout.isManifestDraft(id, name))

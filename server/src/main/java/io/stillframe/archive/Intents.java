@@ -4,6 +4,7 @@ import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.UploadLimits;
 import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.Kind;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,7 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Keeps a deletion apart from what is about to rely on the deleted backups: a new incremental, or another deletion.
+ * Keeps a deletion apart from what is about to rely on the deleted backups: a new manifest, or another deletion.
  *
  * <p>They run in different processes, and a destination has no locks. So each first leaves an empty file among the
  * manifests, and only then looks for the other's. Of two that overlap, at least one sees the other and gives way.
@@ -24,15 +25,16 @@ import java.util.stream.Stream;
 record Intents(Destination destination) {
     private static final Pattern DELETING = Pattern.compile("([\\w-]+)\\.([\\w-]+)\\.deleting");
     private static final Pattern PUBLISHING = Pattern.compile("([\\w-]+)\\.(\\d+)-(\\d+)\\.\\w+\\.publishing");
+    private static final Pattern PUBLISHING_ANY = Pattern.compile("([\\w-]+)\\.(\\d+-\\d+\\.)?\\w+\\.publishing");
 
     /** An incremental that may get its manifest at any moment. */
     record Publication(String id, long from, long asOf) {}
 
     /** Gives the name to {@link #withdraw}. Each attempt has its own, since two coordinators may make one each. */
-    String announce(BackupSpec incremental, RandomGenerator random) {
-        String name = nameOf(incremental.id() + "." + incremental.from() + "-" + incremental.asOf() + "."
-                + Long.toHexString(random.nextLong()) + ".publishing");
-        destination.putIfAbsent(name, new byte[0], Layout.folderOf(incremental.id()));
+    String announce(BackupSpec backup, RandomGenerator random) {
+        String window = backup.kind() == Kind.INCREMENTAL ? backup.from() + "-" + backup.asOf() + "." : "";
+        String name = nameOf(backup.id() + "." + window + Long.toHexString(random.nextLong()) + ".publishing");
+        destination.putIfAbsent(name, new byte[0], Layout.folderOf(backup.id()));
         return name;
     }
 
@@ -77,15 +79,19 @@ record Intents(Destination destination) {
     /** The names of all intents, by their backups' ids. */
     Map<String, List<String>> byBackup() {
         return destination.list(Layout.MANIFESTS).stream()
-                .filter(DELETING.asMatchPredicate().or(PUBLISHING.asMatchPredicate()))
+                .filter(DELETING.asMatchPredicate().or(PUBLISHING_ANY.asMatchPredicate()))
                 .collect(Collectors.groupingBy(
                         name -> name.substring(0, name.indexOf('.')),
                         Collectors.mapping(Intents::nameOf, Collectors.toList())));
     }
 
-    /** For a backup that has its manifest, or never will. */
+    static boolean isPublication(String name) {
+        return name.endsWith(".publishing");
+    }
+
+    /** For a backup whose manifest can no longer come, or would not count. */
     void withdrawPublicationsOf(String id) {
-        withdraw(matches(PUBLISHING)
+        withdraw(matches(PUBLISHING_ANY)
                 .filter(name -> name.group(1).equals(id))
                 .map(name -> nameOf(name.group()))
                 .toList());

@@ -3,6 +3,7 @@ package io.stillframe.archive;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.Holds;
 import io.stillframe.archive.format.Manifest;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,7 +34,10 @@ record NamedDeletion(Manifests manifests, Holds holds, Intents intents, Eraser e
 
     /** The backups that take the place of those that go. Refuses if anything would be cut off. */
     private Set<Manifest> replacements(List<Manifest> going, Set<String> goingToo) {
-        List<Intents.Publication> publications = intents.publications();
+        List<Intents.Publication> publications = new ArrayList<>(intents.publications());
+        // A failed attempt's intent stays beside the manifest of a later one.
+        Set<String> complete = Set.copyOf(manifests.ids());
+        publications.removeIf(next -> complete.contains(next.id()));
         List<Manifest> backups = manifests.readNew();
         RestorableTimes before = new RestorableTimes(backups);
         RestorableTimes after = before.without(ids).without(goingToo);

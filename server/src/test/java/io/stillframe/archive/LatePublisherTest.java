@@ -12,6 +12,7 @@ import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.RoundReplaced;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -39,6 +40,33 @@ class LatePublisherTest {
             race(spec, publishing(spec), delete);
             race(spec, delete, publishing(spec));
         }
+    }
+
+    @Test
+    void aBackupThatItsNextCoordinatorCompletesAndThatIsThenDeleted() {
+        String round = new RoundId(History.CLUSTER, 0, 100, 150).toString();
+        for (BackupSpec spec : List.of(
+                History.full(150),
+                History.incremental(100, 150),
+                new BackupSpec(round, History.CLUSTER, Kind.INCREMENTAL, 100, 150, List.of()))) {
+            race(spec, publishing(spec), (archive, pieces) -> {
+                archive.publishInChain(spec, List.of(), pieces, new Random(2));
+                archive.removeLeftovers(spec.id());
+                archive.delete(Set.of(spec.id()), 1, Runnable::run);
+            });
+        }
+    }
+
+    @Test
+    void aBackupWithOnePublisherLeavesNoFileWhenItIsDeleted() {
+        MemoryDestination destination = new MemoryDestination();
+        Archive archive = new Archive(destination, null);
+        BackupSpec spec = History.full(100);
+        publishing(spec).accept(archive, history.export(archive, spec.id(), history.heldBy(spec)));
+
+        archive.delete(Set.of(spec.id()), 1, Runnable::run);
+
+        assertThat(destination.files()).isEmpty();
     }
 
     @Test

@@ -127,7 +127,7 @@ class BackupFaultTest extends ClusterFixture {
     @Test
     void aBackupThatIsWritingItsManifestCannotBeCancelledAndSurvivesItsCoordinator() {
         destination.beforeEachCall((operation, name) -> {
-            if (operation == Operation.PUT_IF_ABSENT && name.startsWith("manifests/")) {
+            if (operation == Operation.PUT_IF_ABSENT && name.endsWith(".manifest")) {
                 throw MemoryDestination.outage();
             }
         });
