@@ -133,13 +133,13 @@ public final class Leadership {
         return replicator.takesEntries(member) && replicator.isClose(member);
     }
 
-    /** Whether a majority logs this leader's entries without the node. */
+    /** Whether a majority logs this leader's entries without the node. While nothing commits, no member looks late. */
     public boolean canSpare(int node) {
         long voters = others.stream()
                 .filter(member -> member.node != node && raft.members().isVoter(member.node))
                 .filter(replicator::takesEntries)
                 .count();
-        return voters + (node == host.self() ? 0 : 1) >= raft.members().majority();
+        return !stalled && voters + (node == host.self() ? 0 : 1) >= raft.members().majority();
     }
 
     /** A learner that is ready to be made a voter, or {@code NO_NODE}. */

@@ -3,7 +3,6 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.meta.DiskUse;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
@@ -39,19 +38,22 @@ class DiskSpaceTest {
     @Test
     void aFollowerWithNothingToSpareFallsBehindAndCatchesUpByItself() {
         TestNode exhausted = cluster.nodes.getFirst();
-        long before = cluster.put("k", "before");
+        cluster.put("k", "before");
         cluster.eventually(
                 "the follower", () -> exhausted.disk.store().latest(Key.of("k")).isLive());
         fill(List.of(exhausted), SimDisk.EXHAUSTED);
 
-        // More than the others' logs hold, so that it is offered copies too.
-        for (int write = 0; write < 120; write++) {
-            cluster.put("k", "v".repeat(100_000));
-            cluster.runFor(Duration.ofSeconds(1));
-        }
+        // For less than a minute, after which it would give its keys up.
+        writeLargeValues(40);
+        assertThat(exhausted.disk.store().latest(Key.of("k")).value()).asString().isEqualTo("before");
+
+        // It misses more than the others' logs hold, so that it is offered copies too.
+        exhausted.kill();
+        writeLargeValues(120);
+        exhausted.start();
         long last = cluster.put("k", "last");
-        cluster.runFor(Duration.ofSeconds(10));
-        assertThat(exhausted.disk.store().latest(Key.of("k")).timestamp()).isLessThanOrEqualTo(before);
+        cluster.runFor(Duration.ofSeconds(40));
+        assertThat(exhausted.disk.store().latest(Key.of("k")).value()).asString().isEqualTo("before");
 
         fill(List.of(exhausted), SimDisk.ROOMY);
         cluster.eventually(
@@ -88,11 +90,16 @@ class DiskSpaceTest {
         cluster.client().delete(Key.of("k"));
         cluster.runFor(Duration.ofMinutes(3));
 
-        KnownIssue.expectedToFail(
-                "followers with the key",
-                () -> assertThat(followers)
-                        .as("followers with the key")
-                        .allMatch(node -> node.disk.store().latest(Key.of("k")).isLive()));
+        assertThat(followers)
+                .as("followers with the key")
+                .allMatch(node -> node.disk.store().latest(Key.of("k")).isLive());
+    }
+
+    private void writeLargeValues(int seconds) {
+        for (int write = 0; write < seconds; write++) {
+            cluster.put("k", "v".repeat(100_000));
+            cluster.runFor(Duration.ofSeconds(1));
+        }
     }
 
     private TestNode withKeyAndNothingToSpare() {
