@@ -1,5 +1,6 @@
 package io.stillframe.node;
 
+import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -9,15 +10,21 @@ import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
 import io.stillframe.storage.SavedFiles;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Three nodes on real data directories, with a simulated network and clock so that saved addresses and timestamps stay
@@ -43,15 +50,25 @@ final class SavedCluster implements AutoCloseable {
     private static final long MEMORY_BYTES = 128 << 20;
 
     final TestCluster cluster;
+    private final Path folder;
     private final List<DataDirectory> directories = new ArrayList<>();
 
     /** Each opening needs its own seed, or its client would draw the session id of an earlier one. */
     SavedCluster(Path folder, long seed) throws IOException {
+        this(folder, seed, 3);
+    }
+
+    SavedCluster(Path folder, long seed, int size) throws IOException {
+        this.folder = folder;
         cluster = new TestCluster(seed);
-        for (int number = 1; number <= 3; number++) {
+        List<String> join =
+                IntStream.rangeClosed(1, size).mapToObj(TestNode::addressOf).toList();
+        MemoryDestination destination = new MemoryDestination();
+        for (int number = 1; number <= size; number++) {
             DataDirectory directory = DataDirectory.open(folder.resolve("node-" + number), folder, MEMORY_BYTES);
             directories.add(directory);
-            cluster.add("").startOn(directory);
+            cluster.nodes.add(new TestNode(cluster.simulator, number, "", join, destination));
+            cluster.nodes.getLast().startOn(directory);
         }
         cluster.runFor(Duration.ofSeconds(1));
     }
@@ -88,6 +105,24 @@ final class SavedCluster implements AutoCloseable {
         directory.closeStore();
         directory.setAside();
         node.startOn(directory);
+    }
+
+    /** Flips a bit of the value, which must lie in the store's largest file. */
+    void damageValue(int number, byte[] value) throws IOException {
+        String part = new String(value, 100, 100, StandardCharsets.ISO_8859_1);
+        Path segment = largestFile(number);
+        int at = Files.readString(segment, StandardCharsets.ISO_8859_1).indexOf(part);
+        try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
+            file.seek(at);
+            file.write(part.charAt(0) ^ 1);
+        }
+    }
+
+    Path largestFile(int number) throws IOException {
+        try (Stream<Path> paths = Files.walk(folder.resolve("node-" + number + "/data/store"))) {
+            return paths.max(Comparator.comparingLong(path -> path.toFile().length()))
+                    .orElseThrow();
+        }
     }
 
     @Override
