@@ -1,4 +1,4 @@
-# A split beside a stalled replica leaves its right half without a majority
+# A split beside a stalled replica left its right half without a majority
 
 **Found by** the tester of the fixes to backups and replicas, before 0.6.0 was released. The fix for bad blocks had brought it
 in.
@@ -8,5 +8,15 @@ With one bad block and one node down, that lasted until the node was back.
 
 **Cause.** A stalled replica logs the split and never applies it, so it has no replica of the right half.
 
-**Not fixed.** No fix was tried, and there is no test yet. A range should split or merge only while a majority applies its log.
-In 0.5.0 the same damage stopped all ranges of those nodes.
+**Fix.** A split waits until a live majority has applied the writes that were committed when it was asked for. A merge waits
+until every replica of the right range has, and again for the writes before the freeze. Followers already said what they had
+applied, so no message changes.
+
+**What remains.** A replica can still stall at a write that is committed between that check and the split, which are milliseconds
+apart. Closing the gap would stop a range's writes at every split.
+
+**Tests.** The two tests of splits in `LatentDamageTest`, and
+`MergeFailoverTest.rangesDoNotMergeWhileAMemberLogsTheirWritesButDoesNotApplyThem`.
+
+**Cost.** A split or a merge of a range that was just written can take one or two round trips more, and a merge keeps its right
+range frozen for one of them. A range does not split while only a minority applies its log.

@@ -51,6 +51,7 @@ public final class Leadership {
     private long durableIndex;
     private long syncRequestedIndex;
     private long membershipIndex;
+    private long lastWriteIndex;
     private @Nullable Handover handover;
     private int failedHandovers;
 
@@ -61,6 +62,7 @@ public final class Leadership {
         this.promises = promises;
         this.term = log.term();
         this.firstIndex = log.lastIndex() + 1;
+        this.lastWriteIndex = log.lastIndex();
         this.startNanos = host.nanoTime();
         this.replicator = new Replicator(raft, log, host, promises);
         trackMembers();
@@ -105,6 +107,9 @@ public final class Leadership {
         long timestamp = Math.max(log.lastTimestamp() + 1, host.clock());
         Entry entry = new Entry(log.lastIndex() + 1, term, timestamp, kind, payload);
         raft.append(entry);
+        if (kind == Entry.Kind.DATA) {
+            lastWriteIndex = entry.index();
+        }
         host.wake();
         return entry;
     }
@@ -139,7 +144,8 @@ public final class Leadership {
                 .filter(member -> member.node != node && raft.members().isVoter(member.node))
                 .filter(replicator::takesEntries)
                 .count();
-        return !stalled && voters + (node == host.self() ? 0 : 1) >= raft.members().majority();
+        return !stalled
+                && voters + (node == host.self() ? 0 : 1) >= raft.members().majority();
     }
 
     /** A learner that is ready to be made a voter, or {@code NO_NODE}. */
@@ -161,6 +167,23 @@ public final class Leadership {
     /** Whether every other member has durably recorded that this control entry is committed. */
     public boolean allKnowCommitted(long index) {
         return others.stream().allMatch(member -> member.commit >= index);
+    }
+
+    /** No later entry that is committed holds data. A member may log such an entry, and yet be unable to apply it. */
+    public long lastCommittedWrite() {
+        return Math.min(lastWriteIndex, raft.commit());
+    }
+
+    /** How many voters are known to have applied this entry. The others are asked at the next tick. */
+    public int pollApplied(long index) {
+        int voters = host.appliedIndex() >= index ? 1 : 0;
+        for (Progress member : others) {
+            member.polled |= member.applied < index;
+            if (raft.members().isVoter(member.node) && replicator.isStreamingTo(member) && member.applied >= index) {
+                voters++;
+            }
+        }
+        return voters;
     }
 
     /** Starts to hand over to a voter. Returns false if it is not fit to lead. Gives up by itself if it proves slow. */

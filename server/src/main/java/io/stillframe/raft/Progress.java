@@ -33,6 +33,9 @@ final class Progress {
     /** Whether to send an append at the next flush even if it has no entries. */
     boolean probeDue = true;
 
+    /** Whether someone waits to hear that it has applied more, which it says only when asked. */
+    boolean polled;
+
     /** When the member last answered, was last probed, or was first left owing an answer. */
     long waitingSinceNanos;
 

@@ -57,6 +57,8 @@ final class Replicator {
     /** Returns whether the member still needs watching. */
     boolean tick(Progress member, long nowNanos) {
         member.watch(raft.commit(), nowNanos);
+        member.probeDue |= member.polled && isStreamingTo(member);
+        member.polled = false;
         if (!isAlive(member) || isSettled(member)) {
             return false;
         }

@@ -45,7 +45,9 @@ class DiskSpaceTest {
 
         // For less than a minute, after which it would give its keys up.
         writeLargeValues(40);
-        assertThat(exhausted.disk.store().latest(Key.of("k")).value()).asString().isEqualTo("before");
+        assertThat(exhausted.disk.store().latest(Key.of("k")).value())
+                .asString()
+                .isEqualTo("before");
 
         // It misses more than the others' logs hold, so that it is offered copies too.
         exhausted.kill();
@@ -53,7 +55,9 @@ class DiskSpaceTest {
         exhausted.start();
         long last = cluster.put("k", "last");
         cluster.runFor(Duration.ofSeconds(40));
-        assertThat(exhausted.disk.store().latest(Key.of("k")).value()).asString().isEqualTo("before");
+        assertThat(exhausted.disk.store().latest(Key.of("k")).value())
+                .asString()
+                .isEqualTo("before");
 
         fill(List.of(exhausted), SimDisk.ROOMY);
         cluster.eventually(

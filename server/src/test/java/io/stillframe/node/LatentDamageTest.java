@@ -12,12 +12,10 @@ import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
@@ -35,6 +33,8 @@ class LatentDamageTest {
     private static final Duration REST = Duration.ofSeconds(150);
 
     private static final List<Integer> DAMAGED_KEYS = List.of(15, 45);
+
+    private static final Admin.SplitRanges SPLIT = new Admin.SplitRanges(List.of(Key.of("key5")));
 
     private Path folder;
     private SavedCluster saved;
@@ -86,7 +86,7 @@ class LatentDamageTest {
     @Test
     void aFileThatTheDiskCannotReadIsMended() throws IOException {
         writeAndLetItRest();
-        BadSector.replace(largestFile(1));
+        BadSector.replace(saved.largestFile(1));
 
         awaitMended(1);
         assertEveryKeyIsRight();
@@ -232,6 +232,37 @@ class LatentDamageTest {
     }
 
     @Test
+    void aRangeDoesNotSplitWhileOneReplicaIsStalledAndAnotherIsDown() throws IOException {
+        writeAndStopComparing();
+        cluster.nodes.get(2).freeze(Duration.ofMinutes(1));
+        cluster.runFor(Duration.ofSeconds(10));
+        int follower = 3 - leaderNumber();
+        stall(follower);
+
+        cluster.send(cluster.nodes.getFirst(), SPLIT);
+        assertBothHalvesTakeWrites();
+
+        awaitMended(follower);
+        cluster.call(SPLIT);
+        assertEveryKeyIsRight();
+    }
+
+    @Test
+    void aRangeWithTwoStalledReplicasSplitsOnlyOnceAMajorityCanFollow() throws IOException {
+        writeAndStopComparing();
+        cluster.set("replication.transfer-rate", "64KiB");
+        int leader = leaderNumber();
+        stall(leader % 3 + 1, (leader + 1) % 3 + 1);
+
+        cluster.send(cluster.nodes.getFirst(), SPLIT);
+        assertBothHalvesTakeWrites();
+
+        cluster.set("replication.transfer-rate", "64MiB");
+        cluster.call(SPLIT);
+        assertEveryKeyIsRight();
+    }
+
+    @Test
     void aNodeIsRebuiltWithoutRoomForItsDataTwice() throws IOException {
         writeAndStopComparing();
         long before = storeBytes(3);
@@ -261,6 +292,25 @@ class LatentDamageTest {
             cluster.call(new Admin.MoveLease(
                     Key.of("key" + key), cluster.nodes.get(number - 1).id()));
             damageValue(number, key);
+        }
+    }
+
+    /** Has these followers meet a bad block as they apply a write. */
+    private void stall(int... numbers) throws IOException {
+        int key = DAMAGED_KEYS.getFirst();
+        for (int number : numbers) {
+            damageValue(number, key);
+        }
+        cluster.result(cluster.client().putIfVersion(Key.of("key" + key), new byte[1], 0));
+    }
+
+    private void assertBothHalvesTakeWrites() {
+        for (int second = 0; second < 10; second++) {
+            var writes = Stream.of("key2/new", "key7/new")
+                    .map(key -> cluster.client().put(Key.of(key), new byte[1]))
+                    .toList();
+            cluster.runFor(Duration.ofSeconds(1));
+            assertThat(writes).allSatisfy(write -> assertThat(write).isCompleted());
         }
     }
 
@@ -333,7 +383,8 @@ class LatentDamageTest {
 
     /** Flips a byte of the store's largest file. */
     private void damage(int number, double where) throws IOException {
-        try (RandomAccessFile file = new RandomAccessFile(largestFile(number).toFile(), "rw")) {
+        try (RandomAccessFile file =
+                new RandomAccessFile(saved.largestFile(number).toFile(), "rw")) {
             long position = (long) (file.length() * where);
             file.seek(position);
             int old = file.read();
@@ -342,21 +393,7 @@ class LatentDamageTest {
         }
     }
 
-    /** Flips a bit of the key's value, where it lies in a segment. */
     private void damageValue(int number, int key) throws IOException {
-        String part = new String(valueOf(key), 100, 100, StandardCharsets.ISO_8859_1);
-        Path segment = largestFile(number);
-        int at = Files.readString(segment, StandardCharsets.ISO_8859_1).indexOf(part);
-        try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
-            file.seek(at);
-            file.write(part.charAt(0) ^ 1);
-        }
-    }
-
-    private Path largestFile(int number) throws IOException {
-        try (Stream<Path> paths = Files.walk(folder.resolve("node-" + number + "/data/store"))) {
-            return paths.max(Comparator.comparingLong(path -> path.toFile().length()))
-                    .orElseThrow();
-        }
+        saved.damageValue(number, valueOf(key));
     }
 }

@@ -75,6 +75,26 @@ class MergeFailoverTest {
         cluster.change("", new RangeChange.Merge(Key.of("m")));
     }
 
+    @Test
+    void rangesDoNotMergeWhileAMemberLogsTheirWritesButDoesNotApplyThem() {
+        TestCluster cluster = new TestCluster();
+        cluster.change("", cluster.splitAt("m"));
+        cluster.run(1500);
+        cluster.node(3).holdWriter();
+        cluster.put("z", "v");
+
+        cluster.startChange("", new RangeChange.Merge(Key.of("m")));
+        for (int look = 0; look < 70; look++) {
+            cluster.run(50);
+            assertThat(cluster.descriptor("z").span().start()).isEqualTo(Key.of("m"));
+            assertThat(cluster.holdsLease(cluster.node(1), "z")).isTrue();
+        }
+
+        cluster.node(3).releaseWriter();
+        cluster.run(500);
+        cluster.change("", new RangeChange.Merge(Key.of("m")));
+    }
+
     /** A range may still serve at the death and freeze just after it, so only a write shows that it is back. */
     private static void writeThroughRedirects(TestCluster cluster, String key, long diedNanos) {
         Response answer;

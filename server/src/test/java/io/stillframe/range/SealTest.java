@@ -98,6 +98,7 @@ class SealTest {
     void aFrozenReplicaThatMissedTheMergeIsNotSealedByALaterElection() {
         cluster.change("", cluster.splitAt("m"));
         cluster.put("z", "before");
+        cluster.run(100);
         // Nodes 2 and 3 so keep their right halves, which are a majority of that range.
         cluster.node(2).holdWriter();
         cluster.lose((to, message) -> to == 3 && message instanceof PeerMessage.ForRaft raft && raft.rangeId() == 2);

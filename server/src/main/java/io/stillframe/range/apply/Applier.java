@@ -251,11 +251,10 @@ public final class Applier {
     private @Nullable RangeState claimRight(Replica left, LogCommand.Merge merge) {
         Replica right = replicas.get(merge.rightId());
         boolean leftIsIdle = !left.isApplying();
-        if (leftIsIdle
-                && (right == null
-                        || !right.hasData()
-                        || right.isStalled()
-                        || right.raft.commit() < merge.freezeIndex())) {
+        if (leftIsIdle && right != null && right.isStalled()) {
+            left.stall();
+            listener.onStalled(left);
+        } else if (leftIsIdle && (right == null || !right.hasData() || right.raft.commit() < merge.freezeIndex())) {
             listener.onMergeImpossible(left);
         } else if (leftIsIdle && right != null && right.isQuiet()) {
             right.hold();

@@ -241,7 +241,11 @@ public final class Lifecycle implements Applier.Listener {
             Replica left = replicas.get(frozen.leftId());
             return left != null && left.hasData() && left.shape().generation() <= frozen.leftGeneration();
         }
-        return false;
+        // It has yet to apply the freeze.
+        return replica.isStalled()
+                && replicas.all().stream()
+                        .anyMatch(left ->
+                                left.shape().merge() instanceof MergeRole.Left role && role.rightId() == replica.id);
     }
 
     public void destroy(Replica replica, Tombstone cause) {

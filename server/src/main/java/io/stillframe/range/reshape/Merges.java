@@ -124,6 +124,7 @@ public final class Merges {
         private final int asker;
         private final FreezeRequest request;
         private final long commitWhenAsked;
+        private long lastWriteWhenAsked = Long.MAX_VALUE;
 
         Answering(int asker, FreezeRequest request, long commitWhenAsked) {
             this.asker = asker;
@@ -150,7 +151,7 @@ public final class Merges {
                 right.proposeChange(new LogCommand.TakeRole(new MergeRole.None()));
             } else if (role instanceof MergeRole.Frozen frozen) {
                 return confirm(right, leadership, frozen);
-            } else if (leadership.allHave(commitWhenAsked)) {
+            } else if (allApply(right, leadership) && leadership.allHave(commitWhenAsked)) {
                 // A member that was behind would keep the range frozen until the merge was given up, at every try.
                 MergeRole frozen = new MergeRole.Frozen(request.leftId(), request.leftGeneration(), 0, 0);
                 right.proposeChange(new LogCommand.TakeRole(frozen));
@@ -158,8 +159,20 @@ public final class Merges {
             return false;
         }
 
+        private boolean allApply(Replica right, Leadership leadership) {
+            lastWriteWhenAsked = Math.min(lastWriteWhenAsked, leadership.lastCommittedWrite());
+            return haveAllApplied(right, leadership, lastWriteWhenAsked);
+        }
+
+        /** A replica that has stalled at damage would stall the left one on its node too. */
+        private static boolean haveAllApplied(Replica right, Leadership leadership, long index) {
+            return leadership.pollApplied(index)
+                    == right.raft.members().voters().size();
+        }
+
         private boolean confirm(Replica right, Leadership leadership, MergeRole.Frozen frozen) {
-            if (!leadership.allKnowCommitted(frozen.index())) {
+            if (!haveAllApplied(right, leadership, leadership.lastCommittedWrite())
+                    || !leadership.allKnowCommitted(frozen.index())) {
                 return false;
             }
             PeerMessage.Frozen reply = new PeerMessage.Frozen(

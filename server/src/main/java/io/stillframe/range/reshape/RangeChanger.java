@@ -57,6 +57,7 @@ public final class RangeChanger implements Waiter {
     private final RangeChange change;
     private final CompletableFuture<List<Route>> result;
     private final long startNanos;
+    private long lastWriteWhenAsked = Long.MAX_VALUE;
     private boolean readingTombstone;
     private boolean proposed;
 
@@ -131,7 +132,7 @@ public final class RangeChanger implements Waiter {
 
     private void propose(Replica replica, Leadership leadership) {
         switch (change) {
-            case RangeChange.Split split -> split(replica, split);
+            case RangeChange.Split split -> split(replica, leadership, split);
             case RangeChange.Merge(Key boundary) -> merge(replica, leadership, boundary);
             case RangeChange.MoveLease(int target) -> moveLease(replica, leadership, target);
             case RangeChange.CopyAgain(int target) -> copyAgain(replica, leadership, target);
@@ -143,7 +144,7 @@ public final class RangeChanger implements Waiter {
         }
     }
 
-    private void split(Replica replica, RangeChange.Split split) {
+    private void split(Replica replica, Leadership leadership, RangeChange.Split split) {
         Key key = split.key();
         if (!replica.descriptor().holdsKeys() || !replica.shape().span().contains(key)) {
             fail(NOT_HERE, "range %d does not hold %s".formatted(replica.id, key));
@@ -151,7 +152,7 @@ public final class RangeChanger implements Waiter {
             fail(ERR, "a split at %s would divide its group; split at %s".formatted(key, key.group()));
         } else if (replicas.get(split.rightId()) != null) {
             refuseId(split);
-        } else if (!readingTombstone) {
+        } else if (!readingTombstone && majorityApplies(replica, leadership)) {
             readingTombstone = true;
             RangeShape shape = replica.shape();
             tombstones.find(split.rightId(), tombstone -> {
@@ -161,6 +162,13 @@ public final class RangeChanger implements Waiter {
                 }
             });
         }
+    }
+
+    /** A replica that has stalled at damage would log the split, but have no replica of the right half. */
+    private boolean majorityApplies(Replica replica, Leadership leadership) {
+        lastWriteWhenAsked = Math.min(lastWriteWhenAsked, leadership.lastCommittedWrite());
+        return leadership.pollApplied(lastWriteWhenAsked)
+                >= replica.raft.members().majority();
     }
 
     /** A request that is repeated late may name a range that has since been made, and even merged away again. */

@@ -93,7 +93,8 @@ public final class Requests {
         Replica replica = replicas.floor(attempt.routingKey());
         if (isInFuture(attempt.issuedAt())) {
             reply.accept(inFuture(attempt.issuedAt()));
-        } else if (replica != null && replica.view().shape().descriptor().voters().size() == 1) {
+        } else if (replica != null
+                && replica.view().shape().descriptor().voters().size() == 1) {
             // Once logged, a write that needs a damaged key would stop the range, with no replica to copy it from.
             reads.ifReadable(
                     replica,
