@@ -228,13 +228,9 @@ public final class AsyncClient implements AutoCloseable {
 
     private <T> CompletableFuture<T> write(Write write, LongSupplier goneNanos, Function<Response, T> toResult) {
         return attachments.request(attachment -> {
-            for (Condition condition : write.conditions()) {
-                if (condition instanceof Condition.UnchangedSince since) {
-                    attachment.checkIsOwn(since.timestamp());
-                }
-            }
+            Write own = attachment.withOwnConditions(inNode ? write : WriteCopy.of(write));
             Dispatcher dispatcher = attachment.dispatcher();
-            Operation<T> operation = new WriteOperation<>(dispatcher, inNode ? write : WriteCopy.of(write), toResult);
+            Operation<T> operation = new WriteOperation<>(dispatcher, own, toResult);
             operation.goneNanos = goneNanos;
             return dispatcher.submit(operation);
         });

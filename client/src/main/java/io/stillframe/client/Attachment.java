@@ -1,12 +1,15 @@
 package io.stillframe.client;
 
 import io.stillframe.net.ClientEnvironment;
+import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
+import io.stillframe.protocol.Write;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Loop;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -42,12 +45,28 @@ record Attachment(
 
     /** Refuses a timestamp that may name a moment of a former cluster. This one held other data then, or none. */
     void checkIsOwn(long timestamp) {
-        if (timestamp > 0 && timestamp <= formerTime) {
+        if (mayBeFormer(timestamp)) {
             throw new StillframeException(
                     ErrorCode.TOOOLD,
                     "timestamp %s is from before the client moved to the restored cluster %s; read again from the start"
                             .formatted(Timestamps.format(timestamp), pin.clusterId()));
         }
+    }
+
+    /**
+     * The timestamp of an {@code UnchangedSince} may be a former cluster's, or that of a restored version. It is this
+     * cluster's if the key still has exactly that version, so only then does the condition hold.
+     */
+    Write withOwnConditions(Write write) {
+        if (formerTime == 0) {
+            return write;
+        }
+        List<Condition> conditions = write.conditions().stream()
+                .map(condition -> condition instanceof Condition.UnchangedSince since && mayBeFormer(since.timestamp())
+                        ? new Condition.HasVersion(since.key(), since.timestamp())
+                        : condition)
+                .toList();
+        return new Write(conditions, write.steps(), write.continueOnError());
     }
 
     /** The highest timestamp that this cluster or a former one can have given, to any client. Only for use on the loop. */
@@ -67,5 +86,9 @@ record Attachment(
         dispatcher.loop.execute(clock::close);
         control.close();
         return drained.thenRun(data::close);
+    }
+
+    private boolean mayBeFormer(long timestamp) {
+        return timestamp > 0 && timestamp <= formerTime;
     }
 }

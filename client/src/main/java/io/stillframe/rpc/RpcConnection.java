@@ -64,7 +64,11 @@ public final class RpcConnection {
     private boolean ticking;
     private long lastId;
     private final HeardClock sharedClock;
+    private final long estimateAtConnect;
+
+    /** The shared clock, or one of its own for as long as this node is behind that. */
     private HeardClock clock;
+
     private long closedAtNanos;
     private String problem = "it does not answer";
 
@@ -72,6 +76,7 @@ public final class RpcConnection {
         this.check = check;
         this.sharedClock = sharedClock;
         clock = sharedClock;
+        estimateAtConnect = sharedClock.now();
         this.address = address;
         this.loop = loop;
         connection = network.connect(address, loop, new Inbound());
@@ -95,7 +100,7 @@ public final class RpcConnection {
 
     /**
      * A time that the cluster will have reached once this long has passed. It goes by the highest clock heard from any
-     * node, since one node's alone may date from before it joined.
+     * node, unless this one is known to be behind that.
      */
     public long clusterTimeIn(long nanos) {
         return Math.max(0, clock.in(nanos));
@@ -201,12 +206,19 @@ public final class RpcConnection {
             close(objection);
             return;
         }
+        if (node.clock() < estimateAtConnect) {
+            // Cluster time can lose an outage in which all nodes rebooted, while the estimate runs on.
+            clock = new HeardClock(loop);
+        }
         hear(node.clock());
         nodeId = node.nodeId();
         greeted = true;
     }
 
     private void hear(long reading) {
+        if (reading >= sharedClock.now()) {
+            clock = sharedClock;
+        }
         clock.hear(reading);
         sharedClock.hear(reading);
     }
@@ -218,7 +230,7 @@ public final class RpcConnection {
                 long reading = in.readLong();
                 Response response = Codec.readResponse(in);
                 if (response instanceof Response.Failure failure && failure.code() == ErrorCode.FUTURE) {
-                    // The estimate may have run ahead of this node, so from now on go by what it says.
+                    // The estimate may have run ahead of this node, so go by what it says.
                     clock = new HeardClock(loop);
                 }
                 hear(reading);

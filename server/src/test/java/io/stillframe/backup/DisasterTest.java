@@ -150,16 +150,16 @@ class DisasterTest extends ClusterFixture {
         cluster.await(() -> client.get(key(0)).handle((_, _) -> true));
         assertThat(followed).hasSize(1);
 
-        Write guarded = new Write(
-                List.of(new Condition.UnchangedSince(PAYMENT, old)), List.of(Step.put(PAYMENT, VALUE)), false);
         for (CompletableFuture<?> use : List.of(
-                client.scan(Span.ALL, old, 10),
-                client.getAsOf(key(0), old),
-                client.multiGet(List.of(key(0)), old),
-                client.write(guarded))) {
+                client.scan(Span.ALL, old, 10), client.getAsOf(key(0), old), client.multiGet(List.of(key(0)), old))) {
             assertThatThrownBy(() -> cluster.await(() -> use))
                     .matches(failure -> Futures.codeOf(failure) == ErrorCode.TOOOLD);
         }
+        assertThat(writesIfUnchanged(client, PAYMENT, old)).isFalse();
+        assertThat(writesIfUnchanged(client, key(0), old)).isFalse();
+        long restored = cluster.await(() -> client.get(key(0))).timestamp();
+        assertThat(writesIfUnchanged(client, key(0), restored)).isTrue();
+        assertThat(writesIfUnchanged(client, key(0), restored)).isFalse();
         long fresh = cluster.await(() -> client.scan(Span.ALL, 10)).timestamp();
         assertThat(cluster.await(() -> client.scan(Span.ALL, fresh, 1000)).rows())
                 .hasSize(KEYS);
@@ -392,5 +392,11 @@ class DisasterTest extends ClusterFixture {
                 () -> target.client.scan(Span.ALL, 10).thenApply(Function.identity()));
         requests.forEach(request -> assertThatThrownBy(() -> target.await(request))
                 .matches(failure -> Futures.codeOf(failure) == ErrorCode.RESTORING));
+    }
+
+    private boolean writesIfUnchanged(AsyncClient client, Key key, long since) {
+        Write write =
+                new Write(List.of(new Condition.UnchangedSince(key, since)), List.of(Step.put(key, VALUE)), false);
+        return cluster.await(() -> client.write(write)).applied();
     }
 }

@@ -31,6 +31,18 @@ class EndedWriteTest extends ModelTestBase {
         assertThat(cluster.history).isEmpty();
     }
 
+    @Test
+    void noAttemptLandsAfterUnknownOnceTheClusterHasRestartedWithSlowClocks() {
+        rebootAllWithSlowClocks();
+        await(client.get(KEY));
+        cluster.interceptor = (_, _, _) -> {};
+
+        assertThat(refusalOf(client.increment(KEY, 1))).isEqualTo(ErrorCode.UNKNOWN);
+
+        deliverDelayedAttempts();
+        assertThat(cluster.history).isEmpty();
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"DISK_FULL", "TOOLARGE"})
     void aRefusedRetryDoesNotEndAWriteThatMayStillLand(ErrorCode refusal) {
@@ -167,6 +179,11 @@ class EndedWriteTest extends ModelTestBase {
         await(second);
 
         assertThat(cluster.history).map(ModelTestBase::text).containsExactly("first", "second", "third");
+    }
+
+    private void rebootAllWithSlowClocks() {
+        ModelCluster.ADDRESSES.forEach(cluster::move);
+        cluster.clockOffsetNanos -= Duration.ofSeconds(8).toNanos();
     }
 
     private void useTimeout(Duration timeout) {
