@@ -1,5 +1,6 @@
 package io.stillframe.net;
 
+import java.security.SignatureException;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.stillframe.protocol.ErrorCode;
@@ -87,7 +88,11 @@ record TlsFiles(List<X509Certificate> authorities, List<X509Certificate> chain, 
         signature.initSign(key);
         byte[] signed = signature.sign();
         signature.initVerify(certificate.getPublicKey());
-        return signature.verify(signed);
+        try {
+            return signature.verify(signed);
+        } catch (SignatureException keyOfAnotherSize) {
+            return false;
+        }
     }
 
     private boolean hasSigned(X509Certificate authority) {

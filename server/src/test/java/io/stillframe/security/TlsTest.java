@@ -1,5 +1,7 @@
 package io.stillframe.security;
 
+import java.security.KeyPair;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -209,6 +211,24 @@ class TlsTest {
                         : new Certificate[] {expired});
 
         assertThatThrownBy(() -> Tls.roleOf(resumed)).hasMessageContaining("has expired");
+    }
+
+    @Test
+    void aKeyFindsItsCertificateBehindOneWithAnRsaKeyOfAnotherSize() throws Exception {
+        Path both = otherCerts.resolve("ca.crt");
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("RSA");
+        KeyPair last = null;
+        try (JcaPEMWriter writer = new JcaPEMWriter(Files.newBufferedWriter(both))) {
+            for (int bits : new int[] {2048, 3072}) {
+                generator.initialize(bits);
+                last = generator.generateKeyPair();
+                writer.writeObject(new JcaX509v3CertificateBuilder(
+                                Tls.subjectOf("ca"), BigInteger.ONE, Date.from(Instant.EPOCH), Date.from(Instant.EPOCH.plusSeconds(1)), Tls.subjectOf("ca"), last.getPublic())
+                        .build(new JcaContentSignerBuilder("SHA256withRSA").build(last.getPrivate())));
+            }
+        }
+
+        assertThat(Tls.certificateOf(last.getPrivate(), both).getPublicKey()).isEqualTo(last.getPublic());
     }
 
     @Test
