@@ -5,9 +5,18 @@
 **How it showed.** Thousands of pipelined `SETNX` on one value of 4 MB kept a write to another range waiting for 20 s at the
 same gateway.
 
-**Cause.** A client limits what it has in flight for each node, and queues the rest oldest first, whatever its range.
+**Cause.** A client limits what it has in flight for each node, and queued the rest oldest first, whatever its range.
 
-**Not fixed.** No fix was tried. The window also decides what is refused in an overload, so a share for each range needs the
-overload benchmarks.
+**Fix.** A range with fewer than 16 requests in flight may send if the window has room when no range counts for more than 16
+(`RangeShares`). Under traffic that is spread over many ranges that is the old rule. The slowest other write then took 1.5 s,
+and 2.0 s through a gateway without such clients.
 
-**Tests.** `SlowRangeTest`, as a known issue.
+**A fix that was not enough.** With shares alone the test still failed: no node redirects after a split whose halves it both
+leads, so the client took both for one range. While a range's own backlog waits, the client now asks for its route once a second.
+
+**Tests.** `SlowRangeTest`.
+
+**What remains.** The node's own limit on waiting writes is for all its ranges. In that run about 1% of the other range's writes
+got `OVERLOADED` from it. Sixteen slow ranges can still fill a window, or two once the node has been behind for a while.
+
+**Cost.** Up to 16 more requests in flight for each range, a lookup in a small map for each request, and those questions.

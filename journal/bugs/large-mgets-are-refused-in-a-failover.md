@@ -5,9 +5,12 @@
 **How it showed.** On heaps of 1 GB, 32 connections each read 100 values of 10 KB twice a second. When one node of three was
 frozen, some got `OVERLOADED`. 0.5.0 gave no error, but could run out of heap.
 
-**Cause.** A multi-get that finds no room for the rows that it holds while it waits is refused for good.
+**Cause.** A multi-get that found no room for the rows that it holds while it waits was refused for good.
 
-**Fix.** None yet. It could drop its rows and read again once the slow range has answered. That repeats large reads on a node
-that is short of memory, so it needs a bound and a trial under load.
+**Fix.** It drops its rows, waits for its slowest range, and reads again, twice at most. Such reads go one after another
+(`Rereads`), since a failover releases them all at once. One whose turn has not come in a tenth of the timeout is refused.
+The same load then gave no error.
 
-**Test.** `WaitingReadsTest.multiGetsOutlastAShortWaitForOneRange`, which is expected to fail.
+**Tests.** `WaitingReadsTest`.
+
+**Cost.** A multi-get without room reads its keys up to three times, and its refusal comes that much later.

@@ -30,6 +30,7 @@ final class Dispatcher {
     static final Duration DRAIN_TIME_MAX = Duration.ofNanos(Limits.RETRY_WINDOW_NANOS);
 
     private static final Duration SWEEP_PERIOD = Duration.ofMillis(100);
+    private static final long SPLIT_CHECK_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
     final Loop loop;
     final RpcCaller caller;
@@ -40,6 +41,7 @@ final class Dispatcher {
     final Session session;
     final Duration timeout;
     final MemoryBudget gathered;
+    final Rereads rereads;
 
     final AtomicLong highestSeen;
     private final ClusterPin pin;
@@ -50,6 +52,7 @@ final class Dispatcher {
     private final Map<Integer, Windows> windowsByNode = new HashMap<>();
     private final Queue<NodeWindow> toRefill = new ArrayDeque<>();
     private long lastSerial;
+    private long splitCheckDueNanos;
     private boolean dispatching;
     private boolean sweeping;
 
@@ -77,12 +80,14 @@ final class Dispatcher {
         this.loop = loop;
         this.caller = caller;
         this.pin = pin;
+        splitCheckDueNanos = loop.nanoTime();
         nodes = new Nodes(loop, caller, options.addresses(), sessionId);
         standbys = new Standbys(loop, nodes);
         locator = new Locator(loop, nodes, routes);
         searchPace = new SearchPace(loop, nodes);
         session = new Session(sessionId);
         timeout = options.timeout();
+        rereads = new Rereads(loop, NodeWindow.patienceNanos(timeout));
         budget = new MemoryBudget("outstanding", options.outstandingBytesMax());
     }
 
@@ -281,7 +286,7 @@ final class Dispatcher {
             return;
         }
         switch (connection.state()) {
-            case READY -> sendOrQueue(operation, range.leader, connection);
+            case READY -> sendOrQueue(operation, range, connection);
             case CONNECTING -> connection.onNextChange(operation::wake);
             case SILENT, CLOSED -> {
                 operation.problem = connection.problem();
@@ -290,8 +295,9 @@ final class Dispatcher {
         }
     }
 
-    private void sendOrQueue(Operation<?> operation, int node, RpcConnection connection) {
-        NodeWindow window = windowFor(operation, node);
+    private void sendOrQueue(Operation<?> operation, CachedRange range, RpcConnection connection) {
+        NodeWindow window = windowFor(operation, range.leader);
+        operation.route = range;
         if (window.admits(operation)) {
             operation.send(window, connection);
         } else {
@@ -335,6 +341,8 @@ final class Dispatcher {
             } else if (!shed(operation) && operation.isOverdue(nowNanos)) {
                 operation.trustedNanos = nowNanos;
                 checkLeader(operation);
+            } else if (operation.queuedIn != null) {
+                checkForSplit(operation, operation.queuedIn, nowNanos);
             }
         }
         dispatchWoken();
@@ -351,6 +359,16 @@ final class Dispatcher {
             operation.fail(ErrorCode.OVERLOADED, "node " + range.leader + " cannot keep up; retry after a pause");
         }
         return operation.isFinished();
+    }
+
+    /** No node redirects after a split whose halves it both leads, and the one half would wait behind the other. */
+    private void checkForSplit(Operation<?> operation, NodeWindow window, long nowNanos) {
+        if (routes.find(operation.key) != operation.route) {
+            wake(operation);
+        } else if (nowNanos - splitCheckDueNanos >= 0 && window.waitsForItsOwnRange(operation)) {
+            splitCheckDueNanos = nowNanos + SPLIT_CHECK_PAUSE_NANOS;
+            locator.refresh(operation.key);
+        }
     }
 
     private void checkLeader(Operation<?> operation) {

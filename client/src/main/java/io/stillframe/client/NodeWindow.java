@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Limits one kind of request that a client has in flight to one node: to about what the node answers in one period,
  * and after a refusal to what it has accepted. The rest wait here, oldest first, where they cost the node nothing and
- * can still be refused for certain.
+ * can still be refused for certain. Only a range that takes more than its share is passed: see {@link RangeShares}.
  *
  * <p>A burst is ridden out for a tenth of the timeout. If the node is still behind or refusing by then, and new work
  * keeps coming, the overload is a lasting one. Until it ends, operations are refused after a short wait, so there is
@@ -39,9 +39,9 @@ final class NodeWindow {
 
     /**
      * A node that serves nothing for this long is not slow but stalled, and its backlog awaits its return or a failover.
-     * It is below the default patience, or a stall alone could use that up, and above the gaps in a busy node's answers.
+     * It is above the gaps in a busy node's answers, but always below the patience, or a stall alone could use that up.
      */
-    private static final long STALL_NANOS = Duration.ofMillis(1500).toNanos();
+    private static final long STALL_NANOS_MAX = Duration.ofMillis(1500).toNanos();
 
     /** An overload in which nothing has been refused for this long is over. */
     private static final long QUIET_NANOS = Duration.ofSeconds(2).toNanos();
@@ -51,6 +51,8 @@ final class NodeWindow {
     private final Dispatcher dispatcher;
     private final Loop loop;
     private final long patienceNanos;
+    private final long stallNanos;
+    private final RangeShares shares = new RangeShares();
     private final NavigableMap<Long, Operation<?>> queuedBySerial = new TreeMap<>();
     private int inFlight;
     private double acceptedMax = Double.POSITIVE_INFINITY;
@@ -72,7 +74,8 @@ final class NodeWindow {
         this.dispatcher = dispatcher;
         this.node = node;
         loop = dispatcher.loop;
-        patienceNanos = dispatcher.timeout.toNanos() / PATIENCES_PER_TIMEOUT;
+        patienceNanos = patienceNanos(dispatcher.timeout);
+        stallNanos = Math.min(STALL_NANOS_MAX, patienceNanos / 4 * 3);
         periodStartNanos = loop.nanoTime();
         answeredNanos = periodStartNanos;
         keptUpNanos = periodStartNanos;
@@ -82,14 +85,22 @@ final class NodeWindow {
         newWorkNanos = refusedNanos;
     }
 
+    /** How long a burst is ridden out. */
+    static long patienceNanos(Duration timeout) {
+        return timeout.toNanos() / PATIENCES_PER_TIMEOUT;
+    }
+
     /** A write that may have been applied never queues, since it could not be refused there. */
     boolean admits(Operation<?> operation) {
         boolean first = queuedBySerial.isEmpty() || operation.serial < queuedBySerial.firstKey();
-        return (first && hasRoom()) || operation.isUnsettled();
+        return (first && hasRoomBeside(inFlight))
+                || (shares.wouldBeFirst(operation) && hasRoomBeside(shares.inFlightWithinShares()))
+                || operation.isUnsettled();
     }
 
     void enqueue(Operation<?> operation) {
         queuedBySerial.put(operation.serial, operation);
+        shares.onQueued(operation);
         operation.queuedIn = this;
         onWaiting(operation);
     }
@@ -103,15 +114,22 @@ final class NodeWindow {
 
     void dequeue(Operation<?> operation) {
         queuedBySerial.remove(operation.serial);
+        shares.onDequeued(operation);
         operation.queuedIn = null;
     }
 
-    /** The oldest operation in the queue, if there is room for it. */
+    boolean waitsForItsOwnRange(Operation<?> operation) {
+        return shares.isShareTaken(operation);
+    }
+
+    /** The oldest operation in the queue for which there is room. */
     @Nullable
     Operation<?> next() {
-        return queuedBySerial.isEmpty() || !hasRoom()
-                ? null
-                : queuedBySerial.firstEntry().getValue();
+        if (!queuedBySerial.isEmpty() && hasRoomBeside(inFlight)) {
+            return queuedBySerial.firstEntry().getValue();
+        }
+        Long entitled = shares.firstEntitled();
+        return entitled != null && hasRoomBeside(shares.inFlightWithinShares()) ? queuedBySerial.get(entitled) : null;
     }
 
     void onSent(Operation<?> operation) {
@@ -120,15 +138,17 @@ final class NodeWindow {
             keptUpNanos += Math.max(0, sinceNanos - keptUpNanos);
         }
         inFlight += weightOf(operation);
+        shares.addInFlight(operation, weightOf(operation));
     }
 
     void onAttemptEnded(Operation<?> operation) {
         inFlight -= weightOf(operation);
+        shares.addInFlight(operation, -weightOf(operation));
     }
 
     void onServed(Operation<?> operation) {
         long nowNanos = loop.nanoTime();
-        if (nowNanos - answeredNanos >= STALL_NANOS) {
+        if (nowNanos - answeredNanos >= stallNanos) {
             keptUpNanos = nowNanos;
         }
         answeredNanos = nowNanos;
@@ -171,7 +191,7 @@ final class NodeWindow {
         // Only new work pushes old work out, so a large batch is left to finish.
         boolean behind = nowNanos - keptUpNanos >= limitNanos
                 && nowNanos - newWorkNanos < SHORT_WAIT_NANOS
-                && nowNanos - answeredNanos < STALL_NANOS;
+                && nowNanos - answeredNanos < stallNanos;
         if (refusing || behind) {
             shedNanos = nowNanos;
         }
@@ -189,9 +209,9 @@ final class NodeWindow {
         dispatcher.refill(this);
     }
 
-    private boolean hasRoom() {
+    private boolean hasRoomBeside(int taken) {
         int spare = periodsBehind < BEHIND_AFTER_PERIODS ? SPARE : SPARE_WHILE_BEHIND;
-        return !paused && inFlight < acceptedMax && inFlight < Math.max(answersInPeriod, answersInLastPeriod) + spare;
+        return !paused && taken < acceptedMax && taken < Math.max(answersInPeriod, answersInLastPeriod) + spare;
     }
 
     /** A large request counts as several small ones. */

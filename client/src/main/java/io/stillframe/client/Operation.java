@@ -40,6 +40,10 @@ abstract class Operation<T> implements RpcConnection.Listener {
     long serial;
     long startNanos;
 
+    /** The route by which it was last queued or sent. */
+    @Nullable
+    CachedRange route;
+
     /** When the operation began, or the node that has its attempt was last found to be the leader. */
     long trustedNanos;
 

@@ -18,12 +18,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads each key of a {@link MultiGet} once, in as few requests as it can. Each request sees one snapshot. */
 final class ReadRound {
     private static final String NO_ROOM =
             "too many large reads are waiting for their other ranges; retry after a pause";
+
+    private static final int REPEATS_MAX = 2;
 
     /** In the order of the keys. */
     final Version[] versions;
@@ -64,22 +67,37 @@ final class ReadRound {
         held = new HeldRows(dispatcher.gathered);
     }
 
-    /** A read of the past goes range by range, since each range may have to wait for its own seal. */
+    /** A round without room for its rows ends once its slowest range has answered, so another try needs room only briefly. */
     static CompletableFuture<ReadRound> read(Dispatcher dispatcher, List<Key> sorted, long asOf, long usersTimestamp) {
+        Supplier<CompletableFuture<ReadRound>> once = () -> readOnce(dispatcher, sorted, asOf, usersTimestamp);
+        CompletableFuture<ReadRound> latest = once.get();
+        for (int repeats = 0; repeats < REPEATS_MAX; repeats++) {
+            latest = latest.thenCompose(round -> round.repeatIfOutOfRoom(once));
+        }
+        return latest.thenApply(ReadRound::requireWhole);
+    }
+
+    /** A read of the past goes range by range, since each range may have to wait for its own seal. */
+    private static CompletableFuture<ReadRound> readOnce(
+            Dispatcher dispatcher, List<Key> sorted, long asOf, long usersTimestamp) {
         Part all = new Part(null);
         for (int place = 0; place < sorted.size(); place++) {
             all.add(sorted.get(place), place);
         }
         boolean byNode = asOf == Request.LATEST && sorted.size() <= Limits.ORDINARY_KEYS_MAX;
         ReadRound round = new ReadRound(dispatcher, sorted.size(), asOf, usersTimestamp);
-        return round.divideAndRead(all, byNode)
-                .whenComplete((unused, unusedFailure) -> round.held.release())
-                .thenApply(ReadRound::requireWhole);
+        return round.divideAndRead(all, byNode).whenComplete((unused, unusedFailure) -> round.held.release());
     }
 
     /** Keeps only the timestamps, for a round that is to be compared with another. */
     void dropValues() {
         Arrays.setAll(versions, place -> versions[place].outline());
+    }
+
+    private CompletableFuture<ReadRound> repeatIfOutOfRoom(Supplier<CompletableFuture<ReadRound>> read) {
+        return refusal != null && refusal.code() == ErrorCode.OVERLOADED
+                ? dispatcher.rereads.repeat(refusal, read)
+                : CompletableFuture.completedFuture(this);
     }
 
     private ReadRound requireWhole() {

@@ -86,6 +86,24 @@ class OverloadTest extends ModelTestBase {
     }
 
     @Test
+    void aFailoverWithinAShortTimeoutIsNoOverload() {
+        AsyncClient hasty =
+                new AsyncClient(process, process.newLoop("hasty"), OPTIONS.withTimeout(Duration.ofMillis(2_500)));
+        Key hot = Key.of(startOf(2));
+        await(hasty.increment(hot, 1));
+        cluster.node(3).pause(20 * SECOND_NANOS);
+        simulator.after(1_200_000_000, () -> cluster.lead(startOf(2), 1));
+        for (int write = 0; write < 300; write++) {
+            track(hasty.increment(hot, 1), true);
+            simulator.runFor(Duration.ofMillis(10));
+        }
+        simulator.runFor(Duration.ofSeconds(1));
+
+        assertThat(refused).isZero();
+        assertThat(served).isEqualTo(300);
+    }
+
+    @Test
     void aStallJustShorterThanThePatienceFailsNothing() {
         offer(CAPACITY_PER_SECOND * 6 / 10, 1);
         Arrays.fill(busyUntilNanos, simulator.nowNanos() + 1_950_000_000);

@@ -2,21 +2,27 @@ package io.stillframe.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.protocol.Key;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowRangeTest extends ModelTestBase {
     private static final Duration TIME_PER_WRITE = Duration.ofMillis(3);
 
     private long busyUntilNanos;
 
-    @Test
-    void aBacklogForOneRangeHoldsUpNoWriteToAnotherOfItsNode() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBacklogForOneRangeHoldsUpNoWriteToAnotherOfItsNode(boolean knowsOfTheSplit) {
         cluster.split("m", 1);
-        await(client.put(Key.of("z"), bytes("learns of the split")));
+        if (knowsOfTheSplit) {
+            await(client.fetchAllRoutes());
+        }
         cluster.interceptor = (node, request, reply) -> {
             long delayNanos = 0;
             if (request.routingKey().isBefore(Key.of("m"))) {
@@ -29,11 +35,11 @@ class SlowRangeTest extends ModelTestBase {
             client.put(Key.of("hot/" + write), bytes(write));
         }
 
-        CompletableFuture<Long> other = client.put(Key.of("z"), bytes("v"));
+        List<CompletableFuture<Long>> others = IntStream.range(0, 100)
+                .mapToObj(write -> client.put(Key.of("z" + write), bytes("v")))
+                .toList();
         simulator.runFor(Duration.ofSeconds(1));
 
-        KnownIssue.expectedToFail(
-                "the other range's write",
-                () -> assertThat(other).as("the other range's write").isCompleted());
+        assertThat(others).as("the other range's writes").allMatch(other -> other.state() == Future.State.SUCCESS);
     }
 }

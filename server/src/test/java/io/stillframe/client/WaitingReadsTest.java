@@ -2,7 +2,6 @@ package io.stillframe.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.ErrorCode;
@@ -44,14 +43,20 @@ class WaitingReadsTest extends ModelTestBase {
     }
 
     @Test
-    void multiGetsAreRefusedOnceTheirBudgetIsFull() {
+    void multiGetsAreRefusedWhileTheirBudgetStaysFull() {
         List<CompletableFuture<List<Version>>> reads = startMultiGets();
         assertThat(budget.heldBytes()).isBetween(budget.limitBytes() / 2, budget.limitBytes());
+
+        for (int tries = 0; tries < 3; tries++) {
+            heldBack.removeLast().run();
+            simulator.runFor(Duration.ofMillis(50));
+        }
+        assertThat(reads.getLast()).isDone();
+        assertThat(refusalOf(reads.getLast())).isEqualTo(ErrorCode.OVERLOADED);
 
         letGo();
 
         assertThat(await(reads.getFirst())).extracting(Version::key).isEqualTo(KEYS);
-        assertThat(refusalOf(reads.getLast())).isEqualTo(ErrorCode.OVERLOADED);
         simulator.await(
                 "all reads to end", Duration.ofMinutes(1), () -> reads.stream().allMatch(CompletableFuture::isDone));
         assertThat(budget.heldBytes()).isZero();
@@ -105,8 +110,23 @@ class WaitingReadsTest extends ModelTestBase {
                 .map(read -> Futures.messageOf(read.exceptionNow()))
                 .distinct()
                 .toList();
-        KnownIssue.expectedToFail(
-                "too many large reads are waiting", () -> assertThat(errors).isEmpty());
+        assertThat(errors).isEmpty();
+        assertThat(reads)
+                .allSatisfy(
+                        read -> assertThat(read.join()).extracting(Version::key).isEqualTo(KEYS));
+        assertThat(budget.heldBytes()).isZero();
+    }
+
+    @Test
+    void closingEndsTheMultiGetsThatWaitToBeRepeated() {
+        List<CompletableFuture<List<Version>>> reads = startMultiGets();
+        List.copyOf(heldBack.subList(READS - 5, READS)).forEach(Runnable::run);
+        simulator.runFor(Duration.ofMillis(20));
+
+        await(client.drain());
+
+        assertThat(reads).allMatch(CompletableFuture::isCompletedExceptionally);
+        assertThat(budget.heldBytes()).isZero();
     }
 
     private List<CompletableFuture<List<Version>>> startMultiGets() {

@@ -1,7 +1,5 @@
 package io.stillframe.security;
 
-import java.security.KeyPair;
-import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
@@ -38,6 +37,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ssl.SSLSession;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -223,7 +223,12 @@ class TlsTest {
                 generator.initialize(bits);
                 last = generator.generateKeyPair();
                 writer.writeObject(new JcaX509v3CertificateBuilder(
-                                Tls.subjectOf("ca"), BigInteger.ONE, Date.from(Instant.EPOCH), Date.from(Instant.EPOCH.plusSeconds(1)), Tls.subjectOf("ca"), last.getPublic())
+                                Tls.subjectOf("ca"),
+                                BigInteger.ONE,
+                                Date.from(Instant.EPOCH),
+                                Date.from(Instant.EPOCH.plusSeconds(1)),
+                                Tls.subjectOf("ca"),
+                                last.getPublic())
                         .build(new JcaContentSignerBuilder("SHA256withRSA").build(last.getPrivate())));
             }
         }
