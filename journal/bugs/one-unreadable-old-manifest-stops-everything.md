@@ -7,9 +7,11 @@
 **Fix.** After a failed read, the manifests are read again. One that still fails twice, and was started before a full that can
 be read, is named as damaged and left out. It may be sound, so a restore that finds no chain without it waits.
 
-**Cost.** While there is such a manifest, each look at the collection tries it three times.
+At first nothing was deleted or verified meanwhile. Now `verify` names it and checks the rest. Pruning and folding go on and leave
+it alone: what they delete, a backup that was read back replaces for every chain, known or not. `backup delete` takes it once
+every backup that stays has a chain without it, no restore may be reading it, and the next full has been read back.
 
-**Left.** Nothing is deleted meanwhile, by pruning, folding or `backup delete`, since nobody can tell what needs that backup.
-Moving the manifest out of the collection ends that.
+**Cost.** While there is such a manifest, each look at the collection tries it three times. Nobody can tell what it needs, so
+`backup delete` removes other backups only with it or after it, and plain backups are not pruned in favour of encrypted ones.
 
 **Test.** `UnreadableManifestTest`.

@@ -435,7 +435,7 @@ public final class Archive implements AutoCloseable {
     public void deletePlainLeftovers(String clusterId, long now) {
         if (keys.encrypts() && !ownership().wasTakenFrom(clusterId)) {
             new PlainLeftovers(destination, markOf(null))
-                    .among(unfinished(), manifests.readNew())
+                    .among(unfinished(), manifests.readNewButLost())
                     .forEach(id -> deleteUnfinished(id, now));
         }
     }

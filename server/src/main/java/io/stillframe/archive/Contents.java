@@ -7,7 +7,10 @@ import io.stillframe.archive.format.Manifest;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param backups the complete backups, by rising {@code asOf}
  * @param damaged what is wrong with each manifest that cannot be read, by its backup's id
- * @param mayHeal whether the store failed to read one of those, which may be sound
+ * @param unreadable the ids of those that the store failed to read, and that may be sound
  */
-public record Contents(List<Manifest> backups, NavigableMap<String, String> damaged, boolean mayHeal) {
+public record Contents(List<Manifest> backups, NavigableMap<String, String> damaged, Set<String> unreadable) {
     private static final String MAY_BE_DAMAGED = "the newest backup may be one that cannot be read. ";
 
     /** The periods, with both ends, in which every moment can be restored. */
@@ -64,6 +67,10 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
         return chain;
     }
 
+    boolean mayHeal() {
+        return !unreadable.isEmpty();
+    }
+
     Contents plus(Contents other) {
         NavigableMap<String, String> both = new TreeMap<>(damaged);
         both.putAll(other.damaged);
@@ -72,7 +79,8 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
                         .sorted(Manifests.OLDEST_FIRST)
                         .toList(),
                 both,
-                mayHeal || other.mayHeal);
+                Stream.concat(unreadable.stream(), other.unreadable.stream())
+                        .collect(Collectors.toCollection(TreeSet::new)));
     }
 
     /** A damaged manifest that may be newer than the backup. */
@@ -83,6 +91,6 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
     }
 
     private ArchiveException besides(String refusal, String damagedId) {
-        return new ArchiveException(refusal + damaged.get(damagedId), mayHeal, null);
+        return new ArchiveException(refusal + damaged.get(damagedId), mayHeal(), null);
     }
 }

@@ -23,7 +23,8 @@ record FoldedRounds(
     /** Uses only the incrementals that end by the time, which gives readers a while to finish. Returns what went. */
     List<String> delete(String clusterId, long endedBy, Evidence evidence) {
         Set<String> going = intents.beingDeleted();
-        RestorableTimes timeline = new RestorableTimes(manifests.readNew()).without(going);
+        Contents contents = manifests.readNewButLost();
+        RestorableTimes timeline = new RestorableTimes(contents.backups()).without(going);
         RestorableTimes ended = timeline.encrypted(keys.encrypts())
                 .only(backup -> backup.clusterId().equals(clusterId) && backup.asOf() <= endedBy);
         Set<String> ofOtherLine = timeline.encrypted(!keys.encrypts()).backupsOf(clusterId).stream()
@@ -41,6 +42,7 @@ record FoldedRounds(
             List<Manifest> wider = round == null ? List.of() : ended.replacing(round);
             // Later plain backups may need a plain round, and nothing encrypted stands in for it. It waits for pruning.
             if (!wider.isEmpty()
+                    && !contents.unreadable().contains(id)
                     && !ofOtherLine.contains(id)
                     && !heldUnderEarlierKey.contains(id)
                     && wider.stream().allMatch(keys::opens)

@@ -74,9 +74,9 @@ final class Manifests {
         return read(ids(), DamagedRecord.class::isInstance);
     }
 
-    /** Counts every manifest that is refused as damaged, also one of an unknown format. */
+    /** Like {@link #readAllButLost}, and counts every manifest that is refused as damaged, also one of an unknown format. */
     Contents readAllLeniently() {
-        return read(ids(), failure -> !failure.isRetryable());
+        return readButLost(ids(), failure -> !failure.isRetryable());
     }
 
     /** Like {@link #readAll}, for a caller who looks every few seconds: a manifest that was read before is not read again. */
@@ -86,51 +86,49 @@ final class Manifests {
 
     /**
      * Like {@link #readAll}, but it does without old manifests that the store cannot read. Those may be sound and needed,
-     * so nothing may be deleted on the word of this.
+     * so whoever deletes on the word of this must allow for {@link Contents#unreadable}.
      */
     Contents readAllButLost() {
-        return readButLost(ids());
+        return readButLost(ids(), DamagedRecord.class::isInstance);
     }
 
     /** The same for {@link #readNew}. */
     Contents readNewButLost() {
-        return readNew(this::readButLost);
+        return readNew(ids -> readButLost(ids, DamagedRecord.class::isInstance));
     }
 
-    private Contents readButLost(List<String> ids) {
+    private Contents readButLost(List<String> ids, Predicate<ArchiveException> isDamage) {
         try {
-            return read(ids, DamagedRecord.class::isInstance);
+            return read(ids, isDamage);
         } catch (ArchiveException failure) {
             if (!mayPass(failure)) {
                 throw failure;
             }
-            return readAgain(ids).filter(Contents::mayHeal).orElseThrow(() -> failure);
+            return readAgain(ids, isDamage).filter(Contents::mayHeal).orElseThrow(() -> failure);
         }
     }
 
     /** Only a manifest that fails twice more, and was started before a full that can be read, counts as lost. */
-    private Optional<Contents> readAgain(List<String> ids) {
+    private Optional<Contents> readAgain(List<String> ids, Predicate<ArchiveException> isDamage) {
         // Newest first, so that an outage of the whole store ends this at its first read.
         Optional<String> newestFull = ids().stream()
                 .sorted(Comparator.reverseOrder())
-                .filter(this::isReadableFull)
+                .filter(id -> isReadableFull(id, isDamage))
                 .findFirst();
-        Predicate<ArchiveException> isDamageOrLoss = failure -> failure instanceof DamagedRecord || mayPass(failure);
+        Predicate<ArchiveException> isDamageOrLoss = isDamage.or(Manifests::mayPass);
         return newestFull.map(full -> {
             Contents some = read(ids, isDamageOrLoss);
             Set<String> failed = some.damaged().keySet();
             Predicate<String> old = id -> Layout.startedBefore(id, full);
-            return new Contents(some.backups(), new TreeMap<>(), false)
-                    .plus(read(failed.stream().filter(old.negate()).toList(), DamagedRecord.class::isInstance))
+            return new Contents(some.backups(), new TreeMap<>(), Set.of())
+                    .plus(read(failed.stream().filter(old.negate()).toList(), isDamage))
                     .plus(read(failed.stream().filter(old).toList(), isDamageOrLoss));
         });
     }
 
-    private boolean isReadableFull(String id) {
+    private boolean isReadableFull(String id, Predicate<ArchiveException> isDamage) {
         Manifest known = remembered.get(id);
-        Manifest backup = known != null
-                ? known
-                : read(id, DamagedRecord.class::isInstance).manifest();
+        Manifest backup = known != null ? known : read(id, isDamage).manifest();
         return backup != null && backup.startsChain();
     }
 
@@ -149,7 +147,7 @@ final class Manifests {
             known.put(backup.id(), backup);
             remembered.put(backup.id(), backup);
         }
-        return new Contents(known.values().stream().sorted(OLDEST_FIRST).toList(), added.damaged(), added.mayHeal());
+        return new Contents(known.values().stream().sorted(OLDEST_FIRST).toList(), added.damaged(), added.unreadable());
     }
 
     /** Has {@link #readNew} read these again, so that it sees damage that came later. */
@@ -175,19 +173,21 @@ final class Manifests {
     private Contents read(List<String> ids, Predicate<ArchiveException> isDamage) {
         List<Manifest> backups = new ArrayList<>();
         NavigableMap<String, String> damaged = new TreeMap<>();
-        List<ArchiveException> failures = new ArrayList<>();
+        Set<String> unreadable = new TreeSet<>();
         Parallel<Reading> reads = new Parallel<>(destination.concurrentReads(), reading -> {
             if (reading.manifest() != null) {
                 backups.add(reading.manifest());
             } else if (reading.damage() != null) {
                 damaged.put(reading.id(), reading.damage().getMessage());
-                failures.add(reading.damage());
+                if (mayPass(reading.damage())) {
+                    unreadable.add(reading.id());
+                }
             }
         });
         ids.forEach(id -> reads.submit(() -> read(id, isDamage)));
         reads.awaitAll();
         backups.sort(OLDEST_FIRST);
-        return new Contents(backups, damaged, failures.stream().anyMatch(Manifests::mayPass));
+        return new Contents(backups, damaged, unreadable);
     }
 
     /** Without those whose manifests came after their files were erased. */

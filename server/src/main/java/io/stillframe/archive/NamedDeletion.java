@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 record NamedDeletion(Manifests manifests, Holds holds, Intents intents, Eraser eraser, Set<String> ids, long now) {
     /** Does nothing if the evidence lacks a backup that takes the place of one that goes. */
     void run(Evidence evidence) {
-        Contents contents = manifests.readAll();
+        Contents contents = manifests.readAllButLost();
         List<Manifest> going = ids.stream()
                 .filter(id -> !contents.damaged().containsKey(id))
                 .map(manifests::get)
@@ -25,7 +25,7 @@ record NamedDeletion(Manifests manifests, Holds holds, Intents intents, Eraser e
         List<String> order = Stream.concat(
                         going.stream().map(Manifest::id), ids.stream().filter(contents.damaged()::containsKey))
                 .toList();
-        Predicate<Set<String>> check = goingToo -> evidence.askFor(replacements(going, goingToo));
+        Predicate<Set<String>> check = goingToo -> evidence.askFor(replacements(goingToo));
         // First without an intent, which would keep new incrementals from backups that stay after all.
         if (check.test(intents.beingDeleted())) {
             eraser.eraseIf(order, "delete-" + now, check);
@@ -33,12 +33,16 @@ record NamedDeletion(Manifests manifests, Holds holds, Intents intents, Eraser e
     }
 
     /** The backups that take the place of those that go. Refuses if anything would be cut off. */
-    private Set<Manifest> replacements(List<Manifest> going, Set<String> goingToo) {
+    private Set<Manifest> replacements(Set<String> goingToo) {
         List<Intents.Publication> publications = new ArrayList<>(intents.publications());
         // A failed attempt's intent stays beside the manifest of a later one.
         Set<String> complete = Set.copyOf(manifests.ids());
         publications.removeIf(next -> complete.contains(next.id()));
-        List<Manifest> backups = manifests.readNew();
+        Contents contents = manifests.readNewButLost();
+        List<Manifest> backups = contents.backups();
+        List<Manifest> going = backups.reversed().stream()
+                .filter(backup -> ids.contains(backup.id()))
+                .toList();
         RestorableTimes before = new RestorableTimes(backups);
         RestorableTimes after = before.without(ids).without(goingToo);
         for (Manifest backup : going) {
@@ -46,6 +50,7 @@ record NamedDeletion(Manifests manifests, Holds holds, Intents intents, Eraser e
             publications.forEach(next -> requireParentStays(next, backup, before, after));
         }
         Set<Manifest> replacements = new LinkedHashSet<>();
+        contents.unreadable().forEach(id -> replacements.addAll(replacementsOfUnreadable(id, after, publications)));
         going.forEach(backup -> fullLeftAloneBy(backup, after).ifPresent(replacements::add));
         for (Manifest backup : backups) {
             Chain was = ids.contains(backup.id()) ? null : before.chainTo(backup);
@@ -61,6 +66,15 @@ record NamedDeletion(Manifests manifests, Holds holds, Intents intents, Eraser e
             becomes.backups().stream().filter(member -> !used.contains(member)).forEach(replacements::add);
         }
         return replacements;
+    }
+
+    private Set<Manifest> replacementsOfUnreadable(
+            String id, RestorableTimes after, List<Intents.Publication> publications) {
+        if (!ids.contains(id)) {
+            throw ArchiveException.refused("nothing was deleted, because backup " + id
+                    + " may need what would go, and the store cannot read its manifest. Repair that, or name it too");
+        }
+        return new UnreadableBackup(id, after.all()).replacements(publications, holds.live(now));
     }
 
     /**

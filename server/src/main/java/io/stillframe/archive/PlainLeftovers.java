@@ -15,8 +15,9 @@ import java.util.TreeMap;
  */
 record PlainLeftovers(Destination destination, byte[] plainMark) {
     /** Finds none while a plain backup is listed, since the manifest of one that follows it may merely look absent. */
-    List<String> among(List<String> unfinished, List<Manifest> listed) {
-        return listed.isEmpty() || !listed.stream().allMatch(Manifest::encrypted)
+    List<String> among(List<String> unfinished, Contents contents) {
+        List<Manifest> listed = contents.backups();
+        return listed.isEmpty() || contents.mayHeal() || !listed.stream().allMatch(Manifest::encrypted)
                 ? List.of()
                 : unfinished.stream().filter(this::isPlain).toList();
     }

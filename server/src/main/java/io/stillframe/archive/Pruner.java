@@ -4,6 +4,7 @@ import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Holds;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 
@@ -18,13 +19,18 @@ record Pruner(Manifests manifests, Keyring keys, Ownership ownership, Holds hold
             return List.of();
         }
         Set<String> going = intents.beingDeleted();
-        List<Manifest> ofCluster = new RestorableTimes(manifests.readAll().backups()).backupsOf(retention.clusterId());
+        // One that cannot be read stays. From the base's time on, it needs nothing that the base replaces.
+        Contents contents = manifests.readAllButLost();
+        if (!Collections.disjoint(contents.unreadable(), retention.inUse())) {
+            return List.of();
+        }
+        List<Manifest> ofCluster = new RestorableTimes(contents.backups()).backupsOf(retention.clusterId());
         long keepFrom = oldestNeeded(ofCluster, retention);
         List<Manifest> bases = ofCluster.reversed().stream()
                 .filter(backup -> backup.startsChain() && backup.asOf() <= keepFrom && !going.contains(backup.id()))
                 .filter(backup -> backup.restoreOfAllKeysAt(backup.asOf()).isEmpty())
                 .filter(backup -> !Configuration.mayLackKeys(backup, keys))
-                .filter(backup -> !replacedBy(backup, ofCluster, retention).isEmpty())
+                .filter(backup -> !replacedBy(backup, contents, retention).isEmpty())
                 .toList();
         evidence.askFor(bases.stream().limit(1).toList());
         // A newer full may have come of age while this one was being read, and so on for ever.
@@ -32,7 +38,7 @@ record Pruner(Manifests manifests, Keyring keys, Ownership ownership, Holds hold
         if (base == null) {
             return List.of();
         }
-        List<String> expired = replacedBy(base, ofCluster, retention);
+        List<String> expired = replacedBy(base, contents, retention);
         boolean erased = eraser.eraseInFavourOf(
                 List.of(base),
                 expired,
@@ -47,8 +53,10 @@ record Pruner(Manifests manifests, Keyring keys, Ownership ownership, Holds hold
      * Newest first, so that no remaining incremental is ever without the backups it follows. No plain one can follow an
      * encrypted base, so that replaces the plain backups only once it is past them all.
      */
-    private static List<String> replacedBy(Manifest base, List<Manifest> ofCluster, Retention retention) {
+    private static List<String> replacedBy(Manifest base, Contents contents, Retention retention) {
+        List<Manifest> ofCluster = new RestorableTimes(contents.backups()).backupsOf(base.clusterId());
         boolean outlivesPlain = base.encrypted()
+                && !contents.mayHeal()
                 && ofCluster.stream().allMatch(backup -> backup.encrypted() || backup.asOf() <= base.asOf());
         return ofCluster.reversed().stream()
                 .filter(backup -> backup.encrypted() == base.encrypted() || outlivesPlain)

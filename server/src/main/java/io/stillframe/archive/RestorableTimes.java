@@ -172,6 +172,11 @@ final class RestorableTimes {
         return gaps;
     }
 
+    /** Oldest first. */
+    List<Manifest> all() {
+        return backups;
+    }
+
     boolean isEmpty() {
         return backups.isEmpty();
     }

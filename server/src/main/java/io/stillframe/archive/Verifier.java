@@ -73,7 +73,12 @@ final class Verifier {
             // Refuses an empty collection, so that a mistyped location does not pass.
             new RestorableTimes(contents.backups()).newestBackup();
         }
-        contents.damaged().forEach((id, damage) -> problems.put(damage, id));
+        contents.damaged()
+                .forEach((id, damage) -> problems.put(
+                        contents.unreadable().contains(id)
+                                ? "backup " + id + " could not be checked: " + damage
+                                : damage,
+                        id));
         List<Manifest> backups = contents.backups().stream().filter(wanted).toList();
         read(backups);
         List<String> unfinished = withoutManifest.get();

@@ -1,20 +1,22 @@
 package io.stillframe.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.destination.MemoryDestination.Operation;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.RoundId;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,7 +52,6 @@ class UnreadableManifestTest {
     void whatMayNeedItWaits() {
         failReadsOf(OLD, Integer.MAX_VALUE);
         assertWaits(() -> archive.chain(100L));
-        assertWaits(() -> History.prune(archive, History.CLUSTER, 250));
 
         for (BackupSpec needed : List.of(FULL, NEWEST)) {
             failReadsOf(needed, Integer.MAX_VALUE);
@@ -67,13 +68,99 @@ class UnreadableManifestTest {
     }
 
     @Test
-    void itCanBeDeleted() {
+    void itCanBeDeletedOnceTheNextFullHasBeenReadBack() {
+        failReadsOf(OLD, Integer.MAX_VALUE);
+        flipABitOf(FULL);
+        assertThatThrownBy(() -> delete(OLD)).hasMessageContaining(FULL.id());
+        flipABitOf(FULL);
+
+        delete(OLD);
+
+        assertThat(destination.files().keySet()).noneMatch(name -> name.contains(OLD.id()));
+        assertThat(History.restore(archive, null)).isEqualTo(history.stateAt(250));
+    }
+
+    @Test
+    void itGoesOnlyWithTheBackupsThatMayNeedIt() {
+        BackupSpec follower =
+                new BackupSpec("20300101-120000-a", History.CLUSTER, Kind.INCREMENTAL, 100, 150, List.of());
+        history.backUp(archive, follower);
         failReadsOf(OLD, Integer.MAX_VALUE);
 
-        KnownIssue.expectedToFail(
-                "the destination is unavailable",
-                () -> assertThatCode(() -> archive.delete(Set.of(OLD.id()), 300, Runnable::run))
-                        .doesNotThrowAnyException());
+        assertThatThrownBy(() -> delete(OLD)).hasMessageContaining(follower.id() + " may need");
+        delete(OLD, follower);
+
+        assertThat(archive.list()).extracting(Manifest::id).containsExactly(FULL.id(), NEWEST.id());
+    }
+
+    @Test
+    void itStaysForARestoreThatMayBeReadingIt() {
+        archive.hold("reader", History.CLUSTER, 100, 1000);
+        failReadsOf(OLD, Integer.MAX_VALUE);
+        assertThatThrownBy(() -> delete(OLD)).hasMessageContaining("a restore, reader, may need");
+
+        archive.hold("reader", History.CLUSTER, 200, 1000);
+        delete(OLD);
+
+        assertThat(archive.contents().damaged()).isEmpty();
+    }
+
+    @Test
+    void noBackupThatItMayNeedIsDeletedWithoutIt() {
+        BackupSpec later = backup(4, Kind.FULL, 0, 300);
+        history.backUp(archive, later);
+        failReadsOf(NEWEST, Integer.MAX_VALUE);
+
+        assertThatThrownBy(() -> delete(FULL)).hasMessageContaining(NEWEST.id() + " may need");
+        delete(FULL, NEWEST);
+
+        assertThat(archive.list()).extracting(Manifest::id).containsExactly(OLD.id(), later.id());
+    }
+
+    @Test
+    void verifyNamesItAndChecksTheOthers() {
+        failReadsOf(OLD, Integer.MAX_VALUE);
+
+        Verification result = archive.verify(null, Runnable::run);
+
+        assertThat(result.backups()).containsExactly(FULL.id(), NEWEST.id());
+        assertThat(result.problems()).singleElement().asString().contains(OLD.id());
+        assertThat(archive.verify(NEWEST.id(), Runnable::run).problems()).isEmpty();
+    }
+
+    @Test
+    void pruningGoesOnBesideItUnlessARestoreUsesIt() {
+        history.backUp(archive, backup(4, Kind.FULL, 0, 300));
+        failReadsOf(OLD, Integer.MAX_VALUE);
+
+        assertThat(History.prune(archive, new Retention(History.CLUSTER, 350, Set.of(OLD.id()), 0)))
+                .isEmpty();
+        assertThat(History.prune(archive, History.CLUSTER, 350)).containsExactly(NEWEST.id(), FULL.id());
+
+        failReadsOf(OLD, 0);
+        assertThat(History.restore(archive, 100L)).isEqualTo(history.stateAt(100));
+    }
+
+    @Test
+    void foldingGoesOnBesideIt() {
+        String round = new RoundId(History.CLUSTER, 0, 200, 220).toString();
+        history.backUp(archive, new BackupSpec(round, History.CLUSTER, Kind.INCREMENTAL, 200, 220, List.of()));
+        failReadsOf(OLD, Integer.MAX_VALUE);
+
+        assertThat(History.fold(archive, 300)).containsExactly(round);
+    }
+
+    private void delete(BackupSpec... backups) {
+        Set<String> ids = Stream.of(backups).map(BackupSpec::id).collect(Collectors.toSet());
+        new Archive(destination, null).delete(ids, 300, Runnable::run);
+    }
+
+    private void flipABitOf(BackupSpec backup) {
+        destination.files().forEach((name, content) -> {
+            if (name.startsWith(Layout.folderOf(backup.id())) && name.endsWith(".data")) {
+                content[content.length / 2] ^= 1;
+            }
+        });
     }
 
     private void failReadsOf(BackupSpec backup, int times) {

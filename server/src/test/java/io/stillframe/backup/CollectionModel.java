@@ -79,7 +79,7 @@ final class CollectionModel {
         List<Manifest> encrypted = contents().backups().stream()
                 .filter(backup -> backup.keyId() != null)
                 .toList();
-        return covers(new Contents(encrypted, contents().damaged(), false).restorable(), clusterId, moment, moment);
+        return covers(new Contents(encrypted, contents().damaged(), Set.of()).restorable(), clusterId, moment, moment);
     }
 
     void onDeletion() {

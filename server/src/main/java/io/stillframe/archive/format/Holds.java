@@ -40,12 +40,18 @@ public final class Holds {
 
     /** The live hold on the cluster's backups that reaches back furthest. */
     public Optional<Hold> oldest(String clusterId, long now) {
+        return live(now).stream()
+                .filter(hold -> hold.clusterId().equals(clusterId))
+                .min(Comparator.comparingLong(Hold::from));
+    }
+
+    public List<Hold> live(long now) {
         return destination.list(Layout.HOLDS).stream()
                 .filter(name -> name.endsWith(SUFFIX))
                 .map(name -> CheckedJson.read(destination, Layout.HOLDS + "/" + name, FORMAT, Hold.class))
                 .filter(Objects::nonNull)
-                .filter(hold -> hold.clusterId().equals(clusterId) && hold.expiresAt() > now)
-                .min(Comparator.comparingLong(Hold::from));
+                .filter(hold -> hold.expiresAt() > now)
+                .toList();
     }
 
     private static String nameOf(String reader) {
