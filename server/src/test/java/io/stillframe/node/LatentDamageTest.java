@@ -10,8 +10,14 @@ import io.stillframe.disk.BadSector;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Write;
+import io.stillframe.range.Ranges;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -260,6 +266,30 @@ class LatentDamageTest {
         cluster.set("replication.transfer-rate", "64MiB");
         cluster.call(SPLIT);
         assertEveryKeyIsRight();
+    }
+
+    /** One of the two moments is long before the lease moves. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 250})
+    void aReadShowsTheOutcomeOfAWriteThatHasExpiredBehindAStall(int delayMillis) throws IOException {
+        writeAndStopComparing();
+        cluster.put("balance", "old");
+        int leader = leaderNumber();
+        damageValue(leader, DAMAGED_KEYS.getFirst());
+        cluster.runFor(Duration.ofMillis(delayMillis));
+
+        Ranges ranges = cluster.nodes.get(leader - 1).node.ranges();
+        long issuedAt = ranges.now() + Duration.ofMillis(50).toNanos() - Limits.RETRY_WINDOW_NANOS;
+        List<Step> steps = List.of(
+                new Step.Read(Key.of("key" + DAMAGED_KEYS.getFirst())),
+                Step.put(Key.of("balance"), "new".getBytes(StandardCharsets.UTF_8)));
+        for (int session = 0; session < steps.size(); session++) {
+            Write write = new Write(List.of(), List.of(steps.get(session)), false);
+            ranges.serve(new Request.Attempt(session + 1, 1, 0, issuedAt, 0, new long[0], write), _ -> {});
+        }
+        cluster.runFor(Duration.ofMillis(100));
+
+        assertThat(cluster.get("balance")).isEqualTo("new");
     }
 
     @Test

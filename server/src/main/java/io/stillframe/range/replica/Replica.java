@@ -98,7 +98,7 @@ public final class Replica {
     /** The term in which this replica was last seen to serve, or 0. */
     private long servedTerm;
 
-    /** The newest change to the range itself that this leader proposed, and what it leaves it serving. */
+    /** The newest change to the range itself that this leader proposed, or its last entry at a stall, and what it serves until then. */
     private long changeIndex;
 
     private @Nullable Span servedDuringChange;
@@ -200,6 +200,12 @@ public final class Replica {
         damaged = true;
         stalled = true;
         dispatchedIndex = applied.index();
+        if (raft.leadership() != null) {
+            // It forgets its proposals, which may be committed. So it serves nothing until it has applied them.
+            changeIndex = log.lastIndex();
+            servedDuringChange = null;
+            publish();
+        }
         abandonProposalsAfter(0);
     }
 
