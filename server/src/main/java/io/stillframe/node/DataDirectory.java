@@ -140,7 +140,7 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
     }
 
     @Override
-    public Wal openLog(Environment environment, Loop rangeLoop, boolean mayBeNew) throws IOException {
+    public Wal openLog(Environment environment, Loop rangeLoop, Wal.Past past) throws IOException {
         return Wal.open(
                 environment,
                 rangeLoop,
@@ -151,7 +151,7 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
                                 .memory()
                                 .budget(NodeMemory.Share.LOG)
                                 .limitBytes()),
-                mayBeNew);
+                past);
     }
 
     @Override

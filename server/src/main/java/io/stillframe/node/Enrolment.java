@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +58,10 @@ final class Enrolment {
     private final Candidate self;
     private final List<String> contacts;
     private final boolean wasMemberBefore;
+
+    /** The disks that its former cluster has ever had, which include that cluster's founders. */
+    private final Set<String> formerTokens;
+
     private final SequencedSet<String> askers = new LinkedHashSet<>();
     private final CompletableFuture<NodeFiles.Saved> enrolled = new CompletableFuture<>();
     private final CompletableFuture<Void> noticed;
@@ -99,6 +104,10 @@ final class Enrolment {
                         .limit(1)
                         .noneMatch(first -> first.token().equals(self.token())));
         wasMemberBefore = formerView.isPresent();
+        formerTokens = formerView.stream()
+                .flatMap(view -> view.members().stream())
+                .map(Member::token)
+                .collect(Collectors.toSet());
         Stream<String> formerPeers = formerView.stream()
                 .flatMap(view -> view.members().stream())
                 .filter(member -> member.state().mayReturn())
@@ -303,13 +312,27 @@ final class Enrolment {
         }
     }
 
-    /** The answers of those that answer, by address. */
+    /** Whether a former member has found a cluster that is not its own, and that its join list does not lead to. */
+    private boolean isStranger(String address, Standing standing) {
+        Founding founding = standing.founding();
+        return wasMemberBefore
+                && founding != null
+                && !config.join().contains(address)
+                && !address.equals(inviter)
+                && founding.founders().stream().map(Member::token).noneMatch(formerTokens::contains);
+    }
+
+    /** The answers of those that answer and are no strangers, by address. */
     private CompletableFuture<Map<String, Standing>> probeAll(List<String> addresses) {
         Map<String, Standing> answers = new TreeMap<>();
         return CompletableFuture.allOf(addresses.stream()
                         .distinct()
                         .map(address -> caller.call(address, new Probe(self.address()), PROBE_TIMEOUT)
-                                .thenAccept(standing -> answers.put(address, standing)))
+                                .thenAccept(standing -> {
+                                    if (!isStranger(address, standing)) {
+                                        answers.put(address, standing);
+                                    }
+                                }))
                         .toArray(CompletableFuture[]::new))
                 .handle((_, _) -> answers);
     }

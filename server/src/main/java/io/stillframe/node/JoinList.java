@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>The metadata group's voters call them all the time, so that empty nodes there join, and form no second cluster.
  *   <li>A node without a metadata leader asks them where the voters are, since those may have moved.
- *   <li>A node that founded its cluster alone, and whose disk may be old, asks them whether the cluster has grown.
+ *   <li>A node that founded its cluster alone, and whose disk may be old, asks them whether the cluster has grown. If
+ *       it has no list and a new address, no member could find it either, so it waits to be given a list.
  * </ul>
  */
 final class JoinList {
@@ -54,6 +55,7 @@ final class JoinList {
     private final RandomGenerator random;
     private final List<String> addresses;
     private final boolean mayHaveGrown;
+    private final String savedAddress;
     private final long startNanos;
     private final Set<String> calling = new HashSet<>();
 
@@ -84,6 +86,7 @@ final class JoinList {
         if (mayHaveGrown) {
             unheard.addAll(addresses);
         }
+        savedAddress = Objects.requireNonNullElse(roster.addressOf(agent.nodeId()), config.address());
         startNanos = loop.nanoTime();
         tick();
     }
@@ -118,17 +121,32 @@ final class JoinList {
         if (mayHaveGrown && loop.nanoTime() - startNanos < INTRODUCTIONS.toNanos()) {
             return;
         }
-        if (unheard.isEmpty()) {
+        boolean astray = mayHaveGrown
+                && config.join().isEmpty()
+                && !savedAddress.equals(config.address())
+                && roster.nodes().size() == 1;
+        if (unheard.isEmpty() && !astray) {
             replicas.ranges().hearOfAllNodes(roster.nodes());
         }
-        String reason = unheard.isEmpty() || roster.metaVoters().size() > 1
-                ? null
-                : String.join(", ", unheard) + " of its --join list to confirm that its disk is not from before the"
-                        + " cluster grew. Start those or, if the cluster has only this node, restart it without --join";
+        String reason = astray ? waitForList() : waitForUnheard();
         if (reason != null && !reason.equals(waitingFor)) {
             LOG.warn("This node is waiting for {}", reason);
         }
         waitingFor = reason;
+    }
+
+    private String waitForList() {
+        return ("a --join list, since it has moved from %s and its disk may be from before the cluster grew. Restart it with"
+                        + " the other nodes' addresses or, if the cluster has only this node, with --join %s")
+                .formatted(savedAddress, config.address());
+    }
+
+    private @Nullable String waitForUnheard() {
+        return unheard.isEmpty() || roster.metaVoters().size() > 1
+                ? null
+                : String.join(", ", unheard) + " of its --join list to confirm that its disk is not from before the"
+                        + " cluster grew. Start those or, if the cluster has only this node, restart it with --join "
+                        + config.address();
     }
 
     /** A node of another cluster refuses the call. */

@@ -47,7 +47,7 @@ public interface NodeDisk {
     /** The disk's owner closes the store, once the environment's threads have ended. */
     Store openStore(Environment environment, Loop timers);
 
-    Wal openLog(Environment environment, Loop rangeLoop, boolean mayBeNew) throws IOException;
+    Wal openLog(Environment environment, Loop rangeLoop, Wal.Past past) throws IOException;
 
     DiskUse use() throws IOException;
 }

@@ -51,7 +51,7 @@ record Replicas(
             Founding founding = Objects.requireNonNull(identity.founding());
             RangeHost.found(store, founding.firstRanges(), founding.gated());
         }
-        Wal log = config.disk().openLog(environment, rangeLoop, isNew);
+        Wal log = config.disk().openLog(environment, rangeLoop, pastOfLog(identity));
         try {
             if (isNew) {
                 files.write(identity.withReplicasCreated());
@@ -61,6 +61,13 @@ record Replicas(
             log.close();
             throw failure;
         }
+    }
+
+    private static Wal.Past pastOfLog(Identity identity) {
+        if (identity.replicasToCreate()) {
+            return Wal.Past.MAYBE_NEW;
+        }
+        return identity.format() < Identity.FORMAT_AFTER_UPGRADE ? Wal.Past.ANY_RELEASE : Wal.Past.THIS_RELEASE;
     }
 
     private static Replicas start(

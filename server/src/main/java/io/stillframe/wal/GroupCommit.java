@@ -17,6 +17,7 @@ final class GroupCommit {
     private final Loop loop;
     private final LogThreads threads;
     private final LogSegments segments;
+    private final SyncedEnd syncedEnd;
     private final Listener listener;
     private ByteBuffer pending = newBuffer();
     private ByteBuffer idle = newBuffer();
@@ -27,6 +28,7 @@ final class GroupCommit {
     private long durableChanges;
     private long keptFrom;
     private boolean headerWanted;
+    private boolean recordingEnd;
     private boolean busy;
     private boolean confirmationScheduled;
 
@@ -38,10 +40,17 @@ final class GroupCommit {
         void afterBatch();
     }
 
-    GroupCommit(Loop loop, LogThreads threads, LogSegments segments, Recovery.Result found, Listener listener) {
+    GroupCommit(
+            Loop loop,
+            LogThreads threads,
+            LogSegments segments,
+            SyncedEnd syncedEnd,
+            Recovery.Result found,
+            Listener listener) {
         this.loop = loop;
         this.threads = threads;
         this.segments = segments;
+        this.syncedEnd = syncedEnd;
         this.listener = listener;
         pendingLocation = found.end();
         durableEnd = found.end();
@@ -88,6 +97,10 @@ final class GroupCommit {
         }
     }
 
+    void setRecordingEnd(boolean recording) {
+        recordingEnd = recording;
+    }
+
     long durableChanges() {
         return durableChanges;
     }
@@ -126,9 +139,14 @@ final class GroupCommit {
         long batchKeptFrom = keptFrom;
         pending = idle;
         pendingLocation += batch.limit();
+        long end = pendingLocation;
+        boolean recordEnd = recordingEnd;
         LogSegment segment = segments.forBatch(location, batch.limit());
         threads.write(() -> {
             segment.write(batch, location, batchChanges, batchKeptFrom);
+            if (recordEnd) {
+                syncedEnd.moveTo(end);
+            }
             return () -> onWritten(batch, batchChanges, callbacks);
         });
     }

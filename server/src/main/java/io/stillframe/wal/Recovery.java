@@ -36,7 +36,7 @@ final class Recovery {
         this.replay = replay;
     }
 
-    Result run(boolean mayBeNew) throws IOException {
+    Result run(Wal.Past past) throws IOException {
         for (SegmentFile file : files.openAll()) {
             replaySegment(file);
         }
@@ -47,7 +47,7 @@ final class Recovery {
                 files.abandon(name);
             }
         }
-        if (segments.isEmpty() && !mayBeNew) {
+        if (segments.isEmpty() && past != Wal.Past.MAYBE_NEW) {
             throw new DamagedLogException("its files are missing or empty");
         }
         if (!segments.isEmpty()) {
@@ -60,7 +60,7 @@ final class Recovery {
             // If only the process died, the last batch can be read without being on disk. No earlier one can.
             files.writeAgain(last.source(), last.offsetOf(lastBatchStart), Math.toIntExact(end - lastBatchStart));
         }
-        files.endAt(segments.isEmpty() ? 0 : segments.getLast().source().sequence(), unused);
+        files.endAt(segments.isEmpty() ? 0 : segments.getLast().source().sequence(), unused, past);
         return new Result(segments, end, changes, keptFrom);
     }
 

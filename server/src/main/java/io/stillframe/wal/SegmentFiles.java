@@ -90,9 +90,10 @@ final class SegmentFiles {
     }
 
     /** Checks that the log ends with the segment of this number, or 0, and deletes the unused files. */
-    void endAt(long lastUsed, List<SegmentFile> unused) throws IOException {
+    void endAt(long lastUsed, List<SegmentFile> unused, Wal.Past past) throws IOException {
         List<Long> found = unused.stream().map(SegmentFile::sequence).toList();
-        for (long sequence = lastUsed + 1; sequence <= endMark.sequence(); sequence++) {
+        long required = past == Wal.Past.ANY_RELEASE ? endMark.sequence() - 1 : endMark.sequence();
+        for (long sequence = lastUsed + 1; sequence <= required; sequence++) {
             if (!found.contains(sequence)) {
                 throw new DamagedLogException(SegmentFile.name(sequence) + " is missing");
             }

@@ -34,12 +34,14 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     private final OldEntries oldEntries;
     private final Cleaner cleaner;
 
-    SegmentedWal(Environment environment, Loop loop, LogDirectory directory, WalOptions options, boolean mayBeNew)
+    SegmentedWal(Environment environment, Loop loop, LogDirectory directory, WalOptions options, Past past)
             throws IOException {
         SegmentFiles files = new SegmentFiles(directory, environment.newRandom(), options);
         Map<Long, LogIndex> indexes = new HashMap<>();
         Recovery.Result recovered =
-                new Recovery(files, (record, location) -> replay(record, location, indexes)).run(mayBeNew);
+                new Recovery(files, (record, location) -> replay(record, location, indexes)).run(past);
+        SyncedEnd syncedEnd = new SyncedEnd(directory);
+        syncedEnd.requireReached(recovered.end());
         for (LogIndex index : indexes.values()) {
             index.requireNoGaps();
         }
@@ -49,7 +51,7 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
         firstLocation = found.segments().getFirst().start();
         threads = new LogThreads(environment, loop, directory);
         LogSegments segments = new LogSegments(found.segments(), files, threads, options);
-        commits = new GroupCommit(loop, threads, segments, found, this);
+        commits = new GroupCommit(loop, threads, segments, syncedEnd, found, this);
         EntryReader reader = new EntryReader(threads, segments, Math.clamp(cacheBytesMax / 16, 1, READ_BYTES_MAX));
         oldEntries = new OldEntries(reader, commits, cacheBytesMax / 4);
         cleaner = new Cleaner(logs, witnesses, note, segments, commits, reader);
@@ -81,6 +83,11 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     @Override
     public void sync(Runnable whenDurable) {
         commits.sync(whenDurable);
+    }
+
+    @Override
+    public void setOnlyCopy(boolean onlyCopy) {
+        commits.setRecordingEnd(onlyCopy);
     }
 
     @Override

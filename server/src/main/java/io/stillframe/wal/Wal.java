@@ -8,6 +8,17 @@ import java.util.Set;
 
 /** A node's write-ahead log. Only the range loop calls it, and callbacks run there. No method blocks. */
 public interface Wal extends AutoCloseable {
+    /** What may have been done in a log's directory before. */
+    enum Past {
+        /** Perhaps nothing. Otherwise a directory without a log is damage. */
+        MAYBE_NEW,
+
+        /** Release 0.5.0 may have run since this one, and deleted an unused segment without moving the end mark. */
+        ANY_RELEASE,
+
+        THIS_RELEASE
+    }
+
     /**
      * Reads the log in a directory, or starts an empty one, and takes the directory over. This blocks, so call it off
      * the loop. From then on, an I/O error halts the environment.
@@ -15,14 +26,14 @@ public interface Wal extends AutoCloseable {
      * @throws DamagedLogException if anything that was acknowledged as durable cannot be read
      */
     static Wal open(Environment environment, Loop loop, LogDirectory directory, WalOptions options) throws IOException {
-        return open(environment, loop, directory, options, true);
+        return open(environment, loop, directory, options, Past.MAYBE_NEW);
     }
 
-    /** The same, but unless the log may be new, a directory without one is damage. */
-    static Wal open(Environment environment, Loop loop, LogDirectory directory, WalOptions options, boolean mayBeNew)
+    /** The same, but checks the directory against its past. */
+    static Wal open(Environment environment, Loop loop, LogDirectory directory, WalOptions options, Past past)
             throws IOException {
         try {
-            return new SegmentedWal(environment, loop, directory, options, mayBeNew);
+            return new SegmentedWal(environment, loop, directory, options, past);
         } catch (IOException e) {
             directory.close();
             throw e;
@@ -46,6 +57,9 @@ public interface Wal extends AutoCloseable {
      * in order. Changes are written only when someone asks, and those made during one fsync share the next.
      */
     void sync(Runnable whenDurable);
+
+    /** While set, the log also records its end elsewhere before each callback, so that its loss is always noticed. */
+    void setOnlyCopy(boolean onlyCopy);
 
     /** How many changes to range logs are on disk, over the node's whole life. Witness notes do not count. */
     long durablePosition();

@@ -2,7 +2,6 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
@@ -68,7 +67,7 @@ class EveryFileTest {
         }
     }
 
-    /** A torn write looks the same, and after a reboot nothing else remembers how far the log had got. */
+    /** A torn write looks the same, and after a reboot no peer remembers how far the log had got. */
     @Test
     void aLoneNodeNoticesThatTheEndOfALogFileWasWipedInAPowerCut() throws IOException {
         Path image = crashedCluster(1);
@@ -80,7 +79,7 @@ class EveryFileTest {
             Files.write(log, content);
         };
         try (Running running = start(image, 1, harm)) {
-            KnownIssue.expectedToFail("its last write", () -> running.assertLoneNodeIsRightOrAside("its last write"));
+            running.assertLoneNodeIsRightOrAside("its last write");
         }
     }
 

@@ -65,7 +65,83 @@ class JoinListTest {
     void norAtANewAddressWithoutAJoinList() {
         TestNode successor = start(4, growFromOneNode(1).copy());
 
-        KnownIssue.expectedToFail("the answer of the old disk", () -> assertGivesNoOldAnswer(successor));
+        assertGivesNoOldAnswer(successor);
+        assertThat(successor.node.describe().waitingFor()).contains("moved from n1:7400", "--join n4:7400");
+        successor.kill();
+        successor.start();
+        assertGivesNoOldAnswer(successor);
+    }
+
+    @Test
+    void norFromASnapshotInPlaceThatIsMountedAtANewAddress() {
+        SimDisk old = growFromOneNode(1);
+        old.onProcessEnded(true, cluster.simulator.random());
+        TestNode successor = start(4, old);
+
+        assertGivesNoOldAnswer(successor);
+        successor.kill();
+        successor.start();
+        assertGivesNoOldAnswer(successor);
+    }
+
+    /** All that this node sees is what the only node of a cluster sees after a reboot. */
+    @Test
+    void norAtItsOldAddressWithoutAJoinListWhileTheOthersAreDown() {
+        SimDisk old = growFromOneNode(1);
+        cluster.nodes.stream().filter(TestNode::isUp).forEach(TestNode::kill);
+        TestNode first = cluster.nodes.getFirst();
+        first.disk = old;
+
+        first.start();
+
+        KnownIssue.expectedToFail("the answer of the old disk", () -> assertGivesNoOldAnswer(first));
+    }
+
+    @Test
+    void aLoneNodeMovesToAnotherMachineWithItsOwnAddressAsItsJoinList() {
+        TestNode first = formAlone();
+        first.cutPower();
+
+        TestNode moved = start(4, first.disk.copy(), 4);
+        assertThat(readThrough(moved)).isEqualTo("old");
+        cluster.runFor(Duration.ofSeconds(10));
+        moved.cutPower();
+        moved.join = List.of();
+        moved.start();
+
+        assertThat(readThrough(moved)).isEqualTo("old");
+    }
+
+    @Test
+    void aLoneNodeChangesItsAddressWithoutARebootAndWithoutAJoinList() {
+        TestNode first = formAlone();
+        first.kill();
+
+        assertThat(readThrough(start(4, first.disk))).isEqualTo("old");
+    }
+
+    @Test
+    void aFormerMemberDoesNotJoinAnotherClusterThatCallsIt() {
+        cluster = TestCluster.of(3);
+        String clusterId = cluster.status().clusterId();
+        List<TestNode> members = List.copyOf(cluster.nodes);
+        members.forEach(TestNode::kill);
+        TestNode stranger = start(7, TestNode.emptyDisk());
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.call(new Admin.Init());
+        stranger.kill();
+        stranger.join = List.of(stranger.address, members.getLast().address);
+        stranger.start();
+
+        TestNode emptied = members.getLast();
+        emptied.disk = emptied.disk.withoutData();
+        emptied.start();
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(emptied.node.describe().clusterId()).isNull();
+
+        members.subList(0, 2).forEach(TestNode::start);
+        cluster.awaitServing();
+        assertThat(emptied.node.describe().clusterId()).isEqualTo(clusterId);
     }
 
     @Test
@@ -76,10 +152,7 @@ class JoinListTest {
         start(4, first.disk, 4, 2);
         start(2, TestNode.emptyDisk(), 4, 2);
 
-        assertThat(cluster.result(cluster.newClient(cluster.nodes.get(1)).get(Key.of("k")))
-                        .value())
-                .asString()
-                .isEqualTo("old");
+        assertThat(readThrough(cluster.nodes.get(1))).isEqualTo("old");
     }
 
     @Test
@@ -130,6 +203,11 @@ class JoinListTest {
         }
 
         awaitLive(start(14, away.disk, 11, 12, 13));
+    }
+
+    private String readThrough(TestNode node) {
+        return new String(
+                cluster.result(cluster.newClient(node).get(Key.of("k"))).value(), UTF_8);
     }
 
     private void awaitLive(TestNode node) {

@@ -16,11 +16,11 @@ final class TestNode implements NodeConfig.Listener {
     final SimMachine machine;
     SimDisk disk = emptyDisk();
     List<Integer> lostNodes = List.of();
+    List<String> join;
     Node node;
     String stopReason;
     private final Simulator simulator;
     private final String zone;
-    private final List<String> join;
     private final MemoryDestination destination;
     private SimProcess process;
 

@@ -160,8 +160,8 @@ public final class SimDisk implements NodeDisk {
     }
 
     @Override
-    public Wal openLog(Environment environment, Loop rangeLoop, boolean mayBeNew) throws IOException {
-        return Wal.open(environment, rangeLoop, log.mount(), logOptions, mayBeNew);
+    public Wal openLog(Environment environment, Loop rangeLoop, Wal.Past past) throws IOException {
+        return Wal.open(environment, rangeLoop, log.mount(), logOptions, past);
     }
 
     @Override

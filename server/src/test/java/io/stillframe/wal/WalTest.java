@@ -167,6 +167,36 @@ class WalTest {
         }
     }
 
+    /** Release 0.5.0 deletes the segment that was prepared, and knows nothing of the end mark. */
+    @Test
+    void aLogOpensAfterAnEarlierReleaseWasKilledAsItStarted() throws IOException {
+        open(folder.mount(), SMALL);
+        append(1, 400);
+        simulator.runFor(Duration.ofMillis(500));
+        process.kill();
+        assertThat(segmentNames(folder)).hasSize(2);
+        folder.files().remove(segmentNames(folder).getLast());
+
+        assertThatThrownBy(() -> open(folder.mount(), SMALL, Wal.Past.THIS_RELEASE))
+                .isInstanceOf(DamagedLogException.class);
+        open(folder.mount(), SMALL, Wal.Past.ANY_RELEASE);
+
+        assertThat(read(1, 1).payload()).isEqualTo(payload(1, 400));
+    }
+
+    @Test
+    void theOnlyCopyOfALogNoticesTheLossOfEachBatchOnceItIsAcknowledged() throws IOException {
+        open(folder.mount(), SMALL);
+        wal.setOnlyCopy(true);
+        for (int i = 0; i < 30; i++) {
+            SimFolder before = folder.copy();
+            append(1, 100);
+
+            before.files().put("synced-to", folder.copy().files().get("synced-to"));
+            assertThatThrownBy(() -> open(before.mount(), SMALL)).hasMessageContaining("had been synced up to");
+        }
+    }
+
     @Test
     void theLogIsFoundAgainUnderALocaleWithOtherDigits() throws IOException {
         Locale usual = Locale.getDefault(Locale.Category.FORMAT);
@@ -308,8 +338,12 @@ class WalTest {
     }
 
     private void open(LogDirectory directory, WalOptions options) throws IOException {
+        open(directory, options, Wal.Past.MAYBE_NEW);
+    }
+
+    private void open(LogDirectory directory, WalOptions options, Wal.Past past) throws IOException {
         process = simulator.newMachine("node").start();
-        wal = Wal.open(process, process.newLoop("range"), directory, options);
+        wal = Wal.open(process, process.newLoop("range"), directory, options, past);
     }
 
     private void reopen() throws IOException {

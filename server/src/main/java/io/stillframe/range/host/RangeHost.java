@@ -66,6 +66,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
     private final SealedData sealedData;
     private final Integrity integrity;
     private final List<Loop.Timer> timers = new ArrayList<>();
+    private boolean soleVoter = true;
 
     private RangeHost(RangeParts parts) {
         this.parts = parts;
@@ -127,6 +128,11 @@ public final class RangeHost implements Ranges, AutoCloseable {
     }
 
     private void tick() {
+        // A range that has had several voters never goes back to one.
+        soleVoter = soleVoter
+                && replicas.all().stream()
+                        .anyMatch(replica -> replica.descriptor().voters().size() == 1);
+        parts.services.wal().setOnlyCopy(soleVoter);
         parts.services.liveness().tick();
         parts.timelines.tick();
         vouching.tick();

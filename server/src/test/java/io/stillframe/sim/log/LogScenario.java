@@ -68,6 +68,7 @@ public final class LogScenario {
     public void run() {
         for (int life = 0; life < LIVES; life++) {
             recoverThroughPowerCuts();
+            wal.setOnlyCopy(life % 3 == 1);
             folder.cutPowerAfter(random.nextInt(300));
             maybeFailSync(40);
             loop.execute(() -> act(random.nextInt(500)));
