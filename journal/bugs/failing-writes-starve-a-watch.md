@@ -6,10 +6,14 @@ deletes](watch-misses-a-key-set-and-deleted.md) had brought it in.
 **How it showed.** Beside 4,000 conditional writes a second of an absent key, all failing, an `EXEC` that watched that key got
 `UNAVAILABLE` after 20 s.
 
-**Cause.** A watch of an absent key is sent back while any write that could create the key is in flight. Whether it will fail is
-not known until it is applied.
+**Cause.** A watch of an absent key was sent back while any write that could create the key was in flight. Whether that
+will fail is not known until it is applied.
 
-**Not fixed.** No fix was tried. The leader would have to hold later writes of the key back until the watch is logged. The
-earlier bug lost updates, so its fix stays.
+**Fix.** The watch waits for those outcomes, and is sent back only if one may have written. Meanwhile the leader holds back later
+writes that could create the key. Writes take their turns in the order in which they became ready, so two watches cannot wait
+for each other. Nothing in the log changed.
 
-**Tests.** `WatchTest.aWriteOfTheKeyThatIsBoundToFailDoesNotDelayIt`, as a known issue.
+**Tests.** `WatchTest.aWriteOfTheKeyThatIsBoundToFailDoesNotDelayIt`, `laterWritesOfTheKeyWaitForTheirTurn` and
+`twoThatWaitAndWriteTheKeyDoNotHoldEachOtherUp`.
+
+**Cost.** Writes of a watched, absent key can wait for one round of replication.

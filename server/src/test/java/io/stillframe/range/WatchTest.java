@@ -3,7 +3,6 @@ package io.stillframe.range;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
@@ -67,19 +66,50 @@ class WatchTest {
         assertThat(((Response.Written) cluster.await(first)).applied()).isTrue();
     }
 
-    /** Each retry is sent back in the same way, so a steady stream of such writes starves it. */
     @Test
     void aWriteOfTheKeyThatIsBoundToFailDoesNotDelayIt() {
-        Write failing = new Write(List.of(new Condition.HasVersion(GUARDED.key(), 0)), List.of(SET_LOCK), false);
         leader.holdWriter();
-        cluster.send(leader, new Request.Attempt(9, 1, 0, leader.ranges.now(), 0, new long[0], failing));
+        cluster.send(leader, failing());
         cluster.run(20);
         CompletableFuture<Response> first = cluster.send(leader, watching());
         cluster.run(20);
         leader.releaseWriter();
 
-        Response answer = cluster.await(first);
-        KnownIssue.expectedToFail("Redirect", () -> assertThat(answer).isInstanceOf(Response.Written.class));
+        assertThat(cluster.await(first)).isInstanceOf(Response.Written.class);
+        assertThat(cluster.get("{t}n")).isEqualTo("guarded");
+    }
+
+    @Test
+    void laterWritesOfTheKeyWaitForTheirTurn() {
+        leader.holdWriter();
+        cluster.send(leader, failing());
+        cluster.run(20);
+        CompletableFuture<Response> watched = cluster.send(leader, watching());
+        cluster.run(20);
+        CompletableFuture<Response> later = cluster.send(leader, cluster.attempt(SET_LOCK));
+        cluster.run(20);
+        leader.releaseWriter();
+
+        Response.Written first = (Response.Written) cluster.await(watched);
+        assertThat(first.applied()).isTrue();
+        assertThat(((Response.Written) cluster.await(later)).timestamp()).isGreaterThan(first.timestamp());
+    }
+
+    @Test
+    void twoThatWaitAndWriteTheKeyDoNotHoldEachOtherUp() {
+        Write taking = new Write(unchanged(), List.of(SET_LOCK), false);
+        Request other = new Request.Attempt(10, 1, 0, leader.ranges.now(), 0, new long[0], taking);
+        leader.holdWriter();
+        cluster.send(leader, failing());
+        cluster.run(20);
+        CompletableFuture<Response> first = cluster.send(leader, with(taking, 0));
+        cluster.run(20);
+        CompletableFuture<Response> second = cluster.send(leader, other);
+        cluster.run(20);
+        leader.releaseWriter();
+
+        assertThat(((Response.Written) cluster.await(first)).applied()).isTrue();
+        assertThat(settle(other, second).applied()).isFalse();
     }
 
     @Test
@@ -119,6 +149,11 @@ class WatchTest {
             response = cluster.ask(write);
         }
         return (Response.Written) response;
+    }
+
+    private Request failing() {
+        Write write = new Write(List.of(new Condition.HasVersion(GUARDED.key(), 0)), List.of(SET_LOCK), false);
+        return new Request.Attempt(9, 1, 0, leader.ranges.now(), 0, new long[0], write);
     }
 
     private Request watching() {

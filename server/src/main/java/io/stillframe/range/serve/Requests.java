@@ -48,6 +48,7 @@ public final class Requests {
     private final CommitWait commitWait;
     private final LostReplies lostReplies;
     private final WritesInFlight inFlight = new WritesInFlight();
+    private long lastTurn;
 
     public Requests(ReplicaServices services, ReplicaTable replicas, Store store, Reads reads, EarlyReads earlyReads) {
         this.node = services.node();
@@ -228,6 +229,9 @@ public final class Requests {
         private final boolean isAttempt;
         private long stampedAt;
 
+        /** Its place among the writes that were ready to be logged, or 0. */
+        private long turn;
+
         Pending(Request request, byte[] command, long notBefore, @Nullable Watches watches, Consumer<Response> reply) {
             this.key = request.routingKey();
             this.read = command == NO_COMMAND ? request : null;
@@ -280,10 +284,12 @@ public final class Requests {
                 abandon();
                 return true;
             }
-            endWatches();
-            if (footprint != null) {
-                inFlight.add(footprint);
+            turn = turn == 0 ? ++lastTurn : turn;
+            if ((watches != null && watches.awaitOthers(turn))
+                    || (footprint != null && !inFlight.tryAdd(footprint, turn))) {
+                return false;
             }
+            endWatches();
             replica.countRequest(key);
             replica.propose(command, expiry, this::onOutcome);
             stampedAt = replica.log.lastTimestamp();
@@ -302,7 +308,7 @@ public final class Requests {
 
         private void onOutcome(Response outcome) {
             if (footprint != null) {
-                inFlight.remove(footprint);
+                inFlight.remove(footprint, outcome);
             }
             if (reply instanceof WriteTrace trace) {
                 trace.end(WriteTrace.Stage.APPLY);

@@ -17,8 +17,8 @@ import java.util.Set;
  * replica's GC removes at its own pace, so replicas that evaluated it themselves could disagree.
  *
  * <p>For a key without a value the second says less: it also holds after a set and a delete. So the write is logged only
- * if no entry between the read and its own could have written such a key. Otherwise its client tries again, and the
- * next read sees that entry.
+ * once every entry between the read and its own is known not to have written such a key. If one may have, its client
+ * tries again, and the next read sees that entry.
  */
 final class Watches {
     private static final long NO_SUCH_VERSION = Long.MAX_VALUE;
@@ -59,6 +59,11 @@ final class Watches {
         return changed
                 || absent.isEmpty()
                 || (proposer == replica && replica.view().continues(view) && !lookout.sawAnyOf(absent));
+    }
+
+    /** For the range loop. Whether it has to wait for the outcome of entries that may write an absent key. */
+    boolean awaitOthers(long turn) {
+        return !changed && !absent.isEmpty() && lookout.waitsFor(absent, turn);
     }
 
     /** Whether the write is bound to fail. It is logged all the same, since an earlier attempt may have been applied. */

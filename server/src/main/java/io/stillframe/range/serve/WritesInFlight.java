@@ -1,6 +1,8 @@
 package io.stillframe.range.serve;
 
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Write;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Which absent keys may get a version from the writes that this node has logged, and its store does not show yet. Any
@@ -28,6 +31,7 @@ final class WritesInFlight {
     static final class Footprint {
         private final Key group;
         private final Set<Key> keys;
+        private boolean added;
 
         Footprint(Write write) {
             group = write.routingKey().group();
@@ -48,11 +52,16 @@ final class WritesInFlight {
         }
     }
 
-    /** Notes which of its keys are named by a write that is in flight at any time between its opening and closing. */
+    /** Notes which of its keys may have been written by a write that has ended since its opening. */
     final class Lookout {
         private final Key group;
         private final Set<Key> keys;
-        private final Set<Key> named = ConcurrentHashMap.newKeySet();
+        private final Set<Key> written = ConcurrentHashMap.newKeySet();
+
+        /** Writes of these keys wait if their turn is later. Only the range loop uses these two. */
+        private Set<Key> reserved = Set.of();
+
+        private long turn;
 
         private Lookout(List<Key> keys) {
             this.group = keys.getFirst().group();
@@ -60,7 +69,21 @@ final class WritesInFlight {
         }
 
         boolean sawAnyOf(Set<Key> wanted) {
-            return named.stream().anyMatch(wanted::contains);
+            return written.stream().anyMatch(wanted::contains);
+        }
+
+        /**
+         * For the range loop. Whether a write of any of these keys is in flight. If so, those whose turn is later are held
+         * back until this is closed, or a stream of them would keep it waiting for ever.
+         */
+        boolean waitsFor(Set<Key> wanted, long ownTurn) {
+            change(group, found -> {
+                boolean busy = found.writes.stream()
+                        .anyMatch(write -> common(write.keys, wanted).findAny().isPresent());
+                reserved = busy ? wanted : Set.of();
+                turn = ownTurn;
+            });
+            return !reserved.isEmpty();
         }
 
         /** Closing it again does nothing. */
@@ -68,38 +91,48 @@ final class WritesInFlight {
             change(group, found -> found.lookouts.remove(this));
         }
 
-        private void see(Footprint write) {
-            boolean fewer = write.keys.size() < keys.size();
-            Set<Key> others = fewer ? keys : write.keys;
-            for (Key key : fewer ? write.keys : keys) {
-                if (others.contains(key)) {
-                    named.add(key);
-                }
-            }
+        private boolean holdsBack(Footprint write, long writesTurn) {
+            return turn < writesTurn && common(write.keys, reserved).findAny().isPresent();
         }
     }
 
     /** The keys must be in one group. */
     Lookout lookOutFor(List<Key> keys) {
         Lookout lookout = new Lookout(keys);
-        change(lookout.group, group -> {
-            group.writes.forEach(lookout::see);
-            group.lookouts.add(lookout);
-        });
+        change(lookout.group, group -> group.lookouts.add(lookout));
         return lookout;
     }
 
-    /** Call it before the write is logged. */
-    void add(Footprint write) {
+    /** For the range loop, before the write is logged. Returns false if it must wait for one whose turn is earlier. */
+    boolean tryAdd(Footprint write, long turn) {
         change(write.group, group -> {
-            group.lookouts.forEach(lookout -> lookout.see(write));
-            group.writes.add(write);
+            write.added = group.lookouts.isEmpty()
+                    || group.lookouts.stream().noneMatch(lookout -> lookout.holdsBack(write, turn));
+            if (write.added) {
+                group.writes.add(write);
+            }
         });
+        return write.added;
     }
 
     /** Call it once the store shows the write, or the leadership under which it was logged has ended. */
-    void remove(Footprint write) {
-        change(write.group, group -> group.writes.remove(write));
+    void remove(Footprint write, Response outcome) {
+        boolean wroteNothing = switch (outcome) {
+            case Response.Written written -> !written.applied();
+            case Response.Failure failure -> failure.code() != ErrorCode.UNKNOWN;
+            default -> false;
+        };
+        change(write.group, group -> {
+            group.writes.remove(write);
+            if (!wroteNothing) {
+                group.lookouts.forEach(
+                        lookout -> common(write.keys, lookout.keys).forEach(lookout.written::add));
+            }
+        });
+    }
+
+    private static Stream<Key> common(Set<Key> some, Set<Key> others) {
+        return some.size() <= others.size() ? some.stream().filter(others::contains) : common(others, some);
     }
 
     private void change(Key name, Consumer<Group> change) {
