@@ -10,11 +10,12 @@ That estimate ran on through the outage, and never goes back. Cluster time had l
 timeout by the difference, for an hour.
 
 **Fix.** A node whose hello is below what the client reckoned before it connected gets a clock of its own, as after a `FUTURE`
-refusal, until it has caught up with the estimate. All connections are new after such a reboot.
+refusal, until it has caught up with the estimate. All connections are new after such a reboot. A write that was under way at the
+reboot must keep its expiry, so its deadline moves by what the cluster has lost.
 
-**An option that lost.** Setting the shared estimate back would blind a multi-get to a suspension, and let a follower of restores
+**Options that lost.** An earlier expiry for the retry could drop its receipt while the first attempt can still land. Setting the shared estimate back would blind a multi-get to a suspension, and let a follower of restores
 accept its former cluster's timestamps.
 
-**Tests.** `EndedWriteTest.noAttemptLandsAfterUnknownOnceTheClusterHasRestartedWithSlowClocks`.
+**Tests.** `EndedWriteTest.noAttemptLandsAfterUnknownOnceTheClusterHasRestartedWithSlowClocks`, and the test after it.
 
-**Cost.** None that is known.
+**Cost.** Such a write can take up to 30 s more than its timeout to end in `UNKNOWN`.

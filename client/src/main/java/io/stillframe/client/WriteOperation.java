@@ -89,11 +89,16 @@ final class WriteOperation<T> extends Operation<T> {
 
     @Override
     Request nextAttempt(RpcConnection connection) {
+        long elapsedNanos = dispatcher.loop.nanoTime() - startNanos;
         if (issuedAt == NOT_ISSUED) {
-            long usedNanos = Math.max(dispatcher.loop.nanoTime() - startNanos, goneNanos.getAsLong());
-            long leftNanos = dispatcher.timeout.toNanos() - usedNanos;
+            long leftNanos = dispatcher.timeout.toNanos() - Math.max(elapsedNanos, goneNanos.getAsLong());
             long expiry = connection.clusterTimeIn(Math.min(leftNanos, Limits.RETRY_WINDOW_NANOS)) - 1;
             issuedAt = Math.max(0, expiry - Limits.RETRY_WINDOW_NANOS);
+        } else {
+            // Cluster time may have lost an outage since. A retry must keep its expiry, so the deadline gives way.
+            long atDeadline = connection.clusterTimeIn(dispatcher.timeout.toNanos() - elapsedNanos);
+            long lateNanos = issuedAt + Limits.RETRY_WINDOW_NANOS - atDeadline;
+            graceNanos = Math.clamp(lateNanos, graceNanos, Limits.RETRY_WINDOW_NANOS);
         }
         if (lane == null) {
             Session.Lane followed = followedLane();
@@ -131,6 +136,7 @@ final class WriteOperation<T> extends Operation<T> {
         // With no attempt unaccounted for, the write is as good as new, and gets the time from its next node.
         if (!isUnsettled()) {
             issuedAt = NOT_ISSUED;
+            graceNanos = 0;
         }
     }
 

@@ -43,6 +43,24 @@ class EndedWriteTest extends ModelTestBase {
         assertThat(cluster.history).isEmpty();
     }
 
+    @Test
+    void norDoesOneOfAWriteThatWasUnderWayAtThatRestart() {
+        cluster.interceptor = (node, request, reply) -> {
+            if (!(request instanceof Request.Attempt)) {
+                reply.accept(cluster.answer(node, request));
+            }
+        };
+        CompletableFuture<Long> sum = client.increment(KEY, 1);
+        simulator.runFor(Duration.ofSeconds(1));
+        rebootAllWithSlowClocks();
+
+        assertThat(refusalOf(sum)).isEqualTo(ErrorCode.UNKNOWN);
+
+        assertThat(cluster.count(Request.Attempt.class)).isGreaterThan(1);
+        deliverDelayedAttempts();
+        assertThat(cluster.history).isEmpty();
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"DISK_FULL", "TOOLARGE"})
     void aRefusedRetryDoesNotEndAWriteThatMayStillLand(ErrorCode refusal) {
