@@ -7,9 +7,13 @@ minutes behind.
 
 **Cause.** Each round began with no memory of the last, and gave work to a replica that had just failed to do it.
 
-**Fix.** A node that gives up or refuses part of a round is the last resort of that schedule's rounds for five minutes.
+**Fix.** A node that gives up or refuses part of a round is the last resort of that schedule's rounds for five minutes. Among
+such nodes, the one whose trouble is newest comes last.
 
-**Tests.** `OneNodesTroubleTest.roundsKeepUpWhileTwoNodesCannotReachEachOther` and `roundsKeepUpWhileOneNodesUploadsAreOverdue`.
+**Tests.** `OneNodesTroubleTest.roundsKeepUpWhile*` and `roundsAvoidTheNodeWhoseTroubleIsNewestOnceAllHaveHadSome`.
+
+**A fix that failed.** At first a node was either a last resort or not. The case then failed in one run, with a lag of 63 s: stalls of 20 and 40 s
+in a row. Its nodes' logs were not kept, but that is what the test shows once the sound nodes have had a setback too.
 
 **Wrong guesses.** A test whose upload threads hung for good passed without the fix: the node then refuses new work at once. The
 uploads have to end, late.

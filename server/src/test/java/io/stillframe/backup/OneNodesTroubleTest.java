@@ -87,6 +87,21 @@ class OneNodesTroubleTest extends ClusterFixture {
     }
 
     @Test
+    void roundsAvoidTheNodeWhoseTroubleIsNewestOnceAllHaveHadSome() {
+        beginRounds();
+        for (TestNode node : List.of(coordinator, others.getLast())) {
+            node.slowDownUploads(Duration.ofSeconds(25));
+            worstLagIn(30);
+            node.slowDownUploads(Duration.ZERO);
+        }
+        worstLagIn(40);
+        others.getFirst().slowDownUploads(Duration.ofSeconds(90));
+        worstLagIn(30);
+
+        assertThat(worstLagIn(90)).isLessThan(LAG_MAX);
+    }
+
+    @Test
     void aBackupCompletesWhileTheCoordinatorAloneCannotReachTheDestination() {
         cluster.completed(cluster.startFull());
         MemoryDestination unreachable = new MemoryDestination();

@@ -187,8 +187,8 @@ final class RoundExport {
                     }
 
                     @Override
-                    public boolean isLastResort(int node) {
-                        return setbacks.contains(node);
+                    public long distrustOf(int node) {
+                        return setbacks.distrustOf(node);
                     }
 
                     @Override

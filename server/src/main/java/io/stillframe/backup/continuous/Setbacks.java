@@ -20,8 +20,9 @@ final class Setbacks {
         latestNanos.put(node, loop.nanoTime());
     }
 
-    boolean contains(int node) {
+    /** Zero for a node without one. Otherwise the newer its setback, the higher. */
+    long distrustOf(int node) {
         Long nanos = latestNanos.get(node);
-        return nanos != null && loop.nanoTime() - nanos < REMEMBER_FOR.toNanos();
+        return nanos == null ? 0 : Math.max(0, REMEMBER_FOR.toNanos() - (loop.nanoTime() - nanos));
     }
 }

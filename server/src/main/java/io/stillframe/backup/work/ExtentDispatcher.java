@@ -56,9 +56,9 @@ public final class ExtentDispatcher {
         /** A node has given its share up, or could not serve some of it. */
         default void onSetback(int node) {}
 
-        /** Such a node gets only what no other replica can take. */
-        default boolean isLastResort(int node) {
-            return false;
+        /** A node gets only what no replica with less of this can take. */
+        default long distrustOf(int node) {
+            return 0;
         }
 
         /** How fast each node should go, while this many are at work. */
@@ -223,9 +223,8 @@ public final class ExtentDispatcher {
     }
 
     private boolean isBetter(int node, int other, Route route) {
-        return listener.isLastResort(node) == listener.isLastResort(other)
-                ? cost(node, route) < cost(other, route)
-                : listener.isLastResort(other);
+        int byDistrust = Long.compare(listener.distrustOf(node), listener.distrustOf(other));
+        return byDistrust == 0 ? cost(node, route) < cost(other, route) : byDistrust < 0;
     }
 
     private boolean isAble(int node, int avoid) {
@@ -255,7 +254,7 @@ public final class ExtentDispatcher {
             return;
         }
         int other = cheapestReplica(leader.route(spare.start().key()), worker.node());
-        if (other != RangeDescriptor.NO_NODE && !listener.isLastResort(other) && isFarAhead(other, worker)) {
+        if (other != RangeDescriptor.NO_NODE && listener.distrustOf(other) == 0 && isFarAhead(other, worker)) {
             worker.reclaimHalf();
         }
     }
