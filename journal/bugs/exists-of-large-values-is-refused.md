@@ -12,7 +12,10 @@ leaves them out too.
 
 **Tests.** `WatchCommandTest.existsAndWatchWorkOnValuesThatFitInNoReply` and `WatchTest.theSizeOfWatchedValuesDoesNotMatter`.
 
-**Still open.** Inside `MULTI`, `EXISTS` is still a read of the values, and has that limit. `WatchCommandTest` has it as a
-known issue.
+**Inside `MULTI`.** The log has no step that tests a key without returning its value, and adding one would change a public type
+and the log. So once `EXEC` is refused for its size, `CountingSteps` reads the outlines, and writes without those reads on
+condition that the keys keep their versions. After five tries in which they changed, it answers `UNAVAILABLE`. The test is
+`WatchCommandTest.existsOfLargeValuesSeesItsTransactionsOwnWritesAndKeepsItsWatches`.
 
-**Cost.** None, unless the first read is refused.
+**Cost.** More requests, but only once the first is refused. A transaction of over three steps with an `EXISTS` runs alone on its
+keys, like one with a `WATCH`.

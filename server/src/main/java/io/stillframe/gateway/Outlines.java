@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Outlines {
     /** So many of the largest keys and values fit in one reply. */
-    private static final int KEYS_THAT_FIT = Limits.REQUEST_BYTES_MAX / (Limits.KEY_BYTES_MAX + Limits.VALUE_BYTES_MAX);
+    static final int KEYS_THAT_FIT = Limits.REQUEST_BYTES_MAX / (Limits.KEY_BYTES_MAX + Limits.VALUE_BYTES_MAX);
 
     private static final int SHRINK_DIVISOR = 4;
 
@@ -36,9 +36,13 @@ final class Outlines {
     static CompletableFuture<List<Version>> newest(Backend backend, List<Key> keys) {
         return backend.get(keys, Request.LATEST)
                 .exceptionallyCompose(failure -> fewerMayFit(failure, keys.size())
-                        ? backend.now(keys)
-                                .thenCompose(now -> new Outlines(backend, keys, now).readRest(fewer(keys.size())))
+                        ? backend.now(keys).thenCompose(now -> asOf(backend, keys, now))
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** For keys that are known to be too many for one reply. */
+    static CompletableFuture<List<Version>> asOf(Backend backend, List<Key> keys, long asOf) {
+        return new Outlines(backend, keys, asOf).readRest(fewer(keys.size()));
     }
 
     /**

@@ -125,6 +125,14 @@ sealed interface RedisOperation {
         }
     }
 
+    /** Reads that may take several requests. */
+    record Lookup(List<Key> keys, Function<Backend, CompletableFuture<Reply>> action) implements RedisOperation {
+        @Override
+        public CompletableFuture<Reply> run(Backend backend) {
+            return action.apply(backend);
+        }
+    }
+
     /** Uses a span, so it keeps its place among the commands on any key in there. */
     record OnSpan(Span span, Function<Backend, CompletableFuture<Reply>> action) implements RedisOperation {
         @Override

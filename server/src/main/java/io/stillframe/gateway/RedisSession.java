@@ -134,7 +134,7 @@ final class RedisSession {
         return switch (command) {
             case GET -> StringCommands.get(arguments);
             case MGET -> StringCommands.mget(arguments);
-            case EXISTS -> StringCommands.exists(arguments);
+            case EXISTS -> StringCommands.exists(arguments, transaction.isOpen());
             case SCAN -> gateway.scanCommand().parse(arguments);
             case SET -> StringCommands.set(arguments);
             case SETNX -> StringCommands.setnx(arguments);

@@ -28,9 +28,9 @@ final class StringCommands {
                         .toList()));
     }
 
-    static RedisOperation exists(Arguments arguments) {
+    static RedisOperation exists(Arguments arguments, boolean inTransaction) {
         RedisOperation.Count count = new RedisOperation.Count(arguments.remainingKeys());
-        return count.keys().size() == 1 ? count.asRead() : count;
+        return count.keys().size() == 1 && !inTransaction ? count.asRead() : count;
     }
 
     static RedisOperation set(Arguments arguments) {

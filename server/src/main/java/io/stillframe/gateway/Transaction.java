@@ -6,8 +6,8 @@ import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StepResult;
 import io.stillframe.protocol.Version;
-import io.stillframe.protocol.Write;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +20,7 @@ final class Transaction {
     private List<Watch> watches = new ArrayList<>();
     private List<Step> steps = new ArrayList<>();
     private List<Queued> queued = new ArrayList<>();
+    private BitSet counting = new BitSet(0);
     private long heldBytes;
     private boolean open;
     private boolean aborted;
@@ -54,6 +55,7 @@ final class Transaction {
         watches = new ArrayList<>();
         steps = new ArrayList<>();
         queued = new ArrayList<>();
+        counting = new BitSet(0);
         heldBytes = 0;
     }
 
@@ -84,12 +86,15 @@ final class Transaction {
         switch (operation) {
             case RedisOperation.Answer(Reply reply) -> queued.add(new Queued(0, _ -> reply));
             case RedisOperation.Change change -> add(change.steps(), change.reply());
-            case RedisOperation.Count count -> add(count.asRead());
+            case RedisOperation.Count count -> {
+                counting.set(steps.size(), steps.size() + count.keys().size());
+                add(count.asRead());
+            }
             case RedisOperation.Read read ->
                 add(
                         read.keys().stream().<Step>map(Step.Read::new).toList(),
                         results -> read.reply().apply(asVersions(read.keys(), results)));
-            case RedisOperation.Commit _, RedisOperation.Deferred _, RedisOperation.OnSpan _ ->
+            case RedisOperation.Commit _, RedisOperation.Deferred _, RedisOperation.Lookup _, RedisOperation.OnSpan _ ->
                 throw new IllegalArgumentException("cannot be part of a transaction: " + operation);
         }
     }
@@ -111,10 +116,17 @@ final class Transaction {
         if (steps.isEmpty()) {
             return new RedisOperation.Answer(replies(List.of()));
         }
+        CountingSteps counted = new CountingSteps(steps, counting);
         if (steps.stream().allMatch(Step.Read.class::isInstance)) {
-            return new RedisOperation.Read(keys, Request.LATEST, versions -> replies(asResults(versions)));
+            Function<List<Version>, Reply> reply = versions -> replies(asResults(versions));
+            return counted.mayNotFit()
+                    ? new RedisOperation.Lookup(
+                            keys, backend -> counted.read(backend).thenApply(reply))
+                    : new RedisOperation.Read(keys, Request.LATEST, reply);
         }
-        return new RedisOperation.Change(steps, this::replies);
+        return counted.mayNotFit()
+                ? new RedisOperation.Deferred(keys, this::writeIfUnchanged)
+                : new RedisOperation.Change(steps, this::replies);
     }
 
     private void add(List<Step> own, Function<List<StepResult>, Reply> reply) {
@@ -134,7 +146,8 @@ final class Transaction {
                 earliest.putIfAbsent(key, new Condition.UnchangedSince(key, timestamps[i]));
             }
         }
-        return backend.write(new Write(List.copyOf(earliest.values()), steps, true))
+        return new CountingSteps(steps, counting)
+                .write(backend, List.copyOf(earliest.values()))
                 .thenApply(written -> written.applied() ? replies(written.results()) : Reply.NIL_ARRAY);
     }
 

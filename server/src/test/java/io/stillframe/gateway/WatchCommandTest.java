@@ -2,11 +2,12 @@ package io.stillframe.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Validation;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
@@ -77,17 +78,7 @@ class WatchCommandTest {
 
     @Test
     void existsAndWatchWorkOnValuesThatFitInNoReply() throws IOException {
-        Backend limited = new MemoryBackend() {
-            @Override
-            public synchronized CompletableFuture<List<Version>> get(List<Key> keys, long asOf) {
-                return super.get(keys, asOf).thenApply(versions -> {
-                    Validation.checkReply(
-                            versions.stream().mapToLong(Version::logicalBytes).sum());
-                    return versions;
-                });
-            }
-        };
-        try (TestGateway server = new TestGateway(limited, GatewayLimits.defaults(), null);
+        try (TestGateway server = new TestGateway(new LimitedBackend(), GatewayLimits.defaults(), null);
                 RawClient client = server.connect()) {
             client.call("SET", "{t}large", "x".repeat(Limits.VALUE_BYTES_MAX));
             String keys = " {t}large".repeat(30) + " {t}absent".repeat(50) + " {t}large\r\n";
@@ -98,8 +89,65 @@ class WatchCommandTest {
             assertThat(replies(client, 4)).containsExactly("+OK", ":1", "+OK", "*-1");
 
             client.send("MULTI\r\nEXISTS" + keys + "EXEC\r\n");
-            String queued = replies(client, 3).getLast();
-            KnownIssue.expectedToFail("TOOLARGE", () -> assertThat(queued).isEqualTo("*[:31]"));
+            assertThat(replies(client, 3).getLast()).isEqualTo("*[:31]");
+
+            client.send("SET other v\r\nMULTI\r\nGET other\r\nEXISTS" + keys + "EXISTS other\r\nGET none\r\nEXEC\r\n");
+            assertThat(replies(client, 7).getLast()).isEqualTo("*[$v, :31, :1, $-1]");
+        }
+    }
+
+    @Test
+    void existsOfLargeValuesSeesItsTransactionsOwnWritesAndKeepsItsWatches() throws IOException {
+        LimitedBackend backend = new LimitedBackend();
+        try (TestGateway server = new TestGateway(backend, GatewayLimits.defaults(), null);
+                RawClient client = server.connect()) {
+            for (String key : List.of("a", "b", "c", "d", "e")) {
+                client.call("SET", "{t}" + key, "x".repeat(Limits.VALUE_BYTES_MAX));
+            }
+            String exists = "EXISTS {t}a {t}b {t}c {t}d {t}e {t}n\r\n";
+            client.send("MULTI\r\n" + exists + "DEL {t}a\r\n" + exists + "INCR {t}n\r\nINCR {t}a\r\n" + exists
+                    + "EXEC\r\nINCR {t}n\r\n");
+            assertThat(replies(client, 9)).endsWith("*[:5, :1, :4, :1, :1, :6]", ":2");
+
+            client.send("WATCH {t}n\r\nMULTI\r\n" + exists + "INCR {t}n\r\nEXEC\r\n");
+            assertThat(replies(client, 5)).endsWith("*[:6, :3]");
+
+            backend.beforeGivenVersions = Step.put(Key.of("{t}n"), new byte[] {'7'});
+            client.send("WATCH {t}n\r\nMULTI\r\n" + exists + "INCR {t}n\r\nEXEC\r\n");
+            assertThat(replies(client, 5)).endsWith("*-1");
+
+            backend.beforeGivenVersions = Step.delete(Key.of("{t}b"));
+            client.send("MULTI\r\n" + exists + "INCR {t}n\r\nEXEC\r\n");
+            assertThat(replies(client, 4)).endsWith("*[:5, :8]");
+        }
+    }
+
+    /** Refuses what a cluster would for the size of its reply. */
+    private static final class LimitedBackend extends MemoryBackend {
+        /** Another client's write, which lands just before the next one that names versions. */
+        volatile Step beforeGivenVersions;
+
+        @Override
+        public synchronized CompletableFuture<List<Version>> get(List<Key> keys, long asOf) {
+            return super.get(keys, asOf).thenApply(versions -> {
+                Validation.checkReply(
+                        versions.stream().mapToLong(Version::logicalBytes).sum());
+                return versions;
+            });
+        }
+
+        @Override
+        public synchronized CompletableFuture<Response.Written> write(Write write) {
+            if (beforeGivenVersions != null
+                    && write.conditions().stream().anyMatch(Condition.HasVersion.class::isInstance)) {
+                super.write(new Write(List.of(), List.of(beforeGivenVersions), false));
+                beforeGivenVersions = null;
+            }
+            List<Key> read = write.steps().stream()
+                    .filter(Step.Read.class::isInstance)
+                    .map(Step::key)
+                    .toList();
+            return get(read, Request.LATEST).thenCompose(_ -> super.write(write));
         }
     }
 

@@ -1,0 +1,137 @@
+package io.stillframe.gateway;
+
+import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.StepResult;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import io.stillframe.runtime.Futures;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * A transaction's steps, of which some are the reads of an {@code EXISTS}. No step tells whether a key has a value
+ * without returning it. So if the values fit in no reply, which writes nothing, those keys' {@link Outlines} are read apart.
+ *
+ * @param counting the places of those reads, whose results may lack their values' bytes
+ */
+record CountingSteps(List<Step> steps, BitSet counting) {
+    private static final int TRIES_MAX = 5;
+    private static final StepResult PRESENT = new StepResult(StepResult.Status.DONE, new byte[0]);
+
+    /** Whether it may take several requests, so that later commands must not be sent behind it. */
+    boolean mayNotFit() {
+        return !counting.isEmpty() && steps.size() > Outlines.KEYS_THAT_FIT;
+    }
+
+    /** For steps that are all reads. The versions are from one snapshot. */
+    CompletableFuture<List<Version>> read(Backend backend) {
+        List<Key> keys = steps.stream().map(Step::key).toList();
+        return orIfTooLarge(
+                backend.get(keys, Request.LATEST), () -> backend.now(keys).thenCompose(now -> readApart(backend, now)));
+    }
+
+    CompletableFuture<Response.Written> write(Backend backend, List<Condition> watches) {
+        return orIfTooLarge(
+                backend.write(new Write(watches, steps, true)),
+                () -> liveVersions(backend).thenCompose(live -> writeGiven(backend, watches, live, TRIES_MAX)));
+    }
+
+    private <T> CompletableFuture<T> orIfTooLarge(CompletableFuture<T> whole, Supplier<CompletableFuture<T>> apart) {
+        return whole.exceptionallyCompose(failure -> mayNotFit() && Futures.codeOf(failure) == ErrorCode.TOOLARGE
+                ? apart.get()
+                : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<List<Version>> readApart(Backend backend, long asOf) {
+        List<Key> others = keys(false);
+        return Outlines.asOf(backend, keys(true), asOf).thenCompose(outlines -> {
+            CompletableFuture<List<Version>> values =
+                    others.isEmpty() ? CompletableFuture.completedFuture(List.of()) : backend.get(others, asOf);
+            return values.thenApply(found -> {
+                Iterator<Version> counted = outlines.iterator();
+                Iterator<Version> returned = found.iterator();
+                return places().mapToObj(place -> (counting.get(place) ? counted : returned).next())
+                        .toList();
+            });
+        });
+    }
+
+    /** The timestamps of the counted keys that have a value. */
+    private CompletableFuture<Map<Key, Long>> liveVersions(Backend backend) {
+        return Outlines.newest(backend, keys(true)).thenApply(versions -> {
+            Map<Key, Long> live = new HashMap<>();
+            versions.stream().filter(Version::isLive).forEach(version -> live.put(version.key(), version.timestamp()));
+            return live;
+        });
+    }
+
+    /** Writes without counting the live keys, on condition that they still have these versions. */
+    private CompletableFuture<Response.Written> writeGiven(
+            Backend backend, List<Condition> watches, Map<Key, Long> live, int triesLeft) {
+        List<Condition> conditions = new ArrayList<>(watches);
+        live.forEach((key, timestamp) -> conditions.add(new Condition.HasVersion(key, timestamp)));
+        List<Step> rest = places().filter(place -> !isKnown(place, live))
+                .mapToObj(steps::get)
+                .toList();
+        return backend.write(new Write(conditions, rest, true)).thenCompose(written -> {
+            if (written.applied()) {
+                return CompletableFuture.completedFuture(
+                        new Response.Written(written.timestamp(), true, allResults(written.results(), live)));
+            }
+            return liveVersions(backend).thenCompose(since -> {
+                if (since.entrySet().containsAll(live.entrySet())) {
+                    // Those versions held throughout, so a watch failed.
+                    return CompletableFuture.completedFuture(written);
+                }
+                return triesLeft > 1
+                        ? writeGiven(backend, watches, since, triesLeft - 1)
+                        : Futures.failed(ErrorCode.UNAVAILABLE, "the large values that EXISTS names keep changing");
+            });
+        });
+    }
+
+    /** A key that was live stays so until one of the transaction's own steps deletes it. */
+    private List<StepResult> allResults(List<StepResult> sent, Map<Key, Long> live) {
+        Map<Key, Boolean> deleted = new HashMap<>();
+        Iterator<StepResult> next = sent.iterator();
+        List<StepResult> results = new ArrayList<>();
+        for (int place = 0; place < steps.size(); place++) {
+            Step step = steps.get(place);
+            if (isKnown(place, live)) {
+                results.add(deleted.getOrDefault(step.key(), false) ? StepResult.DONE : PRESENT);
+                continue;
+            }
+            results.add(next.next());
+            if (results.getLast().status() == StepResult.Status.DONE && !(step instanceof Step.Read)) {
+                deleted.put(step.key(), step instanceof Step.Set set && set.value() == null);
+            }
+        }
+        return results;
+    }
+
+    private boolean isKnown(int place, Map<Key, Long> live) {
+        return counting.get(place) && live.containsKey(steps.get(place).key());
+    }
+
+    private List<Key> keys(boolean counted) {
+        return places().filter(place -> counting.get(place) == counted)
+                .mapToObj(place -> steps.get(place).key())
+                .toList();
+    }
+
+    private IntStream places() {
+        return IntStream.range(0, steps.size());
+    }
+}
