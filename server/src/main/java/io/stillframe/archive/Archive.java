@@ -375,13 +375,16 @@ public final class Archive implements AutoCloseable {
         return new Pruner(manifests, keys, ownership(), holds, intents, eraser()).prune(retention, evidence);
     }
 
-    /** Deletes backups, unless another needs one of them or a reader holds one. */
+    /** Deletes backups, unless another needs one of them or a reader holds one. Plain leftovers go with the last plain one. */
     public void delete(Set<String> ids, long now, Executor executor) {
         NamedDeletion deletion = new NamedDeletion(manifests, holds, intents, eraser(), ids, now);
         readingBackHere(executor, evidence -> {
             deletion.run(evidence);
             return ids;
         });
+        if (ownership().hasKey()) {
+            deletePlainLeftovers(now);
+        }
     }
 
     /** Tries a deletion until it has all the evidence that it wants, which this process reads. */
@@ -434,9 +437,7 @@ public final class Archive implements AutoCloseable {
     /** Once no plain backup is left in the cluster's encrypted collection, deletes the plain files of unfinished ones. */
     public void deletePlainLeftovers(String clusterId, long now) {
         if (keys.encrypts() && !ownership().wasTakenFrom(clusterId)) {
-            new PlainLeftovers(destination, markOf(null))
-                    .among(unfinished(), manifests.readNewButLost())
-                    .forEach(id -> deleteUnfinished(id, now));
+            deletePlainLeftovers(now);
         }
     }
 
@@ -473,6 +474,12 @@ public final class Archive implements AutoCloseable {
         }
         reads.awaitAll();
         return results;
+    }
+
+    private void deletePlainLeftovers(long now) {
+        new PlainLeftovers(destination, markOf(null))
+                .among(unfinished(), manifests.readNewButLost())
+                .forEach(id -> deleteUnfinished(id, now));
     }
 
     private static long timeOf(String id, List<Manifest> backups) {

@@ -111,6 +111,11 @@ public final class Ownership {
         });
     }
 
+    boolean hasKey() {
+        Identity identity = identities.newest().identity();
+        return identity != null && identity.keyId() != null;
+    }
+
     /** Whether new backups are to be encrypted with the given key. */
     public boolean hasGivenKey() {
         Identity identity = identities.newest().identity();

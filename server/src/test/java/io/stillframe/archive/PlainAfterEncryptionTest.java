@@ -3,6 +3,7 @@ package io.stillframe.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.destination.MemoryDestination.Operation;
 import io.stillframe.archive.format.BackupRejected;
@@ -48,6 +49,41 @@ class PlainAfterEncryptionTest {
                 .isInstanceOf(BackupRejected.class);
 
         assertThat(destination.list("data")).isEmpty();
+    }
+
+    @Test
+    void aFileWhoseWriterDiedGoesWithTheLastPlainBackup() {
+        history.backUp(plain, History.full(50));
+        uploadAcrossTheFirstKeyAndDie();
+        Archive encrypted = new Archive(destination.withoutFaults(), History.KEY);
+        history.backUp(encrypted, History.full(90));
+        assertThat(encrypted.unfinished()).containsExactly("full-100");
+
+        encrypted.delete(Set.of("full-50"), 1, Runnable::run);
+
+        assertThat(destination.withoutFaults().list("data")).containsExactly("full-90");
+    }
+
+    @Test
+    void aFileWhoseWriterDiesNeverLands() {
+        uploadAcrossTheFirstKeyAndDie();
+
+        KnownIssue.expectedToFail(
+                "full-100",
+                () -> assertThat(destination.withoutFaults().list("data")).isEmpty());
+    }
+
+    private void uploadAcrossTheFirstKeyAndDie() {
+        destination.beforeEachCall((operation, _) -> {
+            if (operation == Operation.PUT) {
+                startEncrypting();
+                destination.beforeEachCall((_, _) -> {
+                    throw MemoryDestination.outage();
+                });
+            }
+        });
+        assertThatThrownBy(() -> history.export(plain, "full-100", history.stateAt(100)))
+                .hasMessageContaining("unavailable");
     }
 
     private void startEncrypting() {

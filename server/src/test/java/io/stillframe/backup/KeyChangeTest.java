@@ -23,7 +23,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -191,6 +193,23 @@ class KeyChangeTest {
 
         assertThat(listing.unfinished()).doesNotContain(cutShort, late).contains("running", "manifest-looks-absent");
         assertGoesOnWith(newKey);
+    }
+
+    @Test
+    void withoutAScheduleAPlainUploadThatLandsLateGoesAfterTheNextBackup() {
+        String plain = cluster.completed(cluster.startFull()).id();
+        Map<String, byte[]> onItsWay = new HashMap<>(destination.files());
+        onItsWay.keySet().removeIf(name -> !name.endsWith(".data"));
+        cluster.call(new ScheduleCalls.ChangeKey(URI, null, newKey));
+        listing.delete(Set.of(plain), now(), Runnable::run);
+        pass(30);
+        destination.files().putAll(onItsWay);
+        assertThat(listing.unfinished()).containsExactly(plain);
+
+        cluster.completed(cluster.call(new JobCalls.CreateBackup(100, URI, newKey, false, JobCalls.NEWEST, false)));
+        pass(30);
+
+        assertThat(listing.unfinished()).isEmpty();
     }
 
     /** Returns just after an incremental. */
