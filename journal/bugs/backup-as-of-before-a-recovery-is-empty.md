@@ -10,8 +10,17 @@ listed the hours before the recovery as restorable, and a cluster that was resto
 **Fix.** The window of a restore behind the gate starts at 0. Jobs refuse those times, and manifests note them in the field
 that every release reads. A moment that only one cluster's backups can restore no longer needs `--cluster`.
 
-**Left.** A recovery that 0.5.0 planned keeps its shorter window until that leaves the history, and backups that are already
-written look like those of a cluster that was empty.
+The tester of runbooks and upgrades then showed that a cluster which 0.5.0 had recovered went on taking such backups after its
+upgrade. `Provenance` now knows that job: no restore had succeeded before it. While its row lasts, 14 days, every new manifest
+notes its window. That takes the earlier backups out of what is listed as restorable, and `verify` names them.
+
+Without such a manifest, a restore of all keys refuses a moment that has no key and is older than its full backup's start.
+
+**Cost.** That also refuses such a moment of a cluster that really was empty. Finding no key can read the whole full.
+
+**Left.** An empty backup stays listed if its cluster adds no backup with 0.6.0 in those 14 days
+(`anEmptyOneIsNotListedThoughItsClusterAddsNoOther`, expected to fail). No reader can mend that: its files are those of a cluster
+that was empty, and only the recovered cluster knew better.
 
 **Test.** `DisasterTest.aMomentBeforeTheRecoveryIsNeitherBackedUpNorFingerprinted` and
-`theHistoryOfARecoveredClusterStartsWithItsRecovery`.
+`theHistoryOfARecoveredClusterStartsWithItsRecovery`; `EarlierRecoveryTest`.

@@ -156,8 +156,10 @@ final class BackupCommands extends Helpful {
                 long bytes,
                 boolean encrypted,
                 boolean leavesOutRestore,
+                boolean mayLackKeys,
+                boolean precedesRecovery,
                 String clusterId) {
-            Backup(Manifest manifest) {
+            Backup(Manifest manifest, boolean mayLackKeys, boolean precedesRecovery) {
                 this(
                         manifest.id(),
                         manifest.kind().name().toLowerCase(Locale.ROOT),
@@ -167,6 +169,8 @@ final class BackupCommands extends Helpful {
                         manifest.storedBytes(),
                         manifest.keyId() != null,
                         manifest.leavesOutRestore(),
+                        mayLackKeys,
+                        precedesRecovery,
                         manifest.clusterId());
             }
         }
@@ -174,8 +178,12 @@ final class BackupCommands extends Helpful {
         @Override
         void run(Archive archive) {
             Contents contents = archive.contents();
+            List<Manifest> beforeRecovery = contents.beforeRecovery();
             Listed listed = new Listed(
-                    contents.backups().stream().map(Backup::new).toList(),
+                    contents.backups().stream()
+                            .map(backup ->
+                                    new Backup(backup, archive.mayLackKeys(backup), beforeRecovery.contains(backup)))
+                            .toList(),
                     contents.restorable(),
                     List.copyOf(contents.damaged().keySet()));
             contents.damaged().values().forEach(damage -> note("Warning: " + damage + "."));
@@ -189,7 +197,9 @@ final class BackupCommands extends Helpful {
                         backup.id(),
                         backup.kind()
                                 + (backup.encrypted() ? ", encrypted" : "")
-                                + (backup.leavesOutRestore() ? ", without an unfinished restore" : ""),
+                                + (backup.leavesOutRestore() ? ", without an unfinished restore" : "")
+                                + (backup.mayLackKeys() ? ", may lack keys" : "")
+                                + (backup.precedesRecovery() ? ", empty: before a recovery" : ""),
                         Text.time(backup.from()),
                         Timestamps.format(backup.asOf()),
                         Text.count(backup.versions()),
@@ -222,6 +232,11 @@ final class BackupCommands extends Helpful {
                                             result.problems().isEmpty()
                                                     ? "none"
                                                     : result.problems().size())
+                                    .field(
+                                            "May lack keys",
+                                            result.mayLackKeys().isEmpty()
+                                                    ? null
+                                                    : String.join(", ", result.mayLackKeys()))
                                     .field(
                                             "Data without a manifest",
                                             result.withoutManifest().isEmpty()

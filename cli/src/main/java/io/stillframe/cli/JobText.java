@@ -16,6 +16,9 @@ final class JobText {
                 .field("Job", job.job() + " (" + job.kind() + ")")
                 .field("State", job.state())
                 .field("Error", job.error())
+                .field(
+                        "Warning",
+                        job.mayLackKeys() ? "the backup may lack keys, since version 0.4.0 took part in it" : null)
                 .field("Collection", job.uri())
                 .field("Backup", job.id())
                 .field("Schedule", job.schedule())

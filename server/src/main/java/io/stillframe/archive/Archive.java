@@ -321,6 +321,11 @@ public final class Archive implements AutoCloseable {
                 .orElse(null);
     }
 
+    /** Whether version 0.4.0 took part in this full. Of an encrypted one, only its key can tell. */
+    public boolean mayLackKeys(Manifest backup) {
+        return Configuration.mayLackKeys(backup, keys);
+    }
+
     /** As they were at the chain's full backup. */
     public RangeStarts rangesOf(Chain chain) {
         Manifest full = chain.backups().getFirst();
@@ -377,7 +382,7 @@ public final class Archive implements AutoCloseable {
 
     /** Deletes backups, unless another needs one of them or a reader holds one. Plain leftovers go with the last plain one. */
     public void delete(Set<String> ids, long now, Executor executor) {
-        NamedDeletion deletion = new NamedDeletion(manifests, holds, intents, eraser(), ids, now);
+        NamedDeletion deletion = new NamedDeletion(manifests, keys, holds, intents, eraser(), ids, now);
         readingBackHere(executor, evidence -> {
             deletion.run(evidence);
             return ids;
@@ -501,6 +506,7 @@ public final class Archive implements AutoCloseable {
         return new Verifier(
                 manifests,
                 new DataFiles(destination, keys),
+                keys,
                 executor,
                 backups -> new Prover(
                         new RecordedFingerprints(destination, keys),

@@ -29,6 +29,11 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
         return new RestorableTimes(backups).restorable();
     }
 
+    /** The backups that hold nothing, since another shows that their cluster had yet to be restored. */
+    public List<Manifest> beforeRecovery() {
+        return new RestorableTimes(backups).beforeRecovery();
+    }
+
     /** The time of the cluster's newest backup, or 0. */
     public long newestAsOf(String clusterId) {
         List<Manifest> own = new RestorableTimes(backups).backupsOf(clusterId);

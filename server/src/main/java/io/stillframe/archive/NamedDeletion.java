@@ -1,7 +1,9 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Holds;
+import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,7 +15,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Deletes the backups that an operator names, unless another backup or a reader needs one. A damaged one may always go. */
-record NamedDeletion(Manifests manifests, Holds holds, Intents intents, Eraser eraser, Set<String> ids, long now) {
+record NamedDeletion(
+        Manifests manifests, Keyring keys, Holds holds, Intents intents, Eraser eraser, Set<String> ids, long now) {
     /** Does nothing if the evidence lacks a backup that takes the place of one that goes. */
     void run(Evidence evidence) {
         Contents contents = manifests.readAllButLost();
@@ -62,10 +65,33 @@ record NamedDeletion(Manifests manifests, Holds holds, Intents intents, Eraser e
                 throw ArchiveException.refused("nothing was deleted, because backup " + backup.id()
                         + " could no longer be restored. Delete that one first, or name it too");
             }
+            if (mayLackKeys(becomes.backups().getFirst())
+                    && !mayLackKeys(was.backups().getFirst())) {
+                throw inFavourOfDoubtful(becomes.backups().getFirst(), "Name backup " + backup.id() + " too");
+            }
             Set<Manifest> used = Set.copyOf(was.backups());
             becomes.backups().stream().filter(member -> !used.contains(member)).forEach(replacements::add);
         }
+        List.copyOf(replacements).stream()
+                .filter(this::mayLackKeys)
+                .forEach(doubtful -> replacements.add(soundFullAfter(doubtful, after)));
         return replacements;
+    }
+
+    private Manifest soundFullAfter(Manifest doubtful, RestorableTimes after) {
+        return after.backupsOf(doubtful.clusterId()).stream()
+                .filter(full -> full.startsChain() && full.asOf() >= doubtful.asOf() && !mayLackKeys(full))
+                .findFirst()
+                .orElseThrow(() -> inFavourOfDoubtful(doubtful, "Take a full backup first"));
+    }
+
+    private boolean mayLackKeys(Manifest backup) {
+        return Configuration.mayLackKeys(backup, keys);
+    }
+
+    private static ArchiveException inFavourOfDoubtful(Manifest full, String remedy) {
+        return ArchiveException.refused("nothing was deleted in favour of backup " + full.id()
+                + ", which may lack keys, since version 0.4.0 took part in it. " + remedy);
     }
 
     private Set<Manifest> replacementsOfUnreadable(

@@ -172,6 +172,16 @@ final class RestorableTimes {
         return gaps;
     }
 
+    /** Only releases before 0.6.0 took these. */
+    List<Manifest> beforeRecovery() {
+        Map<String, Long> recoveredAfter = new TreeMap<>();
+        backups.forEach(backup -> backup.restoreOfAllKeysAt(0)
+                .ifPresent(recovery -> recoveredAfter.merge(backup.clusterId(), recovery.last(), Math::max)));
+        return backups.stream()
+                .filter(backup -> backup.asOf() <= recoveredAfter.getOrDefault(backup.clusterId(), -1L))
+                .toList();
+    }
+
     /** Oldest first. */
     List<Manifest> all() {
         return backups;

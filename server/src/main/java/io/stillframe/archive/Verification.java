@@ -9,6 +9,7 @@ import java.util.stream.Stream;
  * @param proofs the backups that were shown to equal a second reading of the cluster
  * @param gaps the times between backups that cannot be restored, as between two fulls taken by hand
  * @param withoutManifest ids that have data but are no backup: of running or failed jobs, or whose manifest is lost
+ * @param mayLackKeys the fulls that version 0.4.0 took part in, and that nothing has proved
  */
 public record Verification(
         List<String> backups,
@@ -18,7 +19,8 @@ public record Verification(
         List<String> problems,
         List<Proof> proofs,
         List<Period> gaps,
-        List<String> withoutManifest) {
+        List<String> withoutManifest,
+        List<String> mayLackKeys) {
     /** With a later reading of the same collection's other backups, which has the last word on what is missing. */
     Verification followedBy(Verification later) {
         return new Verification(
@@ -29,7 +31,8 @@ public record Verification(
                 union(problems, later.problems),
                 union(proofs, later.proofs),
                 later.gaps,
-                later.withoutManifest);
+                later.withoutManifest,
+                union(mayLackKeys, later.mayLackKeys));
     }
 
     private static <T> List<T> union(List<T> first, List<T> second) {

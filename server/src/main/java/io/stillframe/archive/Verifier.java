@@ -1,8 +1,10 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Fingerprint;
+import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Parallel;
 import io.stillframe.archive.format.Piece;
@@ -49,6 +51,7 @@ final class Verifier {
 
     private final Manifests manifests;
     private final DataFiles files;
+    private final Keyring keys;
     private final Executor executor;
     private final Function<Collection<Manifest>, Prover> provers;
     private final List<Proof> proofs = new ArrayList<>();
@@ -60,10 +63,16 @@ final class Verifier {
     private long versions;
     private long storedBytes;
 
-    Verifier(Manifests manifests, DataFiles files, Executor executor, Function<Collection<Manifest>, Prover> provers) {
+    Verifier(
+            Manifests manifests,
+            DataFiles files,
+            Keyring keys,
+            Executor executor,
+            Function<Collection<Manifest>, Prover> provers) {
         this.provers = provers;
         this.manifests = manifests;
         this.files = files;
+        this.keys = keys;
         this.executor = executor;
     }
 
@@ -135,6 +144,7 @@ final class Verifier {
             Collection<Manifest> read, Contents atEnd, List<Period> gaps, List<String> withoutManifest) {
         RestorableTimes timeline = new RestorableTimes(atEnd.backups());
         read.stream().filter(backup -> timeline.chainTo(backup) == null).forEach(this::reportCutOff);
+        timeline.beforeRecovery().stream().filter(read::contains).forEach(this::reportBeforeRecovery);
         Set<String> listed = new HashSet<>(manifests.ids());
         problems.values().retainAll(listed);
         return new Verification(
@@ -145,13 +155,25 @@ final class Verifier {
                 problems.keySet().stream().limit(PROBLEMS_MAX).toList(),
                 proofs,
                 gaps,
-                withoutManifest);
+                withoutManifest,
+                read.stream()
+                        .filter(backup -> listed.contains(backup.id()) && Configuration.mayLackKeys(backup, keys))
+                        .map(Manifest::id)
+                        .filter(id -> proofs.stream()
+                                .noneMatch(proof -> proof.backup().equals(id)))
+                        .toList());
     }
 
     private void reportCutOff(Manifest backup) {
         problems.put(
                 "backup " + backup.id() + " cannot be restored: no full backup and unbroken run of the same"
                         + " cluster's incrementals reaches its start, " + RestorableTimes.describe(backup.from()),
+                backup.id());
+    }
+
+    private void reportBeforeRecovery(Manifest backup) {
+        problems.put(
+                "backup " + backup.id() + " is empty: at its time the cluster had yet to be restored. Delete it",
                 backup.id());
     }
 

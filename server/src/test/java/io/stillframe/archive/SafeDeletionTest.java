@@ -6,12 +6,14 @@ import static io.stillframe.archive.History.incremental;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.RangeStarts;
+import io.stillframe.protocol.Version;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -57,6 +59,50 @@ class SafeDeletionTest {
 
         assertThat(archive.cover(CLUSTER, 0).restsOnDoubtfulFull()).isFalse();
         assertThat(History.prune(archive, CLUSTER, 400)).containsExactly("full-200", "full-100");
+    }
+
+    @Test
+    void nothingIsDeletedByNameInFavourOfAFullThatMayLackKeysAlone() {
+        history.backUp(archive, full(100), fullWith(200, Configuration.NONE));
+        assertThatThrownBy(() -> archive.delete(Set.of("full-100"), 1, Runnable::run))
+                .hasMessageContaining("full-200")
+                .hasMessageContaining("may lack keys");
+        history.backUp(archive, full(300));
+        flipABitOf("full-300");
+        assertThatThrownBy(() -> archive.delete(Set.of("full-100"), 1, Runnable::run))
+                .hasMessageContaining("full-300");
+        flipABitOf("full-300");
+
+        archive.delete(Set.of("full-100"), 1, Runnable::run);
+
+        assertThat(archive.list()).hasSize(2);
+    }
+
+    @Test
+    void noIncrementalIsMovedOntoAFullThatMayLackKeys() {
+        history.backUp(archive, fullWith(100, Configuration.NONE), full(200), incremental(100, 250), full(300));
+
+        assertThatThrownBy(() -> archive.delete(Set.of("full-200"), 1, Runnable::run))
+                .hasMessageContaining("full-100")
+                .hasMessageContaining("may lack keys");
+    }
+
+    @Test
+    void verifyNamesAFullThatMayLackKeysUnlessItIsProved() {
+        history.backUp(
+                archive, fullWith(100, Configuration.NONE), incremental(100, 250), fullWith(200, Configuration.NONE));
+
+        assertThat(archive.verify(null, Runnable::run).mayLackKeys()).containsExactly("full-100");
+    }
+
+    @Test
+    void aFullOfThatVersionRestoresEveryKey() {
+        List<Version> state = history.stateAt(100);
+        History.backUpExactly(archive, fullWith(100, Configuration.NONE), state.subList(0, state.size() / 2));
+
+        KnownIssue.expectedToFail(
+                "could not find",
+                () -> assertThat(History.restore(archive, null)).containsAll(state));
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.stillframe.backup;
 
 import static io.stillframe.backup.TestCluster.URI;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
@@ -229,6 +230,19 @@ class ScheduleHoldTest extends ClusterFixture {
 
         assertThat(jobs()).filteredOn(job -> job.kind() == JobKind.FULL).hasSize(2);
         assertThat(archive.chain(null).ids()).doesNotContain("old");
+    }
+
+    @Test
+    void anIncrementalByHandDoesNotBuildOnAFullWhichMayLackKeys() {
+        cluster.set("history.retention", "1h");
+        BackupSpec ofOldRelease = new BackupSpec(
+                "old", cluster.status().clusterId(), Kind.FULL, 0, secondsAgo(0), List.of(), Configuration.NONE);
+        History.backUpExactly(archive, ofOldRelease, List.of());
+
+        assertThatThrownBy(() -> cluster.completed(cluster.startIncremental())).hasMessageContaining("may lack keys");
+
+        cluster.completed(cluster.startFull());
+        assertExact(cluster.completed(cluster.startIncremental()));
     }
 
     /** Returns just after an incremental. */

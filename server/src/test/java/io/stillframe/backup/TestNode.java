@@ -6,6 +6,7 @@ import io.stillframe.environment.NodeMemory;
 import io.stillframe.environment.NodeMemory.Share;
 import io.stillframe.environment.ServerNetwork;
 import io.stillframe.governor.Governor;
+import io.stillframe.meta.MetaLeader;
 import io.stillframe.node.Node;
 import io.stillframe.node.NodeConfig;
 import io.stillframe.range.Ranges;
@@ -21,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -75,6 +77,10 @@ final class TestNode implements NodeConfig.Listener, Environment {
 
     Ranges ranges() {
         return node.ranges();
+    }
+
+    void whenLeading(Consumer<MetaLeader> service) {
+        node.cluster().thenAccept(cluster -> cluster.loop().execute(() -> cluster.whenLeading(service)));
     }
 
     String address() {

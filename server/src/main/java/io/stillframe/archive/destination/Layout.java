@@ -1,5 +1,8 @@
 package io.stillframe.archive.destination;
 
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -17,6 +20,10 @@ public final class Layout {
 
     private static final Pattern DATED_ID = Pattern.compile("(\\d{8}-\\d{6})-.*");
 
+    /** How a cluster's ids begin. */
+    public static final DateTimeFormatter ID_TIME =
+            DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss").withZone(ZoneOffset.UTC);
+
     private Layout() {}
 
     /** Whether the ids show that the first backup was started before the second. A cluster's ids begin with that time. */
@@ -24,6 +31,11 @@ public final class Layout {
         Matcher one = DATED_ID.matcher(first);
         Matcher other = DATED_ID.matcher(second);
         return one.matches() && other.matches() && one.group(1).compareTo(other.group(1)) < 0;
+    }
+
+    /** Whether the id shows that its backup was started after the time. */
+    public static boolean startedAfter(String id, long timestamp) {
+        return startedBefore(ID_TIME.format(Instant.EPOCH.plusNanos(timestamp)) + "-", id);
     }
 
     public static boolean isId(String text) {

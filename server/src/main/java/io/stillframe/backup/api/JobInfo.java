@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param schedule the schedule that started the job
  * @param lagSeconds for a standby that follows, the age of the state that it holds
  * @param needsKey whether it is a standby that cannot go on without its collection's new key
+ * @param mayLackKeys whether nodes of version 0.4.0 may have exported this backup, or the full that this restore reads
  */
 public record JobInfo(
         long job,
@@ -48,4 +49,5 @@ public record JobInfo(
         @Nullable Long keys,
         @Nullable Long schedule,
         @Nullable Double lagSeconds,
-        boolean needsKey) {}
+        boolean needsKey,
+        boolean mayLackKeys) {}

@@ -18,6 +18,7 @@ import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.backup.work.Work;
+import io.stillframe.meta.Release;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
@@ -77,9 +78,14 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         Claim claim = new Claim(term, location.takeOver());
         long oldest = times.firstUsable(term.leader().gcThreshold());
         boolean leavesNoGap = schedules.takesIncrementals(schedule);
+        // A node of version 0.4.0 can miss the end of a range as it exports.
+        boolean losesKeys = term.release() < Release.V0_5;
         return term.archives()
                 .call(location, archive -> {
                     try {
+                        if (job.kind() == JobKind.INCREMENTAL && schedule == Order.BY_OPERATOR && !losesKeys) {
+                            requireSoundFull(archive, oldest);
+                        }
                         return markAndFindStart(archive, job, oldest, leavesNoGap, claim);
                     } catch (ArchiveException failure) {
                         throw ofSchedule == null ? failure : waitIfKeyChanged(archive, location, failure);
@@ -95,8 +101,16 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                             run.waitFor("every range's leader to tell the time");
                             return term.cluster().nowForBackup();
                         })
-                        .thenApply(now -> job.with(plan(job, start.after(), now).into(start.collectionId()))
+                        .thenApply(now -> job.with(plan(job, start.after(), now).into(start.collectionId(), losesKeys))
                                 .in(Phase.WORKING)));
+    }
+
+    /** A schedule takes a new full by itself. */
+    private void requireSoundFull(Archive archive, long oldestRetained) {
+        if (archive.cover(term.cluster().clusterId(), oldestRetained).restsOnDoubtfulFull()) {
+            throw ArchiveException.refused("the full that this incremental would build on may lack keys, since version"
+                    + " 0.4.0 took part in it. Take a full backup first");
+        }
     }
 
     /** The schedule is about to take the new key, and its job takes it from there. */
@@ -214,7 +228,8 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                 plan.from(),
                 plan.asOf(),
                 times.restoresDuring(selection(job).from(), plan.asOf()),
-                kind(job) == Kind.INCREMENTAL
+                // A full without ranges is known as one that may lack keys.
+                kind(job) == Kind.INCREMENTAL || plan.mayLackKeys() || term.release() < Release.V0_5
                         ? inheritance.own()
                         : inheritance.own().withRanges(RestoreRanges.startsIn(term.leader())));
         List<Section> lists = store.summaries(job.id()).stream()

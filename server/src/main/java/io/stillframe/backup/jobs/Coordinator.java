@@ -58,9 +58,9 @@ public final class Coordinator {
     private Coordinator(Term term, SavedSchedules schedules) {
         this.term = term;
         this.store = new JobStore(term);
-        this.times = new ReadTimes(store);
-        this.protections = new Protections(term, times);
         this.provenance = new Provenance(term, store);
+        this.times = new ReadTimes(store, provenance);
+        this.protections = new Protections(term, times);
         this.summariser = new Summariser(term, store);
         this.inheritance = new Inheritance(term, schedules);
         this.backups = new BackupProcedure(term, store, times, inheritance, schedules);

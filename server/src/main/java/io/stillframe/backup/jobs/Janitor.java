@@ -95,17 +95,19 @@ final class Janitor {
                 : job.order().collection().withKeyFile(null);
         String clusterId = term.cluster().clusterId();
         long now = term.time();
-        term.archives().run(location, archive -> sweep(archive, job, clusterId, now)).whenComplete((_, failure) -> {
-            urisBeingSwept.remove(uri);
-            Trouble trouble = failure == null ? null : Trouble.of(failure);
-            if (trouble != null) {
-                LOG.info("The leftovers of job {} could not be deleted: {}", job.id(), trouble.reason());
-            }
-            if ((trouble == null || trouble.fatal()) && store.find(job.id()) == job) {
-                sweepAtNanos.remove(job.id());
-                store.put(job.afterSweep(), term.leader().changes()).commit();
-            }
-        });
+        term.archives()
+                .run(location, archive -> sweep(archive, job, clusterId, now))
+                .whenComplete((_, failure) -> {
+                    urisBeingSwept.remove(uri);
+                    Trouble trouble = failure == null ? null : Trouble.of(failure);
+                    if (trouble != null) {
+                        LOG.info("The leftovers of job {} could not be deleted: {}", job.id(), trouble.reason());
+                    }
+                    if ((trouble == null || trouble.fatal()) && store.find(job.id()) == job) {
+                        sweepAtNanos.remove(job.id());
+                        store.put(job.afterSweep(), term.leader().changes()).commit();
+                    }
+                });
     }
 
     /** Only the job's own row can say that none of its files is needed. A manifest may merely look absent. */

@@ -1,13 +1,12 @@
 package io.stillframe.backup.jobs;
 
+import io.stillframe.archive.destination.Layout;
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Totals;
 import io.stillframe.environment.Knob;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.Timestamps;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -19,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of jobs and of their checkpoints. The version of their layout is in the tables' names. */
 final class JobStore {
-    private static final DateTimeFormatter NAME_TIME =
-            DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss").withZone(ZoneOffset.UTC);
     private static final Knob DELETES_PER_COMMIT = Knob.limit("checkpoints deleted at once", 5_000);
 
     private static final String ROUND_TIME_KEY = "highest";
@@ -61,7 +58,7 @@ final class JobStore {
     Job newJob(Order order, Changes changes) {
         long id = ids.next(changes);
         long time = term.time();
-        String name = NAME_TIME.format(Timestamps.toInstant(time))
+        String name = Layout.ID_TIME.format(Timestamps.toInstant(time))
                 + tagOf(term.cluster().clusterId())
                 + id;
         return new Job(id, name, order, time, Phase.PREPARING, false, Plan.NONE, null, false);

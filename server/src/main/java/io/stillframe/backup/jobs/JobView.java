@@ -51,7 +51,8 @@ final class JobView {
                 fingerprint == null ? null : (Long) fingerprint.keys(),
                 schedule == Order.BY_OPERATOR ? null : (Long) schedule,
                 lagSeconds(job),
-                job.phase() == Phase.FOLLOWING && job.plan().standby().needsKey());
+                job.phase() == Phase.FOLLOWING && job.plan().standby().needsKey(),
+                job.plan().mayLackKeys());
     }
 
     private @Nullable Double lagSeconds(Job job) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param baseline what a restore goes back to if it is given up; null until its span is fenced
  * @param following null until a standby has followed, or been promoted
  * @param collectionId that of the collection in which a backup began; null if a release before 0.6.0 planned it
+ * @param mayLackKeys whether nodes of version 0.4.0 may have exported this backup, or the full that this restore reads
  */
 public record Plan(
         long from,
@@ -33,17 +34,18 @@ public record Plan(
         @Nullable String source,
         @Nullable Baseline baseline,
         @Nullable Following following,
-        @Nullable String collectionId) {
+        @Nullable String collectionId,
+        boolean mayLackKeys) {
     static final long BEHIND_GATE = 1;
     static final long HOLDS_UP_BACKUPS = 0;
     static final long NOT_LOADING = Long.MAX_VALUE;
     static final Plan NONE = toExport(0, 0);
 
     static Plan toExport(long from, long asOf) {
-        return new Plan(from, asOf, List.of(), 0, 0, 0, 0, null, null, null, null);
+        return new Plan(from, asOf, List.of(), 0, 0, 0, 0, null, null, null, null, false);
     }
 
-    Plan into(String collection) {
+    Plan into(String collection, boolean doubtful) {
         return new Plan(
                 from,
                 asOf,
@@ -55,20 +57,32 @@ public record Plan(
                 source,
                 baseline,
                 following,
-                collection);
+                collection,
+                doubtful);
     }
 
-    Plan toRestore(Chain backups, long checkedAt, boolean allowsBackups) {
+    Plan toRestore(Chain backups, long checkedAt, boolean allowsBackups, boolean doubtful) {
         String cluster = backups.backups().getFirst().clusterId();
         long empty = allowsBackups ? NOT_LOADING : HOLDS_UP_BACKUPS;
         return new Plan(
-                0, backups.asOf(), backups.ids(), 0, checkedAt, empty, 0, cluster, null, following, collectionId);
+                0, backups.asOf(), backups.ids(), 0, checkedAt, empty, 0, cluster, null, following, null, doubtful);
     }
 
     Plan fenced(Baseline start, long bytes) {
         long empty = holdsUpBackups() ? HOLDS_UP_BACKUPS : start.at();
         return new Plan(
-                from, asOf, chain, bytes, fencedAfter, empty, visibleAt, source, start, following, collectionId);
+                from,
+                asOf,
+                chain,
+                bytes,
+                fencedAfter,
+                empty,
+                visibleAt,
+                source,
+                start,
+                following,
+                collectionId,
+                mayLackKeys);
     }
 
     Plan withVisibleAt(long timestamp) {
@@ -83,7 +97,8 @@ public record Plan(
                 source,
                 baseline,
                 following,
-                collectionId);
+                collectionId,
+                mayLackKeys);
     }
 
     Plan withAsOf(long reached) {
@@ -98,7 +113,8 @@ public record Plan(
                 source,
                 baseline,
                 following,
-                collectionId);
+                collectionId,
+                mayLackKeys);
     }
 
     Plan withBaselineAt(long timestamp) {
@@ -114,7 +130,8 @@ public record Plan(
                 source,
                 moved,
                 following,
-                collectionId);
+                collectionId,
+                mayLackKeys);
     }
 
     Plan with(Following next) {
@@ -129,7 +146,8 @@ public record Plan(
                 source,
                 baseline,
                 next,
-                collectionId);
+                collectionId,
+                mayLackKeys);
     }
 
     Following standby() {

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class Provenance {
     private static final String KEY = "origin";
 
-    record Row(String restoredFrom, long asOf, long job) {}
+    /** Releases before 0.6.0 did not note whether the job lifted the gate. */
+    record Row(String restoredFrom, long asOf, long job, boolean liftedGate) {}
 
     private final Term term;
     private final JobStore store;
@@ -45,11 +46,30 @@ final class Provenance {
         return term.leader().founding().gated() && table.get(KEY) == null;
     }
 
+    /** Whether the restore began behind the gate, although a release before 0.6.0 planned it and its plan does not say so. */
+    boolean isEarlierRecovery(Job job) {
+        if (!term.leader().founding().gated()
+                || !job.order().restoresAllKeys()
+                || job.plan().fencedAfter() <= Plan.BEHIND_GATE) {
+            return false;
+        }
+        Row row = table.get(KEY);
+        return row == null || (row.job() == job.id() && row.liftedGate()) || allFailedBefore(job);
+    }
+
+    /** Ids count from 1. A row that has expired may have been the recovery's. */
+    private boolean allFailedBefore(Job job) {
+        return store.all().stream()
+                        .filter(other -> other.id() < job.id() && !other.succeeds())
+                        .count()
+                == job.id() - 1;
+    }
+
     /** Adds to the commit that completes a restore of all keys. */
     void record(Job restore, Changes changes) {
         String source = restore.plan().source();
         if (source != null) {
-            changes.put(table, KEY, new Row(source, restore.plan().asOf(), restore.id()));
+            changes.put(table, KEY, new Row(source, restore.plan().asOf(), restore.id(), isGated()));
         }
     }
 

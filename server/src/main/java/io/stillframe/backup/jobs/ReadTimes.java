@@ -19,9 +19,11 @@ import org.jspecify.annotations.Nullable;
 /** Which timestamps a job can read at, and which versions it must read there in view of the restores. */
 public final class ReadTimes {
     private final JobStore store;
+    private final Provenance provenance;
 
-    ReadTimes(JobStore store) {
+    ReadTimes(JobStore store, Provenance provenance) {
         this.store = store;
+        this.provenance = provenance;
     }
 
     /** The order's timestamp. A passing failure means that it should be asked for again later. */
@@ -36,7 +38,7 @@ public final class ReadTimes {
         if (!given) {
             throw waitFor(restore);
         }
-        long first = Objects.requireNonNull(restore.restoreWindow()).first();
+        long first = Objects.requireNonNull(windowOf(restore)).first();
         if (first == 0) {
             throw new StillframeException(
                     ErrorCode.ERR,
@@ -87,12 +89,17 @@ public final class ReadTimes {
         return Portion.of(wanted, restoresDuring(wanted.from(), wanted.to()));
     }
 
-    /** The restores that were under way at some time in the period. */
+    /**
+     * The restores that were under way at some time in the period. An earlier release's recovery always counts, so that new
+     * manifests expose the empty backups of the time before it.
+     */
     public List<RunningRestore> restoresDuring(long from, long to) {
         List<RunningRestore> restores = new ArrayList<>();
         for (Job job : store.all()) {
-            Window window = job.restoreWindow();
-            if (window != null && window.first() <= to && window.last() >= from) {
+            Window window = windowOf(job);
+            if (window != null
+                    && window.first() <= to
+                    && (window.last() >= from || provenance.isEarlierRecovery(job))) {
                 Key prefix = job.plan().holdsUpBackups()
                         ? Key.EMPTY
                         : job.order().span().start();
@@ -125,6 +132,11 @@ public final class ReadTimes {
                 .reduce(store.roundTime(), Math::max);
     }
 
+    private @Nullable Window windowOf(Job job) {
+        Window window = job.restoreWindow();
+        return window != null && provenance.isEarlierRecovery(job) ? new Window(0, window.last()) : window;
+    }
+
     private Stream<Window> replacementsAt(long timestamp) {
         return store.all().stream()
                 .filter(Job::replacesBesideBackups)
@@ -134,7 +146,7 @@ public final class ReadTimes {
 
     private @Nullable Job restoreInTheWayAt(long asOf) {
         for (Job job : store.all()) {
-            Window window = job.plan().holdsUpBackups() ? job.restoreWindow() : null;
+            Window window = job.plan().holdsUpBackups() ? windowOf(job) : null;
             if (window != null && window.contains(asOf)) {
                 return job;
             }

@@ -100,8 +100,9 @@ final class RestoreProcedure implements Procedure {
                 .thenCompose(source -> inherit(job, run, source)
                         .thenCompose(_ -> fences.check())
                         .thenApply(now -> provenance.isGated() ? Plan.BEHIND_GATE : fences.afterBackups(now))
-                        .thenApply(checkedAt ->
-                                job.plan().toRestore(source.chain(), checkedAt, allowsBackups(job.order()))))
+                        .thenApply(checkedAt -> job.plan()
+                                .toRestore(
+                                        source.chain(), checkedAt, allowsBackups(job.order()), source.mayLackKeys())))
                 .thenApply(plan -> job.with(plan).in(Phase.FENCING));
     }
 

@@ -16,6 +16,7 @@ import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaLeader;
+import io.stillframe.meta.Release;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
@@ -164,6 +165,11 @@ final class ScheduleDesk {
 
     private CompletableFuture<Call.Ok> changeKey(ScheduleCalls.ChangeKey call) {
         requireUpgraded("change a key");
+        if (call.keyFile() == null && term.release() < Release.V0_6) {
+            // The first encrypted full replaces every plain backup, and earlier releases can get it wrong.
+            throw new StillframeException(
+                    ErrorCode.UNAVAILABLE, "the cluster cannot start to encrypt until every node runs version 0.6.0");
+        }
         Location old = Location.parse(call.uri(), call.keyFile());
         Location next = Location.parse(call.uri(), call.newKeyFile());
         SplittableRandom random = new SplittableRandom(term.random().nextLong());
