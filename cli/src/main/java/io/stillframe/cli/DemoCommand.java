@@ -1,5 +1,6 @@
 package io.stillframe.cli;
 
+import io.stillframe.disk.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +48,7 @@ final class DemoCommand extends Action {
         } finally {
             Thread.interrupted(); // Otherwise Ctrl-C would cut the cleaning up short too.
             Demo.stopClusters(dir);
-            deleteTree(dir);
+            Folders.deleteTree(dir);
         }
     }
 
@@ -61,16 +62,6 @@ final class DemoCommand extends Action {
             }
             cleanedUp.join();
         }));
-    }
-
-    private static void deleteTree(Path dir) throws IOException {
-        List<Path> deepestFirst;
-        try (Stream<Path> paths = Files.walk(dir)) {
-            deepestFirst = paths.sorted(Comparator.reverseOrder()).toList();
-        }
-        for (Path path : deepestFirst) {
-            Files.delete(path);
-        }
     }
 
     private static String text(Demo.Result result) {

@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Operations on a folder itself. */
 public final class Folders {
@@ -24,6 +27,17 @@ public final class Folders {
             sync(parent);
         }
         return path;
+    }
+
+    /** Deletes the folder and all in it, in falling order of their paths. It follows no link. */
+    public static void deleteTree(Path folder) throws IOException {
+        List<Path> deepestFirst;
+        try (Stream<Path> paths = Files.walk(folder)) {
+            deepestFirst = paths.sorted(Comparator.reverseOrder()).toList();
+        }
+        for (Path path : deepestFirst) {
+            Files.delete(path);
+        }
     }
 
     /** Makes the creations, renames and deletions in the folder durable. */

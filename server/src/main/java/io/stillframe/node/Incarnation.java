@@ -52,7 +52,11 @@ final class Incarnation {
         try {
             Console console = new Console(environment);
             Supplier<List<String>> warnings = tls == null ? List::of : watchCertificates(tls);
-            Consumer<Cluster> onJoined = cluster -> cluster.reportWarnings(warnings);
+            Consumer<Cluster> onJoined = cluster -> {
+                cluster.reportWarnings(warnings);
+                SetAsideData.watch(
+                        cluster, options.dir(), directory::use, environment.newBackgroundWorkers("set-aside", 1));
+            };
             node = Node.start(
                     new NodeConfig(
                             environment,

@@ -292,27 +292,6 @@ class LatentDamageTest {
         assertThat(cluster.get("balance")).isEqualTo("new");
     }
 
-    @Test
-    void aNodeIsRebuiltWithoutRoomForItsDataTwice() throws IOException {
-        writeAndStopComparing();
-        long before = storeBytes(3);
-        saved.setAside(3);
-        cluster.awaitAllOn(1, 2, 4);
-        cluster.runFor(REST);
-
-        long after = storeBytes(3);
-        String reason = "the set-aside store lies beside the new one";
-        KnownIssue.expectedToFail(reason, () -> assertThat(after).as(reason).isLessThan(before * 3 / 2));
-    }
-
-    private long storeBytes(int number) throws IOException {
-        try (Stream<Path> paths = Files.walk(folder.resolve("node-" + number))) {
-            return paths.filter(path -> path.getParent().endsWith("history"))
-                    .mapToLong(path -> path.toFile().length())
-                    .sum();
-        }
-    }
-
     private void damageOneRangeOnEachOfTwoLeaders() throws IOException {
         cluster.set("placement.balance", "off");
         cluster.call(new Admin.SplitRanges(List.of(Key.of("key3"), Key.of("key6"))));

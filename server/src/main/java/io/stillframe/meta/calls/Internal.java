@@ -43,6 +43,12 @@ public final class Internal {
 
     public record RangeId(long id) {}
 
+    /** Asks the metadata leader how all ranges stand, on fresh reports. */
+    public record AskRedundancy() implements Call<Redundancy> {}
+
+    /** @param hasSoundMajorities whether most of the replicas that each range should have are known to count */
+    public record Redundancy(boolean lacksReplicas, boolean hasSoundMajorities) {}
+
     /** Asks a node for the peers that its replicas cannot do without. */
     public record AskAwaited() implements Call<Awaited> {}
 

@@ -115,6 +115,15 @@ final class NodeCommands {
         return new Shortfall(Math.min(underReplicated, directory.size()), Math.min(unavailable, directory.size()));
     }
 
+    Internal.Redundancy redundancy() {
+        int factor = settings.get().get(Setting.REPLICATION_FACTOR);
+        List<DirectoryEntry> all = new ArrayList<>(directory.from(Key.EMPTY));
+        all.add(directory.metaGroup());
+        boolean sound = directory.gaps().isEmpty()
+                && all.stream().allMatch(state -> 2 * fitness.counted(state).size() > factor);
+        return new Internal.Redundancy(shortfall().underReplicated() > 0, sound);
+    }
+
     private boolean isShort(DirectoryEntry state, int factor) {
         int counted = fitness.counted(state).size();
         // A dead voter that has a successor still raises the majority, until it is removed.
