@@ -3,6 +3,7 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
 import io.stillframe.protocol.Key;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReshapingTest {
@@ -21,6 +23,31 @@ class ReshapingTest {
         assertThatThrownBy(() -> cluster.call(new Admin.SplitRanges(List.of(Key.of("a"), Key.of("{g}x")))))
                 .hasMessageContaining("split at {g}");
         assertThat(cluster.ranges()).hasSize(1);
+    }
+
+    @Test
+    void aRangeThatIsBeingWrittenMergesBesideAReplicaBehindASlowLink() {
+        cluster.set("placement.balance", "off");
+        cluster.fill(1);
+        Stream.of(Key.EMPTY, Key.of("k000")).forEach(key -> cluster.call(new Admin.MoveLease(key, 1)));
+        TestNode near = cluster.withId(1);
+        cluster.simulator
+                .network()
+                .setExtraDelay(
+                        near.machine,
+                        cluster.withId(3).machine,
+                        Duration.ofMillis(200).toNanos());
+
+        cluster.send(near, new Admin.MergeRanges(Key.of("k000")));
+        for (int write = 0; write < 1500; write++) {
+            cluster.put("k000", "v");
+            cluster.runFor(Duration.ofMillis(20));
+        }
+
+        List<Admin.RangeInfo> ranges = cluster.ranges();
+        String reason = "ranges after half a minute of merging";
+        KnownIssue.expectedToFail(reason, () -> assertThat(ranges).as(reason).hasSize(1));
+        cluster.eventually("a merge once the writes end", () -> cluster.ranges().size() == 1);
     }
 
     @Test

@@ -2,11 +2,13 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.sim.SimDisk;
+import io.stillframe.sim.SimFile;
 import io.stillframe.storage.Store;
 import io.stillframe.wal.WalOptions;
 import java.lang.reflect.Proxy;
@@ -14,21 +16,24 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A node that replays its log meets a bad block in a range, which a later entry merges into its sound neighbour. */
 class StalledMergeTest {
     private static final Key DAMAGED_KEY = Key.of("z");
+    private static final int LOG_BUDGET_BYTES = 1 << 20;
 
     private final TestCluster cluster = new TestCluster();
+    private final TestNode sound = cluster.add("");
+    private final TestNode damaged = cluster.add("");
+    private final TestNode absent = cluster.add("");
     private boolean blockIsBad;
 
-    @Test
-    void theSoundHalfKeepsItsKeysUntilTheRangeCanSpareIt() {
-        TestNode sound = cluster.add("");
-        TestNode damaged = cluster.add("");
-        TestNode absent = cluster.add("");
-        damaged.disk = new SimDisk(WalOptions.DEFAULT, this::withBadBlock);
+    /** The third node is down from then on. */
+    @BeforeEach
+    void replayIntoTheBadBlock() {
+        damaged.disk = new SimDisk(WalOptions.withBudget(LOG_BUDGET_BYTES), this::withBadBlock);
         cluster.nodes.forEach(TestNode::start);
         cluster.runFor(Duration.ofSeconds(1));
         cluster.call(new Admin.Init());
@@ -49,7 +54,10 @@ class StalledMergeTest {
         blockIsBad = true;
         damaged.start();
         cluster.runFor(Duration.ofSeconds(30));
+    }
 
+    @Test
+    void theSoundHalfKeepsItsKeysUntilTheRangeCanSpareIt() {
         assertThat(damaged.node.ranges().route(Key.of("a")).range().span().end())
                 .as("the end of a replica that has not been replaced")
                 .isEqualTo(Key.of("m"));
@@ -60,6 +68,21 @@ class StalledMergeTest {
         cluster.eventually(
                 "a copy", () -> damaged.disk.store().latest(Key.of("still")).isLive());
         cluster.eventually("a whole range", () -> cluster.status().underReplicatedRanges() == 0);
+    }
+
+    @Test
+    void theLogOfAStalledReplicaKeepsToItsBudget() {
+        for (int write = 0; write < 100; write++) {
+            cluster.put("a", "v".repeat(LOG_BUDGET_BYTES / 10));
+            cluster.runFor(Duration.ofSeconds(2));
+        }
+        cluster.runFor(Duration.ofMinutes(3));
+
+        int bytes = damaged.disk.log.files().values().stream()
+                .mapToInt(SimFile::size)
+                .sum();
+        String reason = "bytes in the log";
+        KnownIssue.expectedToFail(reason, () -> assertThat(bytes).as(reason).isLessThan(8 * LOG_BUDGET_BYTES));
     }
 
     /** The block stays bad until a copy has brought the last write. */
