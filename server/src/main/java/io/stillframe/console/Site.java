@@ -75,10 +75,16 @@ final class Site {
     }
 
     private static HttpAnswer readiness(Description node, @Nullable Role role) {
-        if (node.serving() && node.awaitedNodes().isEmpty()) {
+        String reason;
+        if (!node.serving()) {
+            reason = node.waitingFor();
+        } else if (node.diskHangs()) {
+            reason = "its disk";
+        } else if (!node.awaitedNodes().isEmpty()) {
+            reason = PeerWait.describe(node.awaitedNodes());
+        } else {
             return HttpAnswer.text(OK, "ready");
         }
-        String reason = node.serving() ? PeerWait.describe(node.awaitedNodes()) : node.waitingFor();
         return HttpAnswer.text(SERVICE_UNAVAILABLE, role == null ? "not ready" : "not ready: waiting for " + reason);
     }
 

@@ -28,13 +28,15 @@ public final class Admin {
      * @param id 0 until it has joined
      * @param waitingFor why it does not serve yet; null once it does
      * @param awaitedNodes the missing peers that some of its replicas wait for; null from an earlier release
+     * @param diskHangs whether its disk has kept its replicas waiting for seconds. It still passes commands on
      */
     public record Description(
             int id,
             @Nullable String clusterId,
             boolean serving,
             @Nullable String waitingFor,
-            @Nullable List<Integer> awaitedNodes) {
+            @Nullable List<Integer> awaitedNodes,
+            boolean diskHangs) {
 
         @Override
         public List<Integer> awaitedNodes() {

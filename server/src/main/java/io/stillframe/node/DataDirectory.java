@@ -193,7 +193,7 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
         return FileReads.exists(note) ? Files.readString(note) : null;
     }
 
-    /** Moves the data to a new folder beside it, and returns that. Nothing is ever deleted. */
+    /** Moves the data to a new folder beside it, and returns that. Only {@link SetAsideData} deletes one. */
     Path setAside() throws IOException {
         int number = 1;
         while (FileReads.exists(root.resolve("set-aside-" + number))) {

@@ -117,8 +117,9 @@ public final class Node implements Self {
 
     public Admin.Description describe() {
         String waitingFor = waitingFor();
+        Ranges ranges = ranges();
         return new Admin.Description(
-                nodeId(), identity == null ? null : clusterId(), waitingFor == null, waitingFor, awaitedNodes());
+                nodeId(), identity == null ? null : clusterId(), waitingFor == null, waitingFor, awaitedNodes(), ranges != null && ranges.diskHangs());
     }
 
     /** Gives the node's leases away, so that stopping it stalls nobody. */

@@ -82,6 +82,9 @@ public interface Ranges {
     /** Says how much more the disk can store. A full one takes no copies, and in the end no entries. */
     void setDiskSpace(long spareBytes, boolean full);
 
+    /** Any thread. Whether the log or the store has been stuck for so long that this node gives its leases up. */
+    boolean diskHangs();
+
     SealedData sealedData();
 
     ParcelPost parcelPost();

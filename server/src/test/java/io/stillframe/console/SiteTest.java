@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class SiteTest {
     @Test
     void aServingNodeWhoseReplicasWaitForAPeerSaysSoWithoutAMetadataLeader() {
-        Site site = siteOf(new Description(2, "cluster", true, null, List.of(1)));
+        Site site = siteOf(new Description(2, "cluster", true, null, List.of(1), false));
 
         HttpAnswer readiness = site.get("/readyz", Role.READ).join();
         assertThat(readiness.status().code()).isEqualTo(503);
@@ -32,10 +32,19 @@ class SiteTest {
     }
 
     @Test
+    void aNodeWhoseDiskHangsIsNotReady() {
+        Site site = siteOf(new Description(2, "cluster", true, null, List.of(), true));
+
+        HttpAnswer readiness = site.get("/readyz", Role.READ).join();
+        assertThat(readiness.status().code()).isEqualTo(503);
+        assertThat(new String(readiness.body(), UTF_8)).contains("its disk");
+    }
+
+    @Test
     void silentSocketsDoNotFailTheHealthCheck() throws IOException {
         List<Socket> sockets = new ArrayList<>();
         try (NettyEnvironment environment = NettyEnvironment.forClient(null)) {
-            Site site = siteOf(new Description(2, "cluster", true, null, List.of()));
+            Site site = siteOf(new Description(2, "cluster", true, null, List.of(), false));
             int port = ((InetSocketAddress)
                             HttpPort.open(environment, "127.0.0.1:0", site).localAddress())
                     .getPort();

@@ -3,7 +3,6 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
@@ -54,11 +53,14 @@ class FitnessTest {
     void aNodeWithAHungDiskIsNotReady() {
         cluster = whole(3);
         TestNode hung = cluster.nodes.getLast();
-        afflict(hung, Ailment.HUNG_DISK);
+        hung.machine.stallDisk(Duration.ofSeconds(20).toNanos());
+        cluster.runFor(Duration.ofSeconds(10));
 
-        String reason = "calls itself ready";
-        KnownIssue.expectedToFail(
-                reason, () -> assertThat(hung.isServing()).as(reason).isFalse());
+        assertThat(cluster.nodes)
+                .filteredOn(node -> node.node.describe().diskHangs())
+                .containsExactly(hung);
+        cluster.runFor(Duration.ofSeconds(15));
+        assertThat(hung.node.describe().diskHangs()).isFalse();
     }
 
     @Test

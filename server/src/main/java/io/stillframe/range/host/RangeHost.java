@@ -66,6 +66,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
     private final SealedData sealedData;
     private final Integrity integrity;
     private final List<Loop.Timer> timers = new ArrayList<>();
+    private volatile boolean diskHangs;
     private boolean soleVoter = true;
 
     private RangeHost(RangeParts parts) {
@@ -133,6 +134,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
                 && replicas.all().stream()
                         .anyMatch(replica -> replica.descriptor().voters().size() == 1);
         parts.services.wal().setOnlyCopy(soleVoter);
+        diskHangs = !parts.services.health().isHealthy();
         parts.services.liveness().tick();
         parts.timelines.tick();
         vouching.tick();
@@ -297,6 +299,11 @@ public final class RangeHost implements Ranges, AutoCloseable {
     @Override
     public void setDiskSpace(long spareBytes, boolean full) {
         parts.room.setDiskSpace(spareBytes, full);
+    }
+
+    @Override
+    public boolean diskHangs() {
+        return diskHangs;
     }
 
     @Override
