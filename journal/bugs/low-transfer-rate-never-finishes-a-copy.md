@@ -16,4 +16,7 @@ part.
 **A bug that it brought.** A copy that its sender had given up, as over damage, then blocked the next for minutes at a low rate.
 `LatentDamageTest` caught it. The longer wait now ends as soon as another copy of the range is offered.
 
+**Rejected.** Dropping a copy once its sender no longer leads. A copy is meant to outlast a lease move, and a sender can also give
+one up while it still leads. A second offer shows both.
+
 **Cost.** At a low rate, a copy that a living sender has abandoned keeps its memory for up to five minutes.

@@ -119,7 +119,12 @@ public final class Node implements Self {
         String waitingFor = waitingFor();
         Ranges ranges = ranges();
         return new Admin.Description(
-                nodeId(), identity == null ? null : clusterId(), waitingFor == null, waitingFor, awaitedNodes(), ranges != null && ranges.diskHangs());
+                nodeId(),
+                identity == null ? null : clusterId(),
+                waitingFor == null,
+                waitingFor,
+                awaitedNodes(),
+                ranges != null && ranges.diskHangs());
     }
 
     /** Gives the node's leases away, so that stopping it stalls nobody. */

@@ -2,7 +2,6 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -18,7 +17,6 @@ import io.stillframe.range.Ranges;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
