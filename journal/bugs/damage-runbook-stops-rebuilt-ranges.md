@@ -10,6 +10,7 @@ replicas that had been rebuilt there.
 **Fix.** Bad blocks of history [no longer set a node aside](two-bad-blocks-stop-the-whole-cluster.md). For other damage,
 the runbook names the node that set its data aside last. Nothing stops an operator from picking the other.
 
-**Tests.** `LatentDamageTest.readsThatMeetDamageOnTwoNodesCostNeitherItsOtherRanges`. The runbook itself has no test.
+**Tests.** `LatentDamageTest.readsThatMeetDamageOnTwoNodesCostNeitherItsOtherRanges`. The runbook itself has no test. By hand,
+on real nodes that were made to set their data aside in turn, it brought all 16 ranges back. Done on the other node, it stopped all.
 
 **Cost.** None that is known.

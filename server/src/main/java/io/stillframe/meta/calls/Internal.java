@@ -46,7 +46,7 @@ public final class Internal {
     /** Asks the metadata leader how all ranges stand, on fresh reports. */
     public record AskRedundancy() implements Call<Redundancy> {}
 
-    /** @param hasSoundMajorities whether most of the replicas that each range should have are known to count */
+    /** A range has a sound majority if most of the replicas that it should have are known to count. */
     public record Redundancy(boolean lacksReplicas, boolean hasSoundMajorities) {}
 
     /** Asks a node for the peers that its replicas cannot do without. */
