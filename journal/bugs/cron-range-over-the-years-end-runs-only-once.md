@@ -6,7 +6,10 @@
 
 **Cause.** The cron library takes such a range of days or months for its first value.
 
-**Fix.** `Timetable` cuts the range in two. One that also has a step is refused.
+**Fix.** `Timetable` lists the range's values.
+
+**A fix that failed.** At first a range that also has a step was refused. The tester of runbooks and upgrades showed that a schedule of
+0.5.0 with one then stopped taking backups after the upgrade. The step now counts on through the wrap.
 
 **Tests.** `TimetableTest`.
 

@@ -48,7 +48,7 @@ final class Timetable {
             "@YEARLY", "0 0 1 1 *",
             "@ANNUALLY", "0 0 1 1 *");
 
-    private static final Pattern RANGE = Pattern.compile("(\\d+|[A-Z]{3})-(\\d+|[A-Z]{3})(/.*)?");
+    private static final Pattern RANGE = Pattern.compile("(\\d+|[A-Z]{3})-(\\d+|[A-Z]{3})(?:/(.*))?");
     private static final Pattern NEAREST_WORKDAY = Pattern.compile("([1-9]|[12][0-9]|3[01])W");
 
     /** Enough to reach a 29th of February. */
@@ -122,17 +122,23 @@ final class Timetable {
         return fields;
     }
 
-    /** Cuts a range such as NOV-FEB in two, since the library would take it for its first value alone. */
+    /** Lists the values of a range such as NOV-FEB, since the library would take it for its first value alone. */
     private static String unwrapped(String field, int highest) {
         List<String> parts = new ArrayList<>();
         for (String part : field.split(",", -1)) {
             Matcher range = RANGE.matcher(part);
             if (!range.matches() || number(range.group(1)) <= number(range.group(2))) {
                 parts.add(part);
-            } else if (range.group(3) == null) {
-                parts.add(range.group(1) + "-" + highest + ",1-" + range.group(2));
-            } else {
-                throw new IllegalArgumentException("'" + part + "' wraps around and has a step. List its values");
+                continue;
+            }
+            int first = number(range.group(1));
+            int last = number(range.group(2));
+            int step = range.group(3) == null ? 1 : Integer.parseInt(range.group(3));
+            if (first > highest || last < 1 || step < 1 || step > highest) {
+                throw new IllegalArgumentException("'" + part + "' has a number outside 1 to " + highest);
+            }
+            for (int value = first; value <= highest + last; value += step) {
+                parts.add(Integer.toString(value > highest ? value - highest : value));
             }
         }
         return String.join(",", parts);
