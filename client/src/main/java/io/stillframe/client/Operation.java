@@ -96,6 +96,11 @@ abstract class Operation<T> implements RpcConnection.Listener {
         return false;
     }
 
+    /** Whether it can be sent there now. If not, it has seen to it that it is woken. */
+    boolean prepareFor(RpcConnection connection) {
+        return true;
+    }
+
     boolean fitsIn(CachedRange range) {
         return true;
     }
@@ -165,6 +170,9 @@ abstract class Operation<T> implements RpcConnection.Listener {
     }
 
     final void send(NodeWindow window, RpcConnection connection) {
+        if (!prepareFor(connection)) {
+            return;
+        }
         sentThrough = window;
         attemptId = connection.send(nextAttempt(connection), this);
         if (attemptId == RpcConnection.NOT_SENT) {

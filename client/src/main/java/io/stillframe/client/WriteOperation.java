@@ -49,6 +49,7 @@ final class WriteOperation<T> extends Operation<T> {
 
     private boolean retryingAlone;
     private boolean awaitingTime;
+    private @Nullable RpcConnection askedForTime;
 
     /** Nobody may change the write's arrays, even after its future has completed. */
     WriteOperation(Dispatcher dispatcher, Write write, Function<Response, T> toResult) {
@@ -61,9 +62,23 @@ final class WriteOperation<T> extends Operation<T> {
     void onStarted() {
         write.conditions().forEach(condition -> queueFor(condition.key()));
         write.steps().forEach(step -> queueFor(step.key()));
-        if (dispatcher.caller.clockLagNanos() > dispatcher.timeout.toNanos() / LAG_SHARE_MAX) {
+        if (isTooMuchLag(dispatcher.caller.clockLagNanos())) {
             askForTime();
         }
+    }
+
+    @Override
+    boolean prepareFor(RpcConnection connection) {
+        if (issuedAt != NOT_ISSUED || connection == askedForTime || !isTooMuchLag(connection.clockDoubtNanos())) {
+            return true;
+        }
+        askedForTime = connection;
+        askForTime();
+        return false;
+    }
+
+    private boolean isTooMuchLag(long lagNanos) {
+        return lagNanos > dispatcher.timeout.toNanos() / LAG_SHARE_MAX;
     }
 
     @Override

@@ -39,6 +39,10 @@ final class HeardClock {
         return reading == 0 ? 0 : (loop.nanoTime() - confirmedNanos) / LOSES_ONE_IN;
     }
 
+    boolean hasHeardWithin(long nanos) {
+        return loop.nanoTime() - confirmedNanos < nanos;
+    }
+
     private long at(long nanos) {
         long elapsed = nanos - heardNanos;
         return reading + elapsed - elapsed / LOSES_ONE_IN;

@@ -106,6 +106,16 @@ public final class RpcConnection {
         return Math.max(0, clock.in(nanos));
     }
 
+    /**
+     * How far {@link #clusterTimeIn} may lag because this node was behind when last heard, as one is that has just
+     * started, and may have caught up since.
+     */
+    public long clockDoubtNanos() {
+        return clock == sharedClock || clock.hasHeardWithin(Silence.TICK.toNanos())
+                ? 0
+                : sharedClock.now() - clock.now();
+    }
+
     /** Runs the action once, when the state next changes. Not for a closed connection. */
     public void onNextChange(Runnable action) {
         waitingForChange.add(action);

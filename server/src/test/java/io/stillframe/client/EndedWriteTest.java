@@ -139,6 +139,23 @@ class EndedWriteTest extends ModelTestBase {
     }
 
     @Test
+    void theFirstWriteToANodeThatDidNotKnowTheTimeWhenLastHeardRidesOutALostAnswer() {
+        long unknownNanos = Duration.ofMinutes(5).toNanos();
+        ModelCluster.ADDRESSES.forEach(cluster::move);
+        cluster.clockOffsetNanos -= unknownNanos;
+        await(client.get(KEY));
+        simulator.runFor(Duration.ofSeconds(5));
+        cluster.clockOffsetNanos += unknownNanos;
+        simulator.runFor(Duration.ofSeconds(5));
+        cluster.interceptor = (node, request, reply) -> {
+            boolean lost = request instanceof Request.Attempt && cluster.count(Request.Attempt.class) == 1;
+            reply.accept(lost ? new Response.Failure(ErrorCode.UNKNOWN, "") : cluster.answer(node, request));
+        };
+
+        assertThat(await(client.increment(KEY, 1))).isEqualTo(1);
+    }
+
+    @Test
     void aCancelledWriteIsRetriedWithItsOwnBytes() {
         cluster.interceptor = (_, _, reply) -> reply.accept(new Response.Failure(ErrorCode.UNKNOWN, ""));
         byte[] value = bytes("ada");
