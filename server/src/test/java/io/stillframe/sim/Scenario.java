@@ -16,6 +16,8 @@ public enum Scenario {
     RAFT,
     /** Whole nodes and clients, with backups and restores. */
     CLUSTER,
+    /** The same in zones, which fail as a whole, and with staggered starts. */
+    ZONES,
     /** Whole nodes as a standby, which is promoted and then has a prefix rolled back. */
     RECOVERY,
     /** Whole nodes and clients under continuous backup, with replacements, changes of key and deletions beside it. */
@@ -46,7 +48,8 @@ public enum Scenario {
             case RECOVERY -> new RecoveryScenario(simulator).run();
             case CONTINUOUS -> new ContinuousScenario(simulator).run();
             case COLLECTION -> new CollectionScenario(simulator).run();
-            case CLUSTER -> new ClusterScenario(simulator).run();
+            case CLUSTER -> new ClusterScenario(simulator, false).run();
+            case ZONES -> new ClusterScenario(simulator, true).run();
         }
     }
 }

@@ -40,6 +40,16 @@ class SimulationTest {
     }
 
     @Test
+    void clustersKeepTheirPromisesAndTheTimeThroughLostZonesAndStaggeredStarts() {
+        assertThat(eventsOf(Scenario.ZONES, 15))
+                .contains(
+                        "outages: a zone's power",
+                        "outages: a zone's network",
+                        "outages: a staggered start",
+                        "checks of cluster time against the wall clocks");
+    }
+
+    @Test
     void clustersKeepEveryPromiseThroughFaultsAndHealAfterThem() {
         assertThat(eventsOf(Scenario.CLUSTER, 40))
                 .contains(

@@ -14,18 +14,23 @@ public final class ClusterScenario {
     private static final Duration FAULTY_PERIOD = Duration.ofSeconds(20);
 
     private final Simulator simulator;
+    private final boolean zoned;
     private final World world;
     private final List<Host> hosts;
     private final Terminal terminal;
     private final ReplicaCheck replicas;
     private boolean healed;
 
-    public ClusterScenario(Simulator simulator) {
+    /** With {@code zoned}, the hosts are spread over zones, and suffer {@link Outages} too. */
+    public ClusterScenario(Simulator simulator, boolean zoned) {
         this.simulator = simulator;
+        this.zoned = zoned;
         world = World.choose(simulator);
         simulator.log(world.shape()::toString);
-        hosts = world.shape().hosts().stream()
-                .map(name -> new Host(world, name))
+        List<String> names = world.shape().hosts();
+        int zones = zoned ? simulator.pick(List.of(2, 3, 3, 3, 4)) : 0;
+        hosts = IntStream.range(0, names.size())
+                .mapToObj(i -> new Host(world, names.get(i), zoned ? "zone" + i % zones : ""))
                 .toList();
         terminal = new Terminal(world);
         replicas = new ReplicaCheck(world, terminal, hosts);
@@ -50,12 +55,17 @@ public final class ClusterScenario {
                 .toList();
         User.introduce(users);
         Nemesis nemesis = new Nemesis(world, terminal, hosts, users);
-        nemesis.beforeEachClockJump(() -> schedules.ifPresent(Schedules::onClockJump));
+        Optional<Outages> outages = zoned ? Optional.of(new Outages(simulator, terminal, hosts)) : Optional.empty();
+        nemesis.beforeEachClockJump(() -> {
+            schedules.ifPresent(Schedules::onClockJump);
+            outages.ifPresent(Outages::onClockJump);
+        });
         Reshaper reshaper = new Reshaper(world, terminal, nemesis);
         Prober prober = new Prober(world, hosts);
         Operator operator = new Operator(world, terminal, nemesis);
         WholeCheck wholeCheck = new WholeCheck(world, terminal, hosts);
         simulator.after(FAULTY_PERIOD.toNanos(), () -> {
+            outages.ifPresent(Outages::end);
             nemesis.heal();
             wholeCheck.begin();
             reshaper.stop();
@@ -70,6 +80,7 @@ public final class ClusterScenario {
                 "every request to end", Terminal.PATIENCE, () -> users.stream().allMatch(User::isIdle));
         wholeCheck.awaitEnd();
         requireService();
+        outages.ifPresent(Outages::requireRightTime);
         schedules.ifPresent(Schedules::finish);
         operator.finish();
         restartEveryNode();

@@ -22,6 +22,7 @@ final class Host implements NodeConfig.Listener {
 
     final SimMachine machine;
     final String address;
+    final String zone;
 
     private final World world;
     private final Simulator simulator;
@@ -35,7 +36,12 @@ final class Host implements NodeConfig.Listener {
     private long endedNanos;
 
     Host(World world, String name) {
+        this(world, name, "");
+    }
+
+    Host(World world, String name, String zone) {
         this.world = world;
+        this.zone = zone;
         simulator = world.simulator();
         machine = simulator.newMachine(name);
         address = Shape.address(name);
@@ -176,7 +182,7 @@ final class Host implements NodeConfig.Listener {
         process.whenEnded(this::onEnded);
         process.onHalt(this::onHalt);
         node = Node.start(new NodeConfig(
-                process, disk, address, address, world.shape().addresses(), "", List.of(), world::destinationAt, this));
+                process, disk, address, address, world.shape().addresses(), zone, List.of(), world::destinationAt, this));
     }
 
     private void onEnded(boolean powerLost) {
