@@ -14,14 +14,14 @@ node saves the rows. A start leaves out the silent nodes that were marked before
 node is a member of any range of those that answer, time starts from the earliest of their clocks.
 
 **Tests.** `WallClockTest.deadNodesThatHoldNothingDoNotHoldTimeBackAfterAPowerCut` and
-`aDeadNodeThatHoldsNothingDoesNotSideWithOneSlowClock`. The three tests after those keep two fast clocks of five from moving time.
+`aDeadNodeThatHoldsNothingDoesNotSideWithOneSlowClock`. Three more keep two fast clocks of five from moving time.
 
 **Wrong guesses.** Taking the earliest answer whenever a majority is missing, or counting only those that answer, would let two
 wrong clocks of five set the time again. So would marks that are made during a slow start, or marks that count for a jump.
 
 **Left.** A node that dies in the power cut itself has no mark. Two right clocks, a slow one and a silent node then look exactly
 like two fast clocks, a right one and a late node. The earlier time is taken, since only that can be put right: remove the node, or
-set the slow clock.
+set the slow clock. `WallClockTest` has this as a known issue.
 
 **Cost.** A start believes most of the living nodes, which can be a minority of all. So can those that hold every replica and start
 first. Each death and return is one more commit of the metadata group, and one write of `peers.json` on each node.

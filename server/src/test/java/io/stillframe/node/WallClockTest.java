@@ -2,6 +2,7 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.protocol.Key;
 import java.time.Duration;
 import java.util.List;
@@ -141,6 +142,23 @@ class WallClockTest {
         startStaggered(cluster, 3);
 
         assertThat(offBy(cluster, cluster.nodes.getLast())).isLessThan(Duration.ofSeconds(1));
+    }
+
+    /** The others see what they would if two clocks were fast and that node were late. */
+    @Test
+    void norDoesOneThatDiesInThePowerCut() {
+        TestCluster cluster = TestCluster.of(4);
+        cluster.put("k", "old");
+        switchOff(cluster);
+        cluster.nodes.removeLast();
+
+        setWallErrors(cluster.nodes.subList(0, 1), JUMP.negated());
+        startStaggered(cluster, 3);
+
+        Duration error = offBy(cluster, cluster.nodes.getLast());
+        KnownIssue.expectedToFail(
+                "the error of cluster time",
+                () -> assertThat(error).as("the error of cluster time").isLessThan(Duration.ofSeconds(1)));
     }
 
     @Test

@@ -182,7 +182,15 @@ final class Host implements NodeConfig.Listener {
         process.whenEnded(this::onEnded);
         process.onHalt(this::onHalt);
         node = Node.start(new NodeConfig(
-                process, disk, address, address, world.shape().addresses(), zone, List.of(), world::destinationAt, this));
+                process,
+                disk,
+                address,
+                address,
+                world.shape().addresses(),
+                zone,
+                List.of(),
+                world::destinationAt,
+                this));
     }
 
     private void onEnded(boolean powerLost) {

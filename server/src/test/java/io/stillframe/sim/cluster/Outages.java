@@ -12,6 +12,7 @@ import java.util.List;
 final class Outages {
     private static final Duration LENGTH_MAX = Duration.ofSeconds(9);
     private static final Duration TIME_ERROR_MAX = Duration.ofSeconds(2);
+    private static final Duration TIME_TO_ASK = Duration.ofSeconds(5);
 
     private final Simulator simulator;
     private final Terminal terminal;
@@ -38,11 +39,12 @@ final class Outages {
         othersMistimed = true;
     }
 
-    /** Call it once every host serves again. */
+    /** Call it once every host has been started again. Time may lag until the last one has been asked. */
     void requireRightTime() {
         if (othersMistimed) {
             return;
         }
+        simulator.runFor(TIME_TO_ASK);
         Host right = hosts.stream().filter(host -> host != mistimed).findFirst().orElseThrow();
         long before = right.machine.wallNanos();
         long now = terminal.await("cluster time", AsyncClient::now);
@@ -57,7 +59,8 @@ final class Outages {
         unlessEndedAfter(simulator.between(Duration.ofSeconds(1), Duration.ofSeconds(12)), () -> {
             long lengthNanos = simulator.between(Duration.ofMillis(500), LENGTH_MAX);
             String zone = simulator.pick(hosts).zone;
-            List<Host> inside = hosts.stream().filter(host -> host.zone.equals(zone)).toList();
+            List<Host> inside =
+                    hosts.stream().filter(host -> host.zone.equals(zone)).toList();
             switch (simulator.random().nextInt(3)) {
                 case 0 -> switchOff(zone, inside, lengthNanos);
                 case 1 -> cutOff(zone, inside, lengthNanos);
