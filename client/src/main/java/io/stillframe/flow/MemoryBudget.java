@@ -83,6 +83,12 @@ public final class MemoryBudget {
         return tryTake(bytes) ? new Reservation(this, bytes) : null;
     }
 
+    /** Like {@link #take}, with a handle that gives the bytes back exactly once. */
+    public Reservation reserveRegardless(long bytes) {
+        take(bytes);
+        return new Reservation(this, bytes);
+    }
+
     /**
      * Waits for the bytes, behind all that asked before. The future completes on whichever thread made room, so go on
      * with {@code thenAcceptAsync}. Cancelling this very future gives up its place.

@@ -2,7 +2,6 @@ package io.stillframe.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
@@ -69,7 +68,7 @@ class HungMemoryTest extends ClusterFixture {
         JobInfo healthy = cluster.startFull();
         pass(60);
 
-        KnownIssue.expectedToFail(
-                "memory", () -> assertThat(cluster.show(healthy)).matches(job -> job.state() == JobState.COMPLETE));
+        assertThat(cluster.show(healthy)).matches(job -> job.state() == JobState.COMPLETE);
+        assertExact(cluster.show(healthy));
     }
 }

@@ -94,8 +94,8 @@ final class ExportWorker implements Worker {
         if (sinks == null || !uploads.hasRoom(assignment.job())) {
             return "the destination";
         }
-        if (node.isOutOfMemory()) {
-            return "memory, which other uploads hold";
+        if (openBatches() == 0 && hasWork() && !node.hasMemoryFor(this, uploads)) {
+            return uploads.hasFileOfJobOrAbandoned(job()) ? "the destination" : "memory, which other uploads hold";
         }
         if (admission.waiting(assignment.job()) == 0 && lanes.stream().anyMatch(Lane::awaitsConfirmation)) {
             return "other replicas to confirm what it has read";
@@ -125,6 +125,10 @@ final class ExportWorker implements Worker {
 
     boolean hasWork() {
         return assignment.queued() > 0 || active() > 0;
+    }
+
+    long openBatches() {
+        return lanes.stream().filter(Lane::hasBatch).count();
     }
 
     void noteActivity() {
@@ -175,7 +179,7 @@ final class ExportWorker implements Worker {
         if (sinks == null) {
             throw Invariants.broken("no lane starts before the sinks are ready");
         }
-        Reservation memory = node.tryReserve(uploads.fileBytes() * Batch.MEMORY_PER_FILE_BYTE);
+        Reservation memory = node.tryReserve(this, uploads, uploads.fileBytes() * Batch.MEMORY_PER_FILE_BYTE);
         return memory == null
                 ? null
                 : new Batch(sinks.get(), memory, node.loop().nanoTime());

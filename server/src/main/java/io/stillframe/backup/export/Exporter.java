@@ -1,5 +1,6 @@
 package io.stillframe.backup.export;
 
+import io.stillframe.protocol.Limits;
 import io.stillframe.archive.Archive;
 import io.stillframe.backup.admission.Admission;
 import io.stillframe.backup.work.Archives;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 /** The exports on one node, over all jobs. */
 public final class Exporter {
     private static final long BATCH_BYTES_MIN = 64 << 10;
+
+    /** Each hung job keeps one value, however large. Only those single batches may pass the budget, up to this many times it. */
+    private static final int OVERDRAFT_FACTOR = 2;
 
     /** Fingerprints store nothing, but finish their batches on threads like any others. */
     private static final String NO_COLLECTION = "";
@@ -53,7 +57,7 @@ public final class Exporter {
         this.lingering = new LingeringArchives(archives);
         this.random = random;
         this.memory = memory;
-        admission.watchMemory(memory::isFull);
+        admission.watchMemory(this::isOverdrawn);
         admission.watchWork(() -> workers.stream().filter(ExportWorker::hasWork).map(ExportWorker::job));
     }
 
@@ -118,13 +122,31 @@ public final class Exporter {
      * uploads hold much, the other jobs thus go on with smaller files, instead of waiting for memory that never returns.
      */
     @Nullable
-    Reservation tryReserve(long bytesWanted) {
+    Reservation tryReserve(ExportWorker worker, Uploads uploads, long bytesWanted) {
+        if (!hasMemoryFor(worker, uploads)) {
+            return null;
+        }
         long part = freeBytes() / (2L * admission.limits().slots() * Math.max(1, workers.size()));
-        return memory.tryReserve(Math.clamp(part, BATCH_BYTES_MIN, bytesWanted));
+        return uploads.memory().reserveRegardless(Math.clamp(part, BATCH_BYTES_MIN, bytesWanted));
     }
 
-    boolean isOutOfMemory() {
-        return freeBytes() < BATCH_BYTES_MIN;
+    /**
+     * A collection may take more while it could not come to hold what is still free, and any open batch may yet grow by
+     * the largest value. A job can have one batch in any case, unless its collection is stuck with abandoned ones.
+     */
+    boolean hasMemoryFor(ExportWorker worker, Uploads uploads) {
+        if (worker.openBatches() == 0 && !uploads.hasFileOfJobOrAbandoned(worker.job())) {
+            return !isOverdrawn();
+        }
+        long open = workers.stream()
+                .filter(other -> other.uses(uploads))
+                .mapToLong(ExportWorker::openBatches)
+                .sum();
+        return uploads.memory().heldBytes() + open * Limits.VALUE_BYTES_MAX < freeBytes();
+    }
+
+    private boolean isOverdrawn() {
+        return memory.heldBytes() >= OVERDRAFT_FACTOR * memory.limitBytes();
     }
 
     private long freeBytes() {
@@ -136,7 +158,7 @@ public final class Exporter {
                 .values()
                 .removeIf(uploads ->
                         uploads.isForgettable() && workers.stream().noneMatch(worker -> worker.uses(uploads)));
-        return uploadsByUri.computeIfAbsent(collection.uri(), _ -> new Uploads(collection, admission));
+        return uploadsByUri.computeIfAbsent(collection.uri(), _ -> new Uploads(collection, admission, memory));
     }
 
     private Worker start(

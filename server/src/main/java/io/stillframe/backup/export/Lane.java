@@ -71,6 +71,10 @@ final class Lane {
         return extent != null;
     }
 
+    boolean hasBatch() {
+        return batch != null;
+    }
+
     boolean isSealing() {
         return sealing;
     }

@@ -1,5 +1,6 @@
 package io.stillframe.backup.export;
 
+import io.stillframe.flow.MemoryBudget;
 import io.stillframe.archive.destination.UploadLimits;
 import io.stillframe.backup.admission.Admission;
 import io.stillframe.backup.work.Assignment;
@@ -52,6 +53,7 @@ final class Uploads {
 
     private final Blocking blocking;
     private final Admission admission;
+    private final MemoryBudget memory;
     private final UploadSpeed speed;
     private final Backoff backoff = new Backoff(Duration.ofMillis(250), Duration.ofSeconds(8));
 
@@ -62,7 +64,8 @@ final class Uploads {
     private boolean pausing;
     private long usedAtNanos;
 
-    Uploads(Blocking blocking, Admission admission) {
+    Uploads(Blocking blocking, Admission admission, MemoryBudget ofNode) {
+        this.memory = ofNode.branch("one collection", ofNode.limitBytes());
         this.blocking = blocking;
         this.admission = admission;
         this.speed = new UploadSpeed(blocking.loop());
@@ -73,6 +76,15 @@ final class Uploads {
     boolean hasRoom(long job) {
         boolean first = uploads.stream().noneMatch(upload -> upload.assignment.job() == job);
         return uploads.size() < (first ? 2 : 1) * admission.limits().slots();
+    }
+
+    boolean hasFileOfJobOrAbandoned(long job) {
+        return uploads.stream().anyMatch(upload -> upload.assignment.job() == job || upload.assignment.isStopped());
+    }
+
+    /** Counts the collection's batches, from their first page on. */
+    MemoryBudget memory() {
+        return memory;
     }
 
     long fileBytes() {
