@@ -1,5 +1,6 @@
 package io.stillframe.backup;
 
+import io.stillframe.backup.jobs.Succession;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.backup.admission.Admission;
 import io.stillframe.backup.admission.ExportLimits;
@@ -106,6 +107,9 @@ public final class BackupService implements AutoCloseable {
         SecondReadings.serve(cluster, ranges, admission);
         ChangeSurvey.serve(cluster, ranges);
         DestinationCheck.serve(cluster, transfers);
+        Succession.serve(
+                cluster,
+                new Archives(new CollectionThreads(loop, () -> environment.newWorkers("backup-look", 1)), destinations));
         cluster.whenLeading(leader -> {
             Term term = new Term(cluster, leader, coordinating, sender, ranges::now, environment.newRandom());
             Scheduler.start(term);

@@ -73,6 +73,12 @@ public interface MetaLeader {
     /** Makes each key, of which the list is in order, start a range. No automatic merge undoes a pinned split. */
     CompletableFuture<Void> split(List<Key> keys, boolean pinned);
 
+    /** The other nodes that are fit and willing to lead the metadata group. */
+    CompletableFuture<List<Integer>> heirs();
+
+    /** Asks one of the {@link #heirs} to lead. If it does, this term ends. */
+    CompletableFuture<Void> handOver(int heir);
+
     /** Adds a source of warnings to {@code status}, such as missed backups. */
     void addWarnings(Supplier<List<String>> source);
 

@@ -104,18 +104,71 @@ class OneNodesTroubleTest extends ClusterFixture {
     @Test
     void aBackupCompletesWhileTheCoordinatorAloneCannotReachTheDestination() {
         cluster.completed(cluster.startFull());
-        MemoryDestination unreachable = new MemoryDestination();
-        unreachable.beforeEachCall((_, _) -> {
-            throw MemoryDestination.outage();
-        });
-        coordinator.destinations = _ -> unreachable;
+        loseDestination(coordinator);
 
         JobInfo job = cluster.startIncremental();
         pass(300);
 
-        KnownIssue.expectedToFail(
-                "the destination is unavailable",
-                () -> assertThat(cluster.show(job)).matches(shown -> shown.state() == JobState.COMPLETE));
+        assertThat(cluster.show(job)).matches(shown -> shown.state() == JobState.COMPLETE);
+        assertExact(cluster.show(job));
+    }
+
+    @Test
+    void roundsGoOnWhileTheCoordinatorsCallsToTheDestinationHang() {
+        beginRounds();
+        List.of("backup-coordinator", "backup-look", TestNode.DESTINATION_THREADS).forEach(coordinator::hang);
+        worstLagIn(90);
+
+        assertThat(worstLagIn(30)).isLessThan(LAG_MAX);
+    }
+
+    @Test
+    void theLeadStaysWhileNoNodeCanReachTheDestination() {
+        cluster.completed(cluster.startFull());
+        cluster.nodes.forEach(this::loseDestination);
+        cluster.startIncremental();
+
+        assertLeadStays();
+    }
+
+    @Test
+    void theLeadStaysWhileEveryOtherNodeLacksAnotherDestination() {
+        MemoryDestination second = new MemoryDestination();
+        cluster.nodes.forEach(node -> {
+            var first = node.destinations;
+            node.destinations = uri -> uri.equals("/second") ? second : first.apply(uri);
+        });
+        beginRounds();
+        cluster.call(new ScheduleCalls.CreateSchedule(
+                2, "/second", null, "0 0 29 2 *", null, 0, false, true, Pace.USUAL, false));
+        pass(15);
+        for (TestNode node : cluster.nodes) {
+            var both = node.destinations;
+            String lost = node == coordinator ? TestCluster.URI : "/second";
+            node.destinations = uri -> uri.equals(lost) ? unreachable() : both.apply(uri);
+        }
+        cluster.startIncremental();
+
+        assertLeadStays();
+    }
+
+    private void assertLeadStays() {
+        for (int second = 0; second < 90; second++) {
+            pass(1);
+            assertThat(cluster.coordinator()).isSameAs(coordinator);
+        }
+    }
+
+    private void loseDestination(TestNode node) {
+        node.destinations = _ -> unreachable();
+    }
+
+    private static MemoryDestination unreachable() {
+        MemoryDestination unreachable = new MemoryDestination();
+        unreachable.beforeEachCall((_, _) -> {
+            throw MemoryDestination.outage();
+        });
+        return unreachable;
     }
 
     private <R> R callThrough(TestNode node, Call<R> call) {

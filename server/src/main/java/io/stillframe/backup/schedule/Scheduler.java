@@ -1,5 +1,8 @@
 package io.stillframe.backup.schedule;
 
+import java.util.stream.Stream;
+import io.stillframe.backup.work.Location;
+import io.stillframe.backup.jobs.Succession;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.jobs.Chore;
@@ -64,6 +67,15 @@ public final class Scheduler {
         term.leader().addWarnings(ticking::warnings);
         term.leader().addWarnings(view::warnings);
         new ScheduleDesk(term, scheduler.store, view).open();
+        Succession.start(term, scheduler::collectionsInUse);
+    }
+
+    private Stream<Location> collectionsInUse() {
+        return Stream.concat(
+                store.all().stream().filter(schedule -> !schedule.paused()).map(Schedule::location),
+                coordinator.unfinished().stream()
+                        .filter(job -> !job.paused())
+                        .flatMap(job -> Stream.ofNullable(job.order().location())));
     }
 
     private void tick(Schedule schedule) {

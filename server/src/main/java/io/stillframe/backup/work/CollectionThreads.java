@@ -1,5 +1,6 @@
 package io.stillframe.backup.work;
 
+import java.util.function.Consumer;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.runtime.Loop;
 import java.util.ArrayDeque;
@@ -38,6 +39,8 @@ public final class CollectionThreads {
     private final Map<String, Pool> inUse = new HashMap<>();
     private final Deque<Pool> idle = new ArrayDeque<>();
 
+    private Consumer<String> failureListener = _ -> {};
+
     public CollectionThreads(Loop loop, Supplier<Executor> newThreads) {
         this.loop = loop;
         this.newThreads = newThreads;
@@ -45,6 +48,16 @@ public final class CollectionThreads {
 
     Loop loop() {
         return loop;
+    }
+
+    /** The listener replaces any earlier one, and hears the URI of each call that fails. */
+    public void onFailure(Consumer<String> listener) {
+        failureListener = listener;
+    }
+
+    /** Whether some call to the collection has not returned. */
+    public boolean isAwaited(String uri) {
+        return inUse.containsKey(uri);
     }
 
     /** Completes on the loop. */
@@ -71,6 +84,9 @@ public final class CollectionThreads {
                     idle.push(inUse.remove(uri));
                 }
                 answer.run();
+                if (result.isCompletedExceptionally()) {
+                    failureListener.accept(uri);
+                }
             });
         });
         return result;

@@ -1,5 +1,6 @@
 package io.stillframe.meta.leader;
 
+import io.stillframe.meta.placement.DirectoryEntry;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.MetaLeader;
@@ -175,6 +176,21 @@ final class JobLeader implements MetaLeader {
     @Override
     public CompletableFuture<Void> split(List<Key> keys, boolean pinned) {
         return cluster.ask(() -> control.rangeCommands.splitInPlace(keys, pinned));
+    }
+
+    @Override
+    public CompletableFuture<List<Integer>> heirs() {
+        return cluster.ask(() -> {
+            DirectoryEntry group = control.catalog.directory().metaGroup();
+            return CompletableFuture.completedFuture(control.fitness.counted(group).stream()
+                    .filter(node -> node != group.leader() && control.members.figures(node).takesLeases())
+                    .toList());
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> handOver(int heir) {
+        return cluster.ask(() -> control.rangeCommands.moveMetaLease(heir));
     }
 
     @Override

@@ -157,6 +157,10 @@ final class RangeCommands {
                 .thenApply(_ -> rangesOf(List.of(key)));
     }
 
+    CompletableFuture<Void> moveMetaLease(int node) {
+        return operations.run(directory.metaGroup(), new Move.MoveLease(node));
+    }
+
     /** The new node takes the place of a voter in its own zone if there is one, and otherwise of the fullest. */
     private List<Integer> votersWith(DirectoryEntry state, Member added) {
         int dropped = Collections.max(
