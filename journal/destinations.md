@@ -67,8 +67,9 @@ uploads would take all of it and never give it back. A fixed slice for each of 3
 150 KB. So each batch reserves a part of what is *free*, divided by twice the slots and by the jobs, and sizes its file
 and pages to that. A lone job on a 3 GiB heap gets the full 8 MiB, and jobs beside hung ones get smaller files.
 
-What is left: a page always takes one value, so with values of megabytes many hung jobs can still fill the budget, and
-others then wait. Each of the eight page threads may hold one such value uncounted.
+A page always takes one value, so with values of megabytes two hung jobs still filled the budget. Now a collection opens
+another batch only while what it holds, and 4 MiB for each open batch, is less than what is free. Each job can have one
+batch in any case, until the node holds twice its budget. Each of the eight page threads may hold one value uncounted.
 
 ## Versioned buckets
 

@@ -1,4 +1,4 @@
-# Hung backups of large values hold up a healthy one
+# Hung backups of large values held up a healthy one
 
 **Found by** reading, and reproduced by the tester of suspicions about backups, in 0.5.0.
 
@@ -7,6 +7,13 @@
 **Cause.** A batch grows past its reservation to fit one value, and nothing keeps a part of the upload budget for other
 collections.
 
-**Not fixed.** No fix was tried. Each collection needs a share of the budget that is charged before a page is read.
+**Fix.** A collection opens another batch only while it could not come to hold what is free, with the largest value counted for
+each open batch. Each job can have one batch in any case.
 
-**Tests.** `HungMemoryTest.hungBackupsOfLargeValuesLeaveRoomForAnother`, as a known issue.
+**Tests.** `HungMemoryTest.hungBackupsOfLargeValuesLeaveRoomForAnother`.
+
+**Cost.** Those single batches can take uploads to twice their budget, or 14% of the heap. On a heap under 256 MiB a job fills
+fewer files at once.
+
+**Left.** Each hung job keeps one value. By calculation, a dozen of them with values of 4 MiB use up even that on a heap of
+512 MiB. From 2 GiB on there is room for all 32 jobs.
