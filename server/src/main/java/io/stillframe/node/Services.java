@@ -43,6 +43,7 @@ final class Services implements AgentConfig.Host {
     private final BackupService backups;
     private final ReplicaAudit audit;
     private final SilentPeers silentPeers;
+    private final CutLinks cutLinks;
     private final FullPeers fullPeers;
     private final FrontDoor frontDoor;
     private boolean checkingDisk;
@@ -106,6 +107,7 @@ final class Services implements AgentConfig.Host {
                 () -> BackupHistory.of(jobs),
                 config.listener()::onUnusableDisk);
         silentPeers = new SilentPeers(config, loop, caller, replicas, agent);
+        cutLinks = new CutLinks(agent, replicas.ranges()::absences);
         fullPeers = new FullPeers(agent, ranges);
         frontDoor = new FrontDoor(identity.nodeId(), ranges, fullPeers, loop, governor, onWrite);
         server.onPeerFrame(replicas::receive).onRequest(frontDoor::serve);
@@ -136,6 +138,7 @@ final class Services implements AgentConfig.Host {
         });
         governor.close();
         silentPeers.close();
+        cutLinks.close();
         client.close();
     }
 

@@ -3,7 +3,8 @@ package io.stillframe.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.stillframe.KnownIssue;
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.backup.api.JobCalls;
@@ -60,12 +61,40 @@ class OneNodesTroubleTest extends ClusterFixture {
     @Test
     void aNodeAnswersItsClientsWhileOnlyItsLinkToALeaderIsCut() {
         cut(coordinator, others.getFirst());
-        pass(60);
+        pass(10);
 
-        KnownIssue.expectedToFail(
-                "the metadata group has no leader",
-                () -> assertThatCode(() -> callThrough(others.getFirst(), new Admin.GetStatus()))
-                        .doesNotThrowAnyException());
+        for (TestNode node : cluster.nodes) {
+            assertThatCode(() -> callThrough(node, new Admin.GetStatus())).doesNotThrowAnyException();
+        }
+        assertThat(leaseholders()).containsExactly(others.getLast().id());
+    }
+
+    @Test
+    void leasesSpreadAgainOnceTheLinkIsBack() {
+        cut(coordinator, others.getFirst());
+        pass(10);
+        assertThat(leaseholders()).hasSize(1);
+
+        simulator.network().heal();
+        cluster.set("placement.balance", "on");
+        pass(120);
+
+        assertThat(leaseholders()).hasSize(3);
+    }
+
+    @Test
+    void leasesStayWhileAPeerIsCutOffFromAll() {
+        cut(coordinator, others.getFirst());
+        cut(others.getLast(), others.getFirst());
+        pass(30);
+
+        assertThat(leaseholders()).containsExactlyInAnyOrder(coordinator.id(), others.getLast().id());
+    }
+
+    private Set<Integer> leaseholders() {
+        return callThrough(others.getLast(), new Admin.ListRanges()).ranges().stream()
+                .map(Admin.RangeInfo::leader)
+                .collect(Collectors.toSet());
     }
 
     @Test

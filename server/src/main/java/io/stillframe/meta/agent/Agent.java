@@ -67,6 +67,7 @@ public final class Agent implements Cluster, AutoCloseable {
     private final Loop.Timer ticker;
     private @Nullable Leader leader;
     private boolean stopping;
+    private boolean cutFromAPeer;
     private boolean refusingLeases;
 
     /** Call it on the control loop. */
@@ -158,6 +159,11 @@ public final class Agent implements Cluster, AutoCloseable {
     /** Any thread may call this. */
     public void onRangeChanged() {
         reporter.hurry();
+    }
+
+    /** While a peer that is well cannot reach this node, it refuses leases. */
+    public void setCutFromAPeer(boolean cut) {
+        cutFromAPeer = cut;
     }
 
     /** Gives this node's leases away, before a stop. */
@@ -343,6 +349,7 @@ public final class Agent implements Cluster, AutoCloseable {
 
     private void tick() {
         boolean refuse = stopping
+                || cutFromAPeer
                 || state() != NodeStatus.State.ACTIVE
                 || config.host().diskUse().full();
         if (refuse != refusingLeases) {
