@@ -19,6 +19,7 @@ public final class Codec {
     private static final int UNFENCE = 6;
     private static final int DISCARD = 7;
     private static final int HISTORY_SCAN = 8;
+    private static final int UNDO_SCAN = 9;
 
     private static final int VALUES = 0;
     private static final int ROWS = 1;
@@ -46,6 +47,12 @@ public final class Codec {
             case Request.Get get ->
                 out.writeByte(GET).writeList(get.keys(), ByteWriter::writeKey).writeVarint(get.asOf());
             case Request.Attempt attempt -> writeAttempt(out.writeByte(ATTEMPT), attempt);
+            case Request.Scan scan when scan.undoTo() != 0 ->
+                out.writeByte(UNDO_SCAN)
+                        .writeSpan(scan.span())
+                        .writeVarint(scan.undoTo())
+                        .writeVarint(scan.limit())
+                        .writeVarint(scan.restoreJob());
             case Request.Scan scan ->
                 out.writeByte(scan.history() ? HISTORY_SCAN : SCAN)
                         .writeSpan(scan.span())
@@ -76,6 +83,7 @@ public final class Codec {
             case FENCE -> new Request.Fence(in.readVarint(), in.readSpan());
             case LOAD -> new Request.Load(in.readVarint(), in.readList(Validation.KEYS_MAX, ByteReader::readVersion));
             case HISTORY_SCAN -> new Request.Scan(in.readSpan(), in.readVarint(), in.readInt(), in.readVarint(), true);
+            case UNDO_SCAN -> Request.Scan.undoing(in.readSpan(), in.readVarint(), in.readInt(), in.readVarint());
             case DISCARD -> new Request.Discard(in.readVarint(), in.readSpan());
             case UNFENCE -> new Request.Unfence(in.readVarint(), in.readSpan(), in.readLong());
             default -> throw malformed("unknown kind of request");

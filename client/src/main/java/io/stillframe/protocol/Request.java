@@ -29,10 +29,20 @@ public sealed interface Request {
      * @param restoreJob the restore whose fence this scan may pass, or {@link #NO_JOB}
      * @param history whether to read every retained change up to {@code asOf} instead, deletes included. Such a scan
      *     may skip a key's further versions, so it tells only whether there are any
+     * @param undoTo if not 0, the scan gives the puts and deletes that take the newest state back to this timestamp. It
+     *     passes only the keys that were written since
      */
-    record Scan(Span span, long asOf, int limit, long restoreJob, boolean history) implements Request {
+    record Scan(Span span, long asOf, int limit, long restoreJob, boolean history, long undoTo) implements Request {
+        public Scan(Span span, long asOf, int limit, long restoreJob, boolean history) {
+            this(span, asOf, limit, restoreJob, history, 0);
+        }
+
         public Scan(Span span, long asOf, int limit, long restoreJob) {
             this(span, asOf, limit, restoreJob, false);
+        }
+
+        public static Scan undoing(Span span, long undoTo, int limit, long restoreJob) {
+            return new Scan(span, LATEST, limit, restoreJob, false, undoTo);
         }
 
         @Override

@@ -102,6 +102,8 @@ public final class Validation {
     private static int checkScan(Request.Scan scan) {
         require(scan.limit() > 0, "a scan's limit must be at least 1");
         require(!scan.history() || scan.restoreJob() != Request.NO_JOB, "only a restore scans history");
+        require(scan.undoTo() == 0 || scan.restoreJob() != Request.NO_JOB, "only a restore undoes writes");
+        checkTimestamp(scan.undoTo());
         checkTimestamp(scan.asOf());
         return checkSpan(scan.span());
     }

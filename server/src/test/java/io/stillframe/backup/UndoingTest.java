@@ -3,6 +3,13 @@ package io.stillframe.backup;
 import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Key;
+import java.util.stream.Collectors;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.List;
 import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
@@ -48,9 +55,32 @@ class UndoingTest extends ClusterFixture {
         long few = nanosToPromoteMidStep("b", 100);
         long many = nanosToPromoteMidStep("c", 12_000);
 
-        KnownIssue.expectedToFail(
-                "the time to undo the same step",
-                () -> assertThat(many).as("the time to undo the same step").isLessThan(few * 3 / 2));
+        assertThat(many).as("the time to undo the same step").isLessThan(few * 3 / 2);
+    }
+
+    @Test
+    void undoingBringsBackLargeValuesAndDeletedKeysAndRemovesAddedOnes() {
+        List<Key> large = IntStream.range(0, 6).mapToObj(TestCluster::key).toList();
+        cluster.load(2500, 10);
+        cluster.write(List.of(Key.of("key/0-gone")), 100);
+        cluster.completed(cluster.startFull());
+        cluster.load(2600, 20);
+        large.forEach(key -> cluster.write(List.of(key), 700_000));
+        cluster.write(List.of(Key.of("key/0-added")), 100);
+        cluster.write(List.of(Key.of("key/0-gone")), -1);
+        Map<Key, String> before = values();
+        cluster.set("restore.rate", "1KiB");
+        JobInfo job = cluster.until(cluster.startReplace(NEWEST, "key/"), shown -> shown.doneBytes() > 30_000);
+
+        cluster.call(new JobCalls.CancelJob(job.job()));
+
+        assertThat(cluster.ended(job).state()).isEqualTo(JobState.CANCELLED);
+        assertThat(values()).isEqualTo(before);
+    }
+
+    private Map<Key, String> values() {
+        return cluster.contents().stream()
+                .collect(Collectors.toMap(Version::key, row -> row.value().length + "/" + Arrays.hashCode(row.value())));
     }
 
     private long nanosToPromoteMidStep(String name, int keys) {
@@ -64,6 +94,8 @@ class UndoingTest extends ClusterFixture {
         cluster.completed(cluster.startFull());
         TestCluster standby = anotherCluster(name, 3);
         JobInfo job = standby.untilWaitingFor(standby.startStandby(), "next backup");
+        // Both runs must cross the slow network equally often.
+        standby.call(new Admin.MoveLease(TestCluster.key(0), standby.coordinator().id()));
         standby.set("restore.rate", "1KiB");
         cluster.load(100, 400);
         cluster.completed(cluster.startIncremental());

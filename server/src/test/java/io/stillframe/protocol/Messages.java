@@ -33,6 +33,7 @@ public final class Messages {
                 combine(LONGS, SPANS).as(Request.Discard::new),
                 combine(SPANS, LONGS, COUNTS, LONGS)
                         .as((span, asOf, limit, job) -> new Request.Scan(span, asOf, limit, job, true)),
+                combine(SPANS, LONGS, COUNTS, LONGS).as(Request.Scan::undoing),
                 combine(LONGS, few(VERSIONS)).as(Request.Load::new),
                 combine(LONGS, SPANS, LONGS).as(Request.Unfence::new)));
     }

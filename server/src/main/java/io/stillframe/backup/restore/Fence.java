@@ -67,6 +67,10 @@ public record Fence(Function<Request, CompletableFuture<Response>> sender, long 
         return scan(new Request.Scan(span, asOf, limit, token));
     }
 
+    CompletableFuture<Response.Rows> scanUndoing(Span span, long undoTo, int limit) {
+        return scan(Request.Scan.undoing(span, undoTo, limit, token));
+    }
+
     private CompletableFuture<Response.Rows> scan(Request.Scan scan) {
         return send(scan, Response.Rows.class)
                 .thenApply(page -> page.resume() == null || scan.span().endsAfter(page.resume())

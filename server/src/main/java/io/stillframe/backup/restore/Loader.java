@@ -2,6 +2,7 @@ package io.stillframe.backup.restore;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.stillframe.meta.Release;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.backup.work.Archives;
@@ -124,7 +125,10 @@ public final class Loader {
 
     public Worker start(Work.Revert revert, Assignment assignment) {
         Fence fence = new Fence(sender, revert.fence());
-        return undoing(assignment, span -> toward(new StoredRows(fence, span, revert.asOf()), fence, span));
+        if (cluster.release() >= Release.V0_6 && revert.asOf() > 0) {
+            return undoing(assignment, span -> new LogFeed(fence, StoredRows.undoing(fence, span, revert.asOf())));
+        }
+        return undoing(assignment, span -> toward(StoredRows.at(fence, span, revert.asOf()), fence, span));
     }
 
     public Worker start(Work.Erase erase, Assignment assignment) {
@@ -133,7 +137,7 @@ public final class Loader {
     }
 
     private static Feed toward(RestoreRows wanted, Fence fence, Span span) {
-        return new LogFeed(fence, new Differences(wanted, new StoredRows(fence, span, Request.LATEST)));
+        return new LogFeed(fence, new Differences(wanted, StoredRows.at(fence, span, Request.LATEST)));
     }
 
     private Worker fromCollection(

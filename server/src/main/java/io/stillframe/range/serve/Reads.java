@@ -191,19 +191,31 @@ public final class Reads {
     private Response scanPage(Request.Scan scan, Span part) {
         long asOf = scan.asOf() == Request.LATEST ? Long.MAX_VALUE : scan.asOf();
         try (Store.Snapshot snapshot = store.snapshot()) {
-            Selection selection = scan.history()
-                    ? Selection.history(Math.min(snapshot.gcThreshold(), asOf), asOf)
-                    : Selection.stateAt(asOf);
             PageLimits limits = new PageLimits(SCAN_BYTES_MAX, scan.limit());
-            Page page = snapshot.read(Cursor.at(part.start()), part.end(), selection, limits);
-            Cursor cursor = page.resume();
-            if (cursor == null) {
-                return new Response.Rows(page.versions(), part.endsBefore(scan.span()) ? part.end() : null);
+            Response.Rows rows;
+            if (scan.undoTo() != 0) {
+                rows = UndoScan.read(snapshot, part, scan.undoTo(), limits);
+            } else {
+                Selection selection = scan.history()
+                        ? Selection.history(Math.min(snapshot.gcThreshold(), asOf), asOf)
+                        : Selection.stateAt(asOf);
+                Page page = snapshot.read(Cursor.at(part.start()), part.end(), selection, limits);
+                rows = new Response.Rows(page.versions(), keyAfter(page));
             }
-            // A state has one version of a key, so a cursor that is past any version is past the key.
-            Key resume = cursor.afterTimestamp() > 0 ? cursor.key().next() : cursor.key();
-            return new Response.Rows(page.versions(), scan.span().endsAfter(resume) ? resume : null);
+            if (rows.resume() == null) {
+                return new Response.Rows(rows.versions(), part.endsBefore(scan.span()) ? part.end() : null);
+            }
+            return scan.span().endsAfter(rows.resume()) ? rows : new Response.Rows(rows.versions(), null);
         }
+    }
+
+    /** A scan gives one version of a key, so a cursor that is past any version is past the key. */
+    static @Nullable Key keyAfter(Page page) {
+        Cursor cursor = page.resume();
+        if (cursor == null) {
+            return null;
+        }
+        return cursor.afterTimestamp() > 0 ? cursor.key().next() : cursor.key();
     }
 
     private void read(
