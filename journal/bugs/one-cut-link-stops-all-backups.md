@@ -14,7 +14,6 @@ that holds the lease.
 **Wrong guesses.** The first test gave its command to the node at the other end of the cut, which cannot reach the metadata
 leader at all.
 
-**Left.** Clients of the two nodes get errors for what the other one leads. Moving those leases to a node that hears all was not
-tried. `OneNodesTroubleTest` has it as a known issue.
+The errors of the two nodes' own clients were [another bug](one-cut-link-fails-two-nodes-clients.md).
 
 **Cost.** During such a cut, "now" takes up to two seconds longer.

@@ -9,6 +9,8 @@ deletes do.
 
 **Cost.** A rollback of few differences under a prefix that is larger than the free space is refused too.
 
-**Left.** If the old values do not fit in that reserve, a cancelled rollback stays closed until there is room.
+**Left.** If the old values do not fit in that reserve, a cancelled rollback stays closed until there is room. Undoing writes only
+the keys that the rollback changed, but each is a new version, and a disk at its floor takes no log entry at all. Opening the
+keys without it would show half a rollback. Dropping the rollback's versions from the store instead was not tried.
 
 **Test.** `RestoreResourcesTest.aReplacementThatCannotFitIsRefusedButAPartThatFitsIsNot`, and `UndoingTest`.

@@ -1,0 +1,21 @@
+# One cut link gave errors to the clients of two nodes
+
+**Found by** the tester of the record, in 0.5.0.
+
+**How it showed.** With only the link between two nodes cut, Redis commands and operators' calls to either failed if the other led
+the range or the metadata group.
+
+**Cause.** Each kept its leases through the third node, and a node passes requests only straight to the leaseholder.
+
+**Fix.** A node that has missed a peer for 2 s asks it, through a third node, whom it misses. If each misses the other, and at most a
+third of its peers, both refuse leases as a stopping node does (`CutLinks`). The leases move by the usual handover, so no rule
+of leases changed. `status` warns of it.
+
+**Tests.** In `OneNodesTroubleTest`: `aNodeAnswersItsClientsWhileOnlyItsLinkToALeaderIsCut`, `leasesSpreadAgainOnceTheLinkIsBack`
+and `leasesStayWhileAPeerIsCutOffFromAll`.
+
+**Cost.** During the cut the two nodes lead nothing and get no new replicas. On three nodes, one leads everything.
+
+**Left.** A cut is noticed only between nodes that share a range, and not if either misses more of its peers, as when two zones lose
+each other. Moving a whole zone's leases could overload the rest. Passing requests through a third node would cover both, and was
+not tried. `OneNodesTroubleTest.alsoWhileItMissesHalfOfItsPeers` has the second as a known issue.
