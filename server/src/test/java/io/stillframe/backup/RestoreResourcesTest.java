@@ -64,6 +64,14 @@ class RestoreResourcesTest extends ClusterFixture {
     }
 
     @Test
+    void aReplacementIsNotRefusedForOneDiskThatIsAlmostFull() {
+        cluster.load(10, 1);
+        leaveRoom(cluster.nodes.subList(0, 1), KEYS * VALUE_BYTES / 2);
+
+        cluster.completed(cluster.startReplace(NEWEST, "key/"));
+    }
+
+    @Test
     void overwrittenVersionsNeedNoRoom() {
         for (int i = 0; i < 4; i++) {
             cluster.load(KEYS, VALUE_BYTES);

@@ -21,8 +21,9 @@ import java.util.List;
  * be as small in a store as in the collection, and overwritten versions are left out.
  *
  * @param roomByNode the bytes that each node can take before it refuses writes
+ * @param nodesEnough so many nodes that each have room for all of it are enough
  */
-record RestoreSpace(List<Long> roomByNode, int replicas) {
+record RestoreSpace(List<Long> roomByNode, int replicas, int nodesEnough) {
     private static final long MIB = 1 << 20;
     private static final long SLICE_BYTES = 64 * MIB;
     private static final int SAMPLES_MAX = 8;
@@ -35,13 +36,13 @@ record RestoreSpace(List<Long> roomByNode, int replicas) {
                         ? Long.MAX_VALUE
                         : node.disk().roomBytes())
                 .toList();
-        return new RestoreSpace(room, Math.min(room.size(), leader.settings().get(Setting.REPLICATION_FACTOR)));
+        int replicas = Math.min(room.size(), leader.settings().get(Setting.REPLICATION_FACTOR));
+        return new RestoreSpace(room, replicas, replicas);
     }
 
     /** A range takes writes while a minority of its disks are full, so a change to live keys need not wait for those. */
     RestoreSpace besideFullMinority() {
-        int withRoom = (int) roomByNode.stream().filter(room -> room > 0).count();
-        return new RestoreSpace(roomByNode, Math.min(replicas, Math.max(withRoom, replicas / 2 + 1)));
+        return new RestoreSpace(roomByNode, replicas, replicas / 2 + 1);
     }
 
     /** Runs on a worker. It reads data only if the manifests and catalogs leave a doubt. */
@@ -66,7 +67,8 @@ record RestoreSpace(List<Long> roomByNode, int replicas) {
     }
 
     private boolean holds(long bytes) {
-        return roomFor(bytes) >= bytes * replicas;
+        return roomFor(bytes) >= bytes * replicas
+                || roomByNode.stream().filter(room -> room >= bytes).count() >= nodesEnough;
     }
 
     /** No node holds two replicas of a range, so one large disk does not make up for the small ones. */
