@@ -12,10 +12,16 @@ such nodes, the one whose trouble is newest comes last.
 
 **Tests.** `OneNodesTroubleTest.roundsKeepUpWhile*` and `roundsAvoidTheNodeWhoseTroubleIsNewestOnceAllHaveHadSome`.
 
-**A fix that failed.** At first a node was either a last resort or not. The case then failed in one run, with a lag of 63 s: stalls of 20 and 40 s
-in a row. Its nodes' logs were not kept, but that is what the test shows once the sound nodes have had a setback too.
+**Fixes that failed.** At first a node was either a last resort or not, which failed once the sound nodes had had a setback too.
 
-**Wrong guesses.** A test whose upload threads hung for good passed without the fix: the node then refuses new work at once. The
+After that the case still failed now and then, with a lag of 63 s: stalls of 20 and 40 s in a row. By reading, the S3 client's
+timeout and the node's own race at 20 s. If the client's came first, the node counted the outage from then, kept its work, and
+tried again for 40 s. An outage now counts from the start of the attempt that failed
+(`aRoundWaitsOnlyOnceForAnUploadThatTimesOutByItself`).
+
+**Wrong guesses.** The ranking of setbacks was blamed for the 63 s. It was a real fault, but not that one.
+
+A test whose upload threads hung for good passed without the fix: the node then refuses new work at once. The
 uploads have to end, late.
 
 **Left.** A node that stays troubled is tried again every five minutes, and delays that round.

@@ -197,8 +197,9 @@ final class Uploads {
         if (outage == null) {
             LOG.warn("Job {}: an upload failed: {}", upload.assignment.job(), trouble.reason());
         }
-        outage = new Outage(outage == null ? now() : outage.sinceNanos(), trouble.reason());
-        if (trouble.fatal() || now() - outage.sinceNanos() > UploadSpeed.FIRST_TIMEOUT.toNanos()) {
+        // From the attempt's start, so that it makes no difference whether the store's client or this node sees it time out.
+        outage = new Outage(outage == null ? attempt.sinceNanos() : outage.sinceNanos(), trouble.reason());
+        if (trouble.fatal() || now() - outage.sinceNanos() >= UploadSpeed.FIRST_TIMEOUT.toNanos()) {
             remove(upload);
             upload.stored.completeExceptionally(failure);
         }
