@@ -15,5 +15,5 @@ So an outage of the store moves nothing, and the lead cannot go round in a circl
 
 **Cost.** A small read of each collection every 3 s, while calls are under way or failing. The new term repeats a few seconds of each job.
 
-**Left.** The comparison only reads, so a leader that alone may not write keeps the lead. So does one whose every heir lacks another
-collection.
+**Left.** The comparison only reads, so a leader that alone may not write keeps the lead (`alsoWhileItAloneCanOnlyRead`, a
+known issue). So does one whose every heir lacks another collection.

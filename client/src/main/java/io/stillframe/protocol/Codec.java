@@ -47,7 +47,8 @@ public final class Codec {
             case Request.Get get ->
                 out.writeByte(GET).writeList(get.keys(), ByteWriter::writeKey).writeVarint(get.asOf());
             case Request.Attempt attempt -> writeAttempt(out.writeByte(ATTEMPT), attempt);
-            case Request.Scan scan when scan.undoTo() != 0 ->
+            case Request.Scan scan
+            when scan.undoTo() != 0 ->
                 out.writeByte(UNDO_SCAN)
                         .writeSpan(scan.span())
                         .writeVarint(scan.undoTo())

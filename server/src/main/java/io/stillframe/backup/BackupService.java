@@ -1,6 +1,5 @@
 package io.stillframe.backup;
 
-import io.stillframe.backup.jobs.Succession;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.backup.admission.Admission;
 import io.stillframe.backup.admission.ExportLimits;
@@ -13,6 +12,7 @@ import io.stillframe.backup.export.Exporter;
 import io.stillframe.backup.export.SecondOpinions;
 import io.stillframe.backup.export.SecondReadings;
 import io.stillframe.backup.jobs.Job;
+import io.stillframe.backup.jobs.Succession;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.readback.PartChecker;
 import io.stillframe.backup.restore.Loader;
@@ -109,7 +109,8 @@ public final class BackupService implements AutoCloseable {
         DestinationCheck.serve(cluster, transfers);
         Succession.serve(
                 cluster,
-                new Archives(new CollectionThreads(loop, () -> environment.newWorkers("backup-look", 1)), destinations));
+                new Archives(
+                        new CollectionThreads(loop, () -> environment.newWorkers("backup-look", 1)), destinations));
         cluster.whenLeading(leader -> {
             Term term = new Term(cluster, leader, coordinating, sender, ranges::now, environment.newRandom());
             Scheduler.start(term);

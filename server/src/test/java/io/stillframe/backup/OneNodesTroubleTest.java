@@ -3,8 +3,8 @@ package io.stillframe.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import java.util.stream.Collectors;
-import java.util.Set;
+import io.stillframe.KnownIssue;
+import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.backup.api.JobCalls;
@@ -16,8 +16,13 @@ import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Call;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,6 +75,25 @@ class OneNodesTroubleTest extends ClusterFixture {
     }
 
     @Test
+    void alsoWhileItMissesHalfOfItsPeers() {
+        TestCluster five = anotherCluster("b", 5);
+        five.set("replication.factor", "5");
+        pass(30);
+        TestNode leader = five.coordinator();
+        List<TestNode> rest = five.nodes.stream().filter(node -> node != leader).toList();
+        rest.getLast().cutPower();
+        cut(leader, rest.getFirst());
+        pass(60);
+
+        AsyncClient client =
+                five.newClient(_ -> ClientOptions.of(rest.getFirst().address()));
+        KnownIssue.expectedToFail(
+                "the metadata group has no leader",
+                () -> assertThatCode(() -> five.await(() -> client.call(new Admin.GetStatus(), Duration.ofSeconds(30))))
+                        .doesNotThrowAnyException());
+    }
+
+    @Test
     void leasesSpreadAgainOnceTheLinkIsBack() {
         cut(coordinator, others.getFirst());
         pass(10);
@@ -88,7 +112,8 @@ class OneNodesTroubleTest extends ClusterFixture {
         cut(others.getLast(), others.getFirst());
         pass(30);
 
-        assertThat(leaseholders()).containsExactlyInAnyOrder(coordinator.id(), others.getLast().id());
+        assertThat(leaseholders())
+                .containsExactlyInAnyOrder(coordinator.id(), others.getLast().id());
     }
 
     private Set<Integer> leaseholders() {
@@ -131,6 +156,17 @@ class OneNodesTroubleTest extends ClusterFixture {
     }
 
     @Test
+    void aRoundWaitsOnlyOnceForAnUploadThatTimesOutByItself() {
+        AtomicBoolean timingOut = new AtomicBoolean();
+        failCalls(others.getFirst(), method -> timingOut.get() && method.equals("putInExistingFolder"));
+        beginRounds();
+        timingOut.set(true);
+        others.getFirst().slowDownUploads(Duration.ofSeconds(20));
+
+        assertThat(worstLagIn(70)).isBetween(Duration.ofSeconds(15), Duration.ofSeconds(30));
+    }
+
+    @Test
     void aBackupCompletesWhileTheCoordinatorAloneCannotReachTheDestination() {
         cluster.completed(cluster.startFull());
         loseDestination(coordinator);
@@ -143,9 +179,23 @@ class OneNodesTroubleTest extends ClusterFixture {
     }
 
     @Test
+    void alsoWhileItAloneCanOnlyRead() {
+        cluster.completed(cluster.startFull());
+        failCalls(coordinator, method -> method.startsWith("put"));
+
+        JobInfo job = cluster.startIncremental();
+        pass(120);
+
+        KnownIssue.expectedToFail(
+                "the destination is unavailable",
+                () -> assertThat(cluster.show(job)).matches(shown -> shown.state() == JobState.COMPLETE));
+    }
+
+    @Test
     void roundsGoOnWhileTheCoordinatorsCallsToTheDestinationHang() {
         beginRounds();
-        List.of("backup-coordinator", "backup-look", TestNode.DESTINATION_THREADS).forEach(coordinator::hang);
+        List.of("backup-coordinator", "backup-look", TestNode.DESTINATION_THREADS)
+                .forEach(coordinator::hang);
         worstLagIn(90);
 
         assertThat(worstLagIn(30)).isLessThan(LAG_MAX);
@@ -186,6 +236,17 @@ class OneNodesTroubleTest extends ClusterFixture {
             pass(1);
             assertThat(cluster.coordinator()).isSameAs(coordinator);
         }
+    }
+
+    private void failCalls(TestNode node, Predicate<String> ofMethod) {
+        Destination failing = (Destination) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Destination.class}, (_, method, arguments) -> {
+                    if (ofMethod.test(method.getName())) {
+                        throw MemoryDestination.outage();
+                    }
+                    return method.invoke(destination, arguments);
+                });
+        node.destinations = _ -> failing;
     }
 
     private void loseDestination(TestNode node) {

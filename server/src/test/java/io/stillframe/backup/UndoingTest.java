@@ -3,20 +3,20 @@ package io.stillframe.backup;
 import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.meta.Admin;
-import io.stillframe.protocol.Version;
-import io.stillframe.protocol.Key;
-import java.util.stream.Collectors;
-import java.util.Arrays;
-import java.util.Map;
-import java.util.List;
 import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
+import io.stillframe.meta.Admin;
 import io.stillframe.meta.DiskUse;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
 import io.stillframe.sim.SimDisk;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -80,10 +80,43 @@ class UndoingTest extends ClusterFixture {
 
     private Map<Key, String> values() {
         return cluster.contents().stream()
-                .collect(Collectors.toMap(Version::key, row -> row.value().length + "/" + Arrays.hashCode(row.value())));
+                .collect(
+                        Collectors.toMap(Version::key, row -> row.value().length + "/" + Arrays.hashCode(row.value())));
+    }
+
+    @Test
+    void norDoesOneWhoseNewestBackupIsAFull() {
+        long few = nanosToPromoteAfterAFull("b");
+        cluster.load(2500, 400);
+        long many = nanosToPromoteAfterAFull("c");
+
+        KnownIssue.expectedToFail(
+                "the time to apply the same change",
+                () -> assertThat(many).as("the time to apply the same change").isLessThan(few * 3 / 2));
+    }
+
+    private long nanosToPromoteAfterAFull(String name) {
+        TestCluster standby = standbyOf(name, 100);
+        JobInfo job = standby.untilWaitingFor(standby.startStandby(), "next backup");
+        standby.set("restore.rate", "20KiB");
+        standby.call(new JobCalls.PauseJob(job.job()));
+        cluster.load(100, 400);
+        cluster.completed(cluster.startFull());
+        standby.call(new JobCalls.ResumeJob(job.job()));
+        return nanosToPromote(standby, job, false);
     }
 
     private long nanosToPromoteMidStep(String name, int keys) {
+        TestCluster standby = standbyOf(name, keys);
+        JobInfo job = standby.untilWaitingFor(standby.startStandby(), "next backup");
+        standby.set("restore.rate", "1KiB");
+        cluster.load(100, 400);
+        cluster.completed(cluster.startIncremental());
+        standby.untilWaitingFor(job, "restore.rate");
+        return nanosToPromote(standby, job, true);
+    }
+
+    private TestCluster standbyOf(String name, int keys) {
         for (int first = 0; first < keys; first += 100) {
             cluster.write(
                     IntStream.range(first, first + 100)
@@ -93,17 +126,17 @@ class UndoingTest extends ClusterFixture {
         }
         cluster.completed(cluster.startFull());
         TestCluster standby = anotherCluster(name, 3);
-        JobInfo job = standby.untilWaitingFor(standby.startStandby(), "next backup");
-        // Both runs must cross the slow network equally often.
-        standby.call(new Admin.MoveLease(TestCluster.key(0), standby.coordinator().id()));
-        standby.set("restore.rate", "1KiB");
-        cluster.load(100, 400);
-        cluster.completed(cluster.startIncremental());
-        standby.untilWaitingFor(job, "restore.rate");
+        // Runs that are compared must cross the slow network equally often.
+        standby.set("placement.balance", "off");
+        standby.call(
+                new Admin.MoveLease(TestCluster.key(0), standby.coordinator().id()));
+        return standby;
+    }
 
+    private long nanosToPromote(TestCluster standby, JobInfo job, boolean atOnce) {
         simulator.network().setDelay(Duration.ofMillis(100).toNanos());
         long startNanos = simulator.nowNanos();
-        standby.completed(standby.call(new JobCalls.PromoteJob(job.job(), true)));
+        standby.completed(standby.call(new JobCalls.PromoteJob(job.job(), atOnce)));
         simulator.network().setDelay(Duration.ofMillis(1).toNanos());
         return simulator.nowNanos() - startNanos;
     }

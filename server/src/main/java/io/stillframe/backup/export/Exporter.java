@@ -1,6 +1,5 @@
 package io.stillframe.backup.export;
 
-import io.stillframe.protocol.Limits;
 import io.stillframe.archive.Archive;
 import io.stillframe.backup.admission.Admission;
 import io.stillframe.backup.work.Archives;
@@ -12,6 +11,7 @@ import io.stillframe.backup.work.Worker;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.flow.Reservation;
 import io.stillframe.mvcc.Selection;
+import io.stillframe.protocol.Limits;
 import io.stillframe.range.SealedData;
 import io.stillframe.runtime.Loop;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.stillframe.backup.export;
 
-import io.stillframe.flow.MemoryBudget;
 import io.stillframe.archive.destination.UploadLimits;
 import io.stillframe.backup.admission.Admission;
 import io.stillframe.backup.work.Assignment;
@@ -8,6 +7,7 @@ import io.stillframe.backup.work.Blocking;
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.environment.Backoff;
+import io.stillframe.flow.MemoryBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -197,7 +197,8 @@ final class Uploads {
         if (outage == null) {
             LOG.warn("Job {}: an upload failed: {}", upload.assignment.job(), trouble.reason());
         }
-        // From the attempt's start, so that it makes no difference whether the store's client or this node sees it time out.
+        // From the attempt's start, so that it makes no difference whether the store's client or this node sees it time
+        // out.
         outage = new Outage(outage == null ? attempt.sinceNanos() : outage.sinceNanos(), trouble.reason());
         if (trouble.fatal() || now() - outage.sinceNanos() >= UploadSpeed.FIRST_TIMEOUT.toNanos()) {
             remove(upload);

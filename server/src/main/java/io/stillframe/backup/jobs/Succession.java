@@ -87,7 +87,8 @@ public final class Succession {
         List<Location> locations = inUse.get().distinct().toList();
         boolean inDoubt = locations.stream()
                 .map(Location::uri)
-                .anyMatch(uri -> failed.contains(uri) || term.archives().threads().isAwaited(uri));
+                .anyMatch(
+                        uri -> failed.contains(uri) || term.archives().threads().isAwaited(uri));
         failed.clear();
         if (inDoubt && term.cluster().release() >= Release.V0_6) {
             reviewing = true;

@@ -2,7 +2,6 @@ package io.stillframe.backup.restore;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.stillframe.meta.Release;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.backup.work.Archives;
@@ -13,6 +12,7 @@ import io.stillframe.backup.work.Worker;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.governor.Flow;
 import io.stillframe.meta.Cluster;
+import io.stillframe.meta.Release;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;

@@ -1,9 +1,9 @@
 package io.stillframe.backup.restore;
 
-import java.util.function.Function;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Rows that are read from the cluster, behind a fence. */
 final class StoredRows implements RestoreRows {

@@ -1,22 +1,22 @@
 package io.stillframe.backup.schedule;
 
-import java.util.stream.Stream;
-import io.stillframe.backup.work.Location;
-import io.stillframe.backup.jobs.Succession;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.jobs.Chore;
 import io.stillframe.backup.jobs.Coordinator;
 import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.Order;
+import io.stillframe.backup.jobs.Succession;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.schedule.Schedule.Series;
+import io.stillframe.backup.work.Location;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Starts each schedule's backups. A schedule runs at most one full and one incremental at a time, so incrementals go

@@ -1,6 +1,5 @@
 package io.stillframe.backup.work;
 
-import java.util.function.Consumer;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.runtime.Loop;
 import java.util.ArrayDeque;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**

@@ -1,6 +1,5 @@
 package io.stillframe.meta.leader;
 
-import io.stillframe.meta.placement.DirectoryEntry;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.MetaLeader;
@@ -11,6 +10,7 @@ import io.stillframe.meta.Setting;
 import io.stillframe.meta.Settings;
 import io.stillframe.meta.calls.Handlers;
 import io.stillframe.meta.calls.Internal;
+import io.stillframe.meta.placement.DirectoryEntry;
 import io.stillframe.meta.placement.SizeMap;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
@@ -183,7 +183,8 @@ final class JobLeader implements MetaLeader {
         return cluster.ask(() -> {
             DirectoryEntry group = control.catalog.directory().metaGroup();
             return CompletableFuture.completedFuture(control.fitness.counted(group).stream()
-                    .filter(node -> node != group.leader() && control.members.figures(node).takesLeases())
+                    .filter(node -> node != group.leader()
+                            && control.members.figures(node).takesLeases())
                     .toList());
         });
     }
