@@ -10,7 +10,11 @@
 would be left, not counting those [marked as dead](half-dead-roster-sets-time-back.md). Without that, a node that had just been added
 to replace a dead one could be drained while it held nothing.
 
-**Tests.** `FitnessTest.aDrainDoesNotCountOnADeadNode`, `norIsTheOnlyOneThatCanReplaceADeadNode` and
+The tester of the operator's tools then did that before the mark was made. So for a node that holds nothing, only live nodes count.
+If nodes die or are removed after a drain was accepted, `status` names the drain that keeps ranges short.
+
+**Tests.** `FitnessTest.aDrainDoesNotCountOnADeadNode`, `norIsTheOnlyOneThatCanReplaceADeadNode`,
+`norIsItBeforeThatNodeIsTakenForDead`, `statusNamesADrainThatKeepsRangesShort`,
 `aDrainEndsBesideAMemberThatIsDown`.
 
 **Cost.** None that is known.

@@ -235,6 +235,50 @@ class FitnessTest {
     }
 
     @Test
+    void norIsItBeforeThatNodeIsTakenForDead() {
+        cluster = whole(3);
+        cluster.withId(3).kill();
+        cluster.runFor(Duration.ofSeconds(6));
+        TestNode added = cluster.add("");
+        added.start();
+        cluster.simulator.await("its id", Duration.ofMinutes(1), () -> added.id() == 4);
+
+        assertThatThrownBy(() -> cluster.call(new Admin.DrainNode(4, false))).hasMessageContaining("only 2 other");
+    }
+
+    @Test
+    void statusNamesADrainThatKeepsRangesShort() {
+        cluster = whole(4);
+        cluster.call(new Admin.DrainNode(4, false));
+        cluster.awaitAllOn(1, 2, 3);
+        assertThat(cluster.status().warnings()).isEmpty();
+        cluster.withId(3).kill();
+        cluster.runFor(Duration.ofSeconds(10));
+        cluster.call(new Admin.RemoveNode(3));
+
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("node drain 4 --undo"));
+        cluster.call(new Admin.DrainNode(4, true));
+        cluster.awaitAllOn(1, 2, 4);
+    }
+
+    @Test
+    void statusNamesADeadNodeThatHoldsBackTheRelease() {
+        cluster = new TestCluster();
+        List.of("", "", "").forEach(zone -> cluster.add(zone).start());
+        cluster.runFor(Duration.ofSeconds(1));
+        TestNode first = cluster.nodes.getFirst();
+        cluster.send(first, new Admin.Init());
+        cluster.simulator.await("the founding", Duration.ofMinutes(1), () -> first.id() == 1);
+        cluster.nodes.getLast().kill();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("upgrade waits for nodes [3]"));
+        cluster.call(new Admin.RemoveNode(3));
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("upgrade"));
+    }
+
+    @Test
     void aDrainEndsBesideAMemberThatIsDown() {
         cluster = whole(4);
         cluster.set("placement.balance", "off");

@@ -169,7 +169,11 @@ public final class LeaderCalls {
                 nodes,
                 jobs.protections(),
                 jobs.backupLagSeconds(),
-                Stream.of(leader.nodeCommands.warnings(nodes), leader.warnings(), jobs.warnings())
+                Stream.of(
+                                leader.nodeCommands.warnings(nodes),
+                                leader.upgrade.warnings(),
+                                leader.warnings(),
+                                jobs.warnings())
                         .flatMap(List::stream)
                         .toList());
     }

@@ -50,8 +50,9 @@ final class NodeCommands {
         }
         if (!undo && member.state() == NodeStatus.State.ACTIVE) {
             // A node that holds nothing yet may be the one that ranges are waiting for.
-            requireOthers(id, _ -> true);
-            directory.holdings(id).rangeIds().forEach(rangeId -> requireSuccessor(id, rangeId));
+            SortedSet<Long> held = directory.holdings(id).rangeIds();
+            requireOthers(id, other -> !held.isEmpty() || members.isLive(other));
+            held.forEach(rangeId -> requireSuccessor(id, rangeId));
         }
         members.setState(id, undo ? NodeStatus.State.ACTIVE : NodeStatus.State.DRAINING);
         return describe(members.get(id));
@@ -67,8 +68,8 @@ final class NodeCommands {
     private void requireOthers(int id, IntPredicate counts) {
         int factor = settings.get().get(Setting.REPLICATION_FACTOR);
         long others = members.all().stream()
-                .filter(other -> other.id() != id && other.state() == NodeStatus.State.ACTIVE)
-                .filter(other -> !other.dead() && counts.test(other.id()))
+                .filter(other -> other.id() != id && takesReplicas(other))
+                .filter(other -> counts.test(other.id()))
                 .count();
         if (others < factor) {
             throw refusal(
@@ -155,7 +156,24 @@ final class NodeCommands {
                                 .formatted(node.id(), node.addr(), node.replicas()));
             }
         }
+        warnings.addAll(drainsThatLeaveTooFew());
         return warnings;
+    }
+
+    /** Nodes can die or be removed after a drain was accepted. */
+    private List<String> drainsThatLeaveTooFew() {
+        int factor = settings.get().get(Setting.REPLICATION_FACTOR);
+        long left = members.all().stream().filter(NodeCommands::takesReplicas).count();
+        return members.all().stream()
+                .filter(member -> left < factor && member.state() == NodeStatus.State.DRAINING && !member.dead())
+                .map(member ->
+                        "node %d is draining, which leaves only %d nodes for %d replicas of each range; add a node, or run `stillframe node drain %d --undo`"
+                                .formatted(member.id(), left, factor, member.id()))
+                .toList();
+    }
+
+    private static boolean takesReplicas(Member member) {
+        return member.state() == NodeStatus.State.ACTIVE && !member.dead();
     }
 
     private NodeStatus describe(Member member) {

@@ -1,9 +1,11 @@
 package io.stillframe.meta.leader;
 
 import io.stillframe.meta.Join;
+import io.stillframe.meta.Member;
 import io.stillframe.meta.Release;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -33,6 +35,21 @@ final class Upgrade {
 
     CompletableFuture<Void> note() {
         return rows.changes().set(NUMBER, lowestReported()).commit();
+    }
+
+    /** Says so once only nodes that are down keep this release from being noted. */
+    List<String> warnings() {
+        List<Integer> behind = members.all().stream()
+                .filter(member -> member.state().mayReturn())
+                .map(Member::id)
+                .filter(id -> members.figures(id).release() < Release.CURRENT)
+                .toList();
+        return reached() >= Release.CURRENT
+                        || behind.isEmpty()
+                        || behind.stream().anyMatch(members::isLive)
+                ? List.of()
+                : List.of("the upgrade waits for nodes " + behind
+                        + ", which are down; start them on this version, or remove them");
     }
 
     private int lowestReported() {
