@@ -26,8 +26,6 @@ final class ReadRound {
     private static final String NO_ROOM =
             "too many large reads are waiting for their other ranges; retry after a pause";
 
-    private static final int REPEATS_MAX = 2;
-
     /** In the order of the keys. */
     final Version[] versions;
 
@@ -70,11 +68,7 @@ final class ReadRound {
     /** A round without room for its rows ends once its slowest range has answered, so another try needs room only briefly. */
     static CompletableFuture<ReadRound> read(Dispatcher dispatcher, List<Key> sorted, long asOf, long usersTimestamp) {
         Supplier<CompletableFuture<ReadRound>> once = () -> readOnce(dispatcher, sorted, asOf, usersTimestamp);
-        CompletableFuture<ReadRound> latest = once.get();
-        for (int repeats = 0; repeats < REPEATS_MAX; repeats++) {
-            latest = latest.thenCompose(round -> round.repeatIfOutOfRoom(once));
-        }
-        return latest.thenApply(ReadRound::requireWhole);
+        return once.get().thenCompose(round -> round.wholeOrRepeated(once, dispatcher.loop.nanoTime()));
     }
 
     /** A read of the past goes range by range, since each range may have to wait for its own seal. */
@@ -94,17 +88,16 @@ final class ReadRound {
         Arrays.setAll(versions, place -> versions[place].outline());
     }
 
-    private CompletableFuture<ReadRound> repeatIfOutOfRoom(Supplier<CompletableFuture<ReadRound>> read) {
-        return refusal != null && refusal.code() == ErrorCode.OVERLOADED
-                ? dispatcher.rereads.repeat(refusal, read)
-                : CompletableFuture.completedFuture(this);
-    }
-
-    private ReadRound requireWhole() {
-        if (refusal != null) {
-            throw refusal;
+    private CompletableFuture<ReadRound> wholeOrRepeated(Supplier<CompletableFuture<ReadRound>> read, long sinceNanos) {
+        if (refusal == null) {
+            return CompletableFuture.completedFuture(this);
         }
-        return this;
+        return refusal.code() == ErrorCode.OVERLOADED
+                ? dispatcher
+                        .rereads
+                        .repeat(refusal, sinceNanos, read)
+                        .thenCompose(next -> next.wholeOrRepeated(read, sinceNanos))
+                : CompletableFuture.failedFuture(refusal);
     }
 
     boolean cameFromOneRequest() {

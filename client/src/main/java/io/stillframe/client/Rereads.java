@@ -26,9 +26,9 @@ final class Rereads {
         this.patienceNanos = patienceNanos;
     }
 
-    /** The result of reading again, or the round's refusal if its turn comes too late. */
-    CompletableFuture<ReadRound> repeat(RuntimeException refusal, Supplier<CompletableFuture<ReadRound>> read) {
-        long sinceNanos = loop.nanoTime();
+    /** The result of reading again, or the round's refusal if its turn comes too long after the first refusal. */
+    CompletableFuture<ReadRound> repeat(
+            RuntimeException refusal, long sinceNanos, Supplier<CompletableFuture<ReadRound>> read) {
         CompletableFuture<ReadRound> result = new CompletableFuture<>();
         waiting.add(() -> {
             boolean late = loop.nanoTime() - sinceNanos > patienceNanos;

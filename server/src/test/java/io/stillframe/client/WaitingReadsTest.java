@@ -44,21 +44,21 @@ class WaitingReadsTest extends ModelTestBase {
 
     @Test
     void multiGetsAreRefusedWhileTheirBudgetStaysFull() {
-        List<CompletableFuture<List<Version>>> reads = startMultiGets();
-        assertThat(budget.heldBytes()).isBetween(budget.limitBytes() / 2, budget.limitBytes());
+        HeldRows others = new HeldRows(budget);
+        assertThat(others.tryHold(1, budget.limitBytes())).isTrue();
 
-        for (int tries = 0; tries < 3; tries++) {
-            heldBack.removeLast().run();
-            simulator.runFor(Duration.ofMillis(50));
+        long startNanos = simulator.nowNanos();
+        CompletableFuture<List<Version>> read = client.multiGet(KEYS);
+        while (!read.isDone() && since(startNanos).toSeconds() < 3) {
+            simulator.runFor(Duration.ofMillis(200));
+            heldBack.forEach(Runnable::run);
+            heldBack.clear();
         }
-        assertThat(reads.getLast()).isDone();
-        assertThat(refusalOf(reads.getLast())).isEqualTo(ErrorCode.OVERLOADED);
 
-        letGo();
-
-        assertThat(await(reads.getFirst())).extracting(Version::key).isEqualTo(KEYS);
-        simulator.await(
-                "all reads to end", Duration.ofMinutes(1), () -> reads.stream().allMatch(CompletableFuture::isDone));
+        assertThat(read).isDone();
+        assertThat(refusalOf(read)).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(since(startNanos)).isGreaterThan(Duration.ofSeconds(2));
+        others.release();
         assertThat(budget.heldBytes()).isZero();
     }
 
@@ -100,6 +100,7 @@ class WaitingReadsTest extends ModelTestBase {
     @Test
     void multiGetsOutlastAShortWaitForOneRange() {
         List<CompletableFuture<List<Version>>> reads = startMultiGets();
+        assertThat(budget.heldBytes()).isBetween(budget.limitBytes() / 2, budget.limitBytes());
 
         letGo();
 
