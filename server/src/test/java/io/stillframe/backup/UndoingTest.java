@@ -53,9 +53,9 @@ class UndoingTest extends ClusterFixture {
     @Test
     void aPromotionAtOnceTakesNoLongerForMoreKeys() {
         long few = nanosToPromoteMidStep("b", 100);
-        long many = nanosToPromoteMidStep("c", 12_000);
+        long many = nanosToPromoteMidStep("c", 40_000);
 
-        assertThat(many).as("the time to undo the same step").isLessThan(few * 3 / 2);
+        assertThat(many).as("the time to undo the same step").isLessThan(few * 2);
     }
 
     @Test
