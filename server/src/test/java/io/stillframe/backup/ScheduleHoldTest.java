@@ -245,6 +245,32 @@ class ScheduleHoldTest extends ClusterFixture {
         assertExact(cluster.completed(cluster.startIncremental()));
     }
 
+    @Test
+    void aNewScheduleFollowsAFreshBackupByHand() {
+        cluster.set("history.retention", "5s");
+        cluster.completed(cluster.startFull());
+
+        cluster.call(new CreateSchedule(1, URI, null, NEVER, OFTEN, 0));
+        pass(45);
+
+        assertUnbroken();
+    }
+
+    @Test
+    void aWiderRoundThatAnIncrementalHasOvertakenLeavesNoWarning() {
+        cluster.set("export.rate", "16KiB");
+        cluster.call(new CreateSchedule(
+                1, URI, null, "*/15 * * * * *", "*/5 * * * * *", Duration.ofSeconds(10).toNanos(), false, true, Pace.USUAL, false));
+
+        int warned = 0;
+        for (int second = 0; second < 400; second++) {
+            cluster.load(10, 400);
+            pass(1);
+            warned = cluster.status().warnings().stream().anyMatch(warning -> warning.contains("could not fold")) ? warned + 1 : 0;
+            assertThat(warned).as("seconds of one warning").isLessThan(10);
+        }
+    }
+
     /** Returns just after an incremental. */
     private void begin(boolean continuous) {
         cluster.call(new CreateSchedule(1, URI, null, NEVER, OFTEN, 0, false, continuous, Pace.USUAL, false));

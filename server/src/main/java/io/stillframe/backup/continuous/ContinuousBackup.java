@@ -67,6 +67,7 @@ public final class ContinuousBackup implements AutoCloseable {
         private final int number;
         private @Nullable RoundExport running;
         private @Nullable String trouble;
+        private long startedFrom;
         private long startedAtNanos = nowNanos() - PERIOD.toNanos();
 
         Level(int number) {
@@ -82,6 +83,7 @@ public final class ContinuousBackup implements AutoCloseable {
             RoundExport round =
                     new RoundExport(term, times, collection, id, RoundNumbers.of(schedule, number), serials, setbacks);
             running = round;
+            startedFrom = from;
             startedAtNanos = nowNanos();
             Futures.attempt(() -> first.get()
                             .thenComposeAsync(
@@ -104,6 +106,10 @@ public final class ContinuousBackup implements AutoCloseable {
         }
 
         void stopIfCovered(long reached) {
+            if (running == null && startedFrom < reached) {
+                // Another backup has got past the round that failed, and no round of this width may be due for long.
+                trouble = null;
+            }
             if (running != null && running.id().asOf() <= reached) {
                 stop();
             }

@@ -85,6 +85,7 @@ final class ScheduleDesk {
                         incremental,
                         call.continuous());
                 store.put(schedule, changes).commit();
+                store.doubt(schedule.id());
             }
             return view.describe(schedule);
         });

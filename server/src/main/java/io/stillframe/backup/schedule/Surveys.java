@@ -116,14 +116,16 @@ final class Surveys {
         if (change.isPresent()) {
             return new Findings(location.withKeyFile(requireNonNull(change.get().keyFile())), null);
         }
-        if (schedule.lastSuccess() == 0) {
+        // A new schedule follows the backups that are there, unless it is continuous and takes a full at once.
+        boolean isNew = schedule.lastSuccess() == 0;
+        if (isNew && (schedule.incremental() == null || schedule.continuous())) {
             return new Findings(location, null);
         }
         archive.ownership().requireMayWrite(clusterId);
         Cover cover = archive.cover(clusterId, oldestRetained);
         // A share that went away meanwhile would look like a collection without backups.
         DestinationCheck.requireCollection(archive, location);
-        return new Findings(location, cover);
+        return new Findings(location, isNew && !cover.followable() ? null : cover);
     }
 
     private void adopt(Schedule asked, long savedBefore, Findings findings) {
@@ -146,7 +148,7 @@ final class Surveys {
     }
 
     private void adopt(Schedule schedule, Cover cover) {
-        Schedule next = schedule;
+        Schedule next = schedule.lastSuccess() == 0 ? schedule.withSuccess(cover.newest()) : schedule;
         if (schedule.incremental() != null) {
             gaps.compute(schedule.id(), (_, _) -> cover.lastGap());
             next = next.withChained(cover.followable());
