@@ -257,16 +257,41 @@ class ScheduleHoldTest extends ClusterFixture {
     }
 
     @Test
+    void aContinuousScheduleThatIsDroppedAndCreatedAgainLeavesNoGap() {
+        cluster.set("history.retention", "10s");
+        cluster.call(new CreateSchedule(1, URI, null, NEVER, null, 0, false, true, Pace.USUAL, false));
+        pass(30);
+        cluster.call(new ScheduleCalls.DropSchedule(1));
+
+        cluster.call(new CreateSchedule(2, URI, null, NEVER, null, 0, false, true, Pace.USUAL, false));
+        pass(60);
+
+        long recent = secondsAgo(10);
+        assertThat(archive.contents().restorable()).singleElement().matches(period -> period.to() > recent);
+    }
+
+    @Test
     void aWiderRoundThatAnIncrementalHasOvertakenLeavesNoWarning() {
         cluster.set("export.rate", "16KiB");
         cluster.call(new CreateSchedule(
-                1, URI, null, "*/15 * * * * *", "*/5 * * * * *", Duration.ofSeconds(10).toNanos(), false, true, Pace.USUAL, false));
+                1,
+                URI,
+                null,
+                "*/15 * * * * *",
+                "*/5 * * * * *",
+                Duration.ofSeconds(10).toNanos(),
+                false,
+                true,
+                Pace.USUAL,
+                false));
 
         int warned = 0;
         for (int second = 0; second < 400; second++) {
             cluster.load(10, 400);
             pass(1);
-            warned = cluster.status().warnings().stream().anyMatch(warning -> warning.contains("could not fold")) ? warned + 1 : 0;
+            warned = cluster.status().warnings().stream().anyMatch(warning -> warning.contains("could not fold"))
+                    ? warned + 1
+                    : 0;
             assertThat(warned).as("seconds of one warning").isLessThan(10);
         }
     }

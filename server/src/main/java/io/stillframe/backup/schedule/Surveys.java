@@ -116,9 +116,9 @@ final class Surveys {
         if (change.isPresent()) {
             return new Findings(location.withKeyFile(requireNonNull(change.get().keyFile())), null);
         }
-        // A new schedule follows the backups that are there, unless it is continuous and takes a full at once.
+        // A new schedule follows the backups that are there.
         boolean isNew = schedule.lastSuccess() == 0;
-        if (isNew && (schedule.incremental() == null || schedule.continuous())) {
+        if (isNew && schedule.incremental() == null) {
             return new Findings(location, null);
         }
         archive.ownership().requireMayWrite(clusterId);
