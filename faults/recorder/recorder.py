@@ -49,6 +49,7 @@ def add_options(parser):
 class Recorder:
     def __init__(self, cli, backup_uri, record, options, upgrading=False):
         self._cli = cli
+        self._old_program = cli.program if upgrading else None
         self._record = record
         self._options = options
         self._nodes = [redis_address(address) for address in cli.addresses]
@@ -194,7 +195,11 @@ class Recorder:
                 raise Failed(warning)
 
     def _client(self, node):
-        return Client(Session(node, self._tls, self._record), self._timestamps)
+        return Client(Session(node, self._tls, self._record), self._timestamps, self._is_upgraded)
+
+    def _is_upgraded(self) -> bool:
+        """The command line is upgraded after the last node."""
+        return self._cli.program != self._old_program
 
     def _insist(self, commands):
         sessions = [Session(node, self._tls, self._record) for node in self._nodes]
