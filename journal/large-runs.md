@@ -24,8 +24,8 @@ Commit 897a62b8, on 60 virtual machines of 6 cores, with 48 generators of 3 core
 - **Slow nodes gave up leases.** Three held 117, which is half a share, and still had a write p99 of 107 to 255 ms.
 - **A killed node** cost a longest stall of 1.8 s. Its return 15 s later did not show: 155 ms in the worst window.
 - **A zone that froze for 10 s** gave three windows of 1.4, 7.1 and 8.7 s, a longest stall of 15 s, and 117,288 refusals from the nodes that
-  were left ("cannot keep up"). Version 0.3.0 had 2.6 to 5.8 s and no refusal, with blind puts and a zone that was cut off. Our guess is that
-  the new leaders' caches were cold, which blind puts never meet. It was not traced.
+  were left ("cannot keep up"). Version 0.3.0 had 2.6 to 5.8 s and no refusal, with blind puts and a zone that was cut off. We guessed that
+  the new leaders' caches were cold, which blind puts never meet. [A later trace](bugs/frozen-zone-stalls-and-refuses-at-healthy-nodes.md) points to the clients' probes.
 
 ### 1,020 nodes
 
@@ -33,7 +33,7 @@ Seventeen nodes ran on each of the same machines, with 100,000 ranges and 10 mil
 To queue 300 exports on a node we started four throttled fulls. The metadata leader could not hand that much out: the median node had 38 queued, and
 `status` showed 871 nodes as live. The command that changes ranges for 30 s took over three minutes, and made four splits (2.3 s in the median, 2.4 at worst), four merges and four
 lease moves (6.6 s at worst). We cancelled three jobs and lifted the rate while it ran, so those figures are not all of a full queue. The backup then ended within 90 s. Read
-back from S3 in 105 s, it had the cluster's fingerprint, with 10,229,663 keys. So a loop for jobs was not enough: their checkpoints and reports still go through one leader.
+back from S3 in 105 s, it had the cluster's fingerprint, with 10,229,663 keys. So a loop for jobs was not enough. [A later trace](bugs/several-backups-overload-the-metadata-leader.md) points to the leader's CPU, and not to its log.
 
 We first ran `init` before a node had finished touching its heap, and lost two minutes of all these machines.
 

@@ -2,6 +2,7 @@ package io.stillframe.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -71,18 +72,20 @@ class OverloadTest extends ModelTestBase {
 
     @Test
     void losingAThirdOfTheNodesAtHalfOfCapacityFailsNothing() {
-        offer(CAPACITY_PER_SECOND / 2, 2);
-        cluster.node(3).pause(20 * SECOND_NANOS);
-        simulator.after(1_200_000_000, () -> {
-            for (int range = 2; range < RANGES; range += 3) {
-                cluster.lead(startOf(range), 1 + range % 2);
-            }
-        });
-        offer(CAPACITY_PER_SECOND / 2, 15);
+        loseAThirdOfTheNodesAt(CAPACITY_PER_SECOND / 2);
 
         assertThat(refused).isZero();
         assertThat(unfinished()).isLessThan(50);
         assertThat(cluster.count(Request.Time.class)).as("probes").isLessThan(started / 5);
+    }
+
+    @Test
+    void losingAThirdOfTheNodesFailsNothingIfTheOthersCanJustCarryTheLoad() {
+        loseAThirdOfTheNodesAt(2 * NODE_CAPACITY_PER_SECOND * 95 / 100);
+
+        KnownIssue.expectedToFail(
+                "refusals by the other nodes",
+                () -> assertThat(refused).as("refusals by the other nodes").isZero());
     }
 
     @Test
@@ -197,6 +200,17 @@ class OverloadTest extends ModelTestBase {
         simulator.runFor(Duration.ofSeconds(1));
         assertThat(served).isEqualTo(taken);
         assertThat(cluster.history).as("a refused write wrote nothing").hasSize(taken);
+    }
+
+    private void loseAThirdOfTheNodesAt(int perSecond) {
+        offer(perSecond, 2);
+        cluster.node(3).pause(20 * SECOND_NANOS);
+        simulator.after(1_200_000_000, () -> {
+            for (int range = 2; range < RANGES; range += 3) {
+                cluster.lead(startOf(range), 1 + range % 2);
+            }
+        });
+        offer(perSecond, 15);
     }
 
     private void serveInTurn(int node, Request request, Consumer<Response> reply) {
