@@ -9,11 +9,14 @@ was nearly full. The manual said to keep the folder until the rebuild was done, 
 
 **Fix.** The folder may be the last copy of something, so `SetAsideData` deletes it only when all of these hold:
 
-- The disk is too full to be given replicas, and some range lacks one.
+- The disk is too full to be given replicas. Some range has lost one for good, and no other node can take it.
 - On fresh reports, most of the replicas that each range should have are sound and keep up, in the metadata group too.
 - Its identity file is sound, and names this cluster. It lies on this disk.
 
 The second is what a leader asks before a damaged replica gives its data up.
+
+**A fix that failed.** The first asked only whether any range was short. The second tester of the fixes to the core stopped a peer
+for 15 s, and a node that had long been rebuilt deleted its folder. A node that is down, but not dead, now counts as coming back.
 
 **Rejected.** Building on the set-aside store. Without its log, a node cannot show that a store is not an old one.
 

@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Deletes a {@code set-aside-N} folder that keeps its own cluster from getting whole. It may be the last copy of
- * something, so it goes only if the disk has no room for new replicas, some are wanted, and every range has a sound
- * majority without it. See {@code journal/bugs/set-aside-data-blocks-the-rebuild.md}.
+ * something, so it goes only if the disk has no room for a replica that no other node can take, and every range has a
+ * sound majority without it. See {@code journal/bugs/set-aside-data-blocks-the-rebuild.md}.
  */
 final class SetAsideData {
     private static final Logger LOG = LoggerFactory.getLogger(SetAsideData.class);
@@ -51,10 +51,10 @@ final class SetAsideData {
     }
 
     private CompletableFuture<Void> deleteIfSpare(Path folder) {
-        return cluster.callLeader(new Internal.AskRedundancy())
+        return cluster.callLeader(new Internal.AskRedundancy(cluster.nodeId()))
                 .thenAcceptAsync(
                         ranges -> {
-                            if (ranges.lacksReplicas() && ranges.hasSoundMajorities()) {
+                            if (ranges.needsAsker() && ranges.hasSoundMajorities()) {
                                 delete(folder);
                             }
                         },

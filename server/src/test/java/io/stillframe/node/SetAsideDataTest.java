@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The third node starts anew. Its disk has room for replicas only while the folder with its old data is gone. */
 class SetAsideDataTest {
     private static final Duration LONG = Duration.ofMinutes(2);
+    private static final DiskUse NEARLY_FULL = new DiskUse(1L << 40, 3L << 29);
 
     private final TestCluster cluster = TestCluster.of(3);
     private final TestNode rebuilt = cluster.nodes.getLast();
@@ -38,6 +39,34 @@ class SetAsideDataTest {
         watch(aside);
         cluster.awaitAllOn(1, 2, 4);
         cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(aside).exists();
+    }
+
+    @Test
+    void theFolderOfARebuiltNodeStaysWhileAnotherNodeIsDown() throws IOException {
+        Path aside = setAside(identityOf(rebuilt), SimDisk.ROOMY);
+        cluster.awaitAllOn(1, 2, 4);
+        rebuilt.disk.use = NEARLY_FULL;
+        watch(aside);
+        cluster.nodes.getFirst().kill();
+        cluster.runFor(LONG);
+
+        assertThat(aside).exists();
+    }
+
+    @Test
+    void theFolderStaysIfAnotherNodeCanTakeTheReplicas() throws IOException {
+        TestNode spare = cluster.add("");
+        spare.start();
+        cluster.set("placement.balance", "off");
+        cluster.awaitServing();
+        spare.kill();
+        Path aside = setAside(identityOf(rebuilt), SimDisk.FULL);
+        watch(aside);
+        cluster.runFor(Duration.ofSeconds(30));
+        spare.start();
+        cluster.awaitAllOn(1, 2, 4);
 
         assertThat(aside).exists();
     }

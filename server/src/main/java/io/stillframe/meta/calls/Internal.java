@@ -44,10 +44,15 @@ public final class Internal {
     public record RangeId(long id) {}
 
     /** Asks the metadata leader how all ranges stand, on fresh reports. */
-    public record AskRedundancy() implements Call<Redundancy> {}
+    public record AskRedundancy(int askerId) implements Call<Redundancy> {}
 
-    /** A range has a sound majority if most of the replicas that it should have are known to count. */
-    public record Redundancy(boolean lacksReplicas, boolean hasSoundMajorities) {}
+    /**
+     * How all ranges stand.
+     *
+     * @param needsAsker whether some range has lost a replica for good, and can get a new one only on the node that asks
+     * @param hasSoundMajorities whether most of the replicas that each range should have are known to count
+     */
+    public record Redundancy(boolean needsAsker, boolean hasSoundMajorities) {}
 
     /** Asks a node for the peers that its replicas cannot do without. */
     public record AskAwaited() implements Call<Awaited> {}

@@ -88,7 +88,7 @@ public final class LeaderCalls {
         answer(Admin.ListNodes.class, _ -> new Admin.Nodes(leader.nodes()));
         answer(Admin.ListRanges.class, call -> leader.rangeCommands.list(call.from()));
         answer(Admin.ListSettings.class, _ -> listSettings());
-        answerOnFreshReports(Internal.AskRedundancy.class, _ -> leader.nodeCommands.redundancy());
+        answerOnFreshReports(Internal.AskRedundancy.class, call -> leader.nodeCommands.redundancy(call.askerId()));
         answerOnFreshReports(Admin.DrainNode.class, call -> leader.nodeCommands.drain(call.id(), call.undo()));
         answerOnFreshReports(Admin.RemoveNode.class, call -> {
             leader.nodeCommands.remove(call.id());

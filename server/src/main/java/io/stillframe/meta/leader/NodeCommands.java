@@ -116,13 +116,23 @@ final class NodeCommands {
         return new Shortfall(Math.min(underReplicated, directory.size()), Math.min(unavailable, directory.size()));
     }
 
-    Internal.Redundancy redundancy() {
+    Internal.Redundancy redundancy(int askerId) {
         int factor = settings.get().get(Setting.REPLICATION_FACTOR);
         List<DirectoryEntry> all = new ArrayList<>(directory.from(Key.EMPTY));
         all.add(directory.metaGroup());
         boolean sound = directory.gaps().isEmpty()
                 && all.stream().allMatch(state -> 2 * fitness.counted(state).size() > factor);
-        return new Internal.Redundancy(shortfall().underReplicated() > 0, sound);
+        return new Internal.Redundancy(all.stream().anyMatch(state -> cannotDoWithout(askerId, state, factor)), sound);
+    }
+
+    /** A node that is down, but not yet dead, may come back to keep its replica or to take one. */
+    private boolean cannotDoWithout(int id, DirectoryEntry state, int factor) {
+        long others = members.all().stream()
+                .filter(other -> other.id() != id && takesReplicas(other))
+                .filter(other -> state.voters().contains(other.id())
+                        || !members.figures(other.id()).disk().nearlyFull())
+                .count();
+        return others < factor && !state.voters().contains(id) && takesReplicas(members.get(id));
     }
 
     private boolean isShort(DirectoryEntry state, int factor) {
