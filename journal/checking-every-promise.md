@@ -137,6 +137,34 @@ three or more at once, at a load of 60 to 280.
 Every kind of fault ran on 897a62b8. The first three runs on e3be4a7a shared the machine with the whole test suite. All four together
 reached 28 of the 39 kinds.
 
+### Figures
+
+The machine had 32 cores of an AMD EPYC, and all nodes shared its one disk. The times are from six minutes of
+[the timed command](../docs/fault-test.md#judging-times), under 2,000 background operations a second.
+
+| Promise | Limit or run | Result |
+|---|---|---|
+| Answers, backups and restores are exact, and healthy nodes give no errors | The timed run: 15 faults and drills, 295,082 requests | Held |
+| The same, with `--continuous` and `--standby`, through kills, partitions, power cuts and full disks | 16 faults, 13 more on the recovering clusters, 172,777 requests | Held |
+| The same, with `--continuous`, on empty, old, damaged and failed disks | 10 faults, 13 more on the recovering clusters, 186,996 requests | Held |
+| The same, through troubled destinations, lost nodes, and power cuts as logs are cut | 10 faults, 321,297 requests, in two runs | Held |
+| Exact, and no errors, with `--continuous` on the last commit | 33 faults of processes, the network and disks, 483,426 requests, in three runs | Held |
+| The same, through clock jumps and zone cuts, on three nodes | 7 faults, 66,352 requests | Held |
+| The same, through an upgrade from 0.3.0 with `--aged` | 17 faults, 180,296 requests | Held |
+| The same, from 0.4.0 | 18 faults, 185,816 requests | Exact. **Missed** on errors: the load generator had 1,318 in the five seconds after all nodes were back from a kill |
+| A continuous backup has no gap | All 109 listings of the first two runs with `--continuous` | Held |
+| A continuous backup's lag | 10 s | 6.2 s at worst, in 87 listings. Those runs were not timed |
+| Write p99 while exports run | 50 ms | 40 ms at worst, in 64 windows; median 12 ms |
+| Split | 2 s | **Missed** in 1 of 21, which took 2.001 s; median 0.9 s |
+| Split with up to 697 exports queued on a node | 2 s | 1.4 s at worst, in 19 |
+| Failover | 2 s | 1.2 s at worst, in 6 |
+| Graceful restart | 100 ms | 83 ms at worst, in 2 |
+| Refusal of overload | 3 s | 2.8 s at worst |
+| A request after overload | 1 s | 60 ms at worst |
+| `export.rate` | 1.1 times | 0.99 times at worst, in 2,343 windows |
+| Work redone | 10 s | Under 0.1 s, in the 2 faults that could be judged |
+| A node's memory, with a heap of 1 GiB | 1.75 GiB | 1.38 GiB at worst |
+
 ### A full that lacked the end of a range
 
 **Seen.** `backup verify` found that a continuous backup's full disagreed with the rounds before it, and a promoted standby
@@ -157,7 +185,7 @@ excuses a refused moment during a `--replace`.
 
 ### Whole, by `status`, while replicas still waited
 
-**This is not fixed.** Node 2 of four lost power, and served again with all its peers up. Eight seconds later `status` counted no range as
+**0.5.0 was released with this,** and [0.6.0 fixed it](bugs/kill-long-after-a-reboot-stops-ranges.md). Node 2 of four lost power, and served again with all its peers up. Eight seconds later `status` counted no range as
 under-replicated, so the test went on, and killed node 1. Three of 19 ranges then had no leader, and still had none four minutes
 later, with the load gone. Node 2's replicas of them were waiting for node 1 to confirm that its disk was not old. Two of those ranges
 had no replica on the node that the fault rebooted next, so the one kill was enough.
@@ -191,7 +219,15 @@ restores gave all the old values or all the new ones, and never the old after th
 ### Thirty minutes on virtual machines
 
 On 505c3a2f, six machines of 4 cores followed the timetable with TLS and `--timed`, for 24 turns and 1,626,589 requests. The run
-**failed**, on [five limits](../docs/fault-test.md#results) and on two reads that the checker called stale.
+**failed**, on five limits and on two reads that the checker called stale. Every other answer, backup and restore was exact.
+
+| Promise | Limit | Result |
+|---|---|---|
+| Write p99 while exports run | 50 ms | **Missed** in 5 of 466 windows: median 18 ms, worst 68 ms |
+| Split | 2 s | **Missed** in 1 of 170, and in 3 of 13 with exports queued: worst 2.5 s |
+| Failover | 2 s | 1.2 s at worst, in 11 |
+| Graceful restart | 100 ms | **Missed** in 3 of 5: worst 150 ms |
+| Refusal of overload | 3 s | **Missed** in 4 of 88, all on Redis connections: worst 3.2 s |
 
 A put and two deletes of one key were all unanswered for about a second. Meanwhile a multi-get found the key absent, beside newer
 keys of other ranges. The checker looked first for a timestamp that fits all keys, and so took "absent" for the last delete. Two

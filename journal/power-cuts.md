@@ -32,7 +32,7 @@ the load generator had connected, so faults now wait for it.
 
 ## Thirty minutes on separate machines
 
-At 93a8798 nothing was lost or wrong. [The fault test's page](../docs/fault-test.md#results) has the current figures.
+At 93a8798 nothing was lost or wrong. [Later runs](checking-every-promise.md) have newer figures.
 
 To keep the store busy, the load was 5,000 puts a second into memory tables of 1 to 4 MiB. The busiest node had
 numbered 3,484 segments two minutes before the end. The log starts dropping files only at 1 GiB, which took between

@@ -34,6 +34,6 @@ compiler, and was told that it had two cores. There a jobs' loop that never rest
 **Also seen.** With no job at all, half of the control loop's work is `Fitness.review`, which is new in 0.6.0 and walks every range once a second. The loop's
 longest turn was 40 to 90 ms. It could skip the walk while no range's bounds have changed.
 
-**Not traced.** The splits of 2.0 to 2.5 s in [the fault test](../../docs/fault-test.md#results). Their times include the command's start.
+**Not traced.** The splits of 2.0 to 2.5 s in [the fault test](../checking-every-promise.md#the-last-check-of-050). Their times include the command's start.
 
 **Not fixed.** We found no wait to remove. No test shows the bug, since only the large run has.
