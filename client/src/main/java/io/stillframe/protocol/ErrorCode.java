@@ -28,6 +28,6 @@ public enum ErrorCode {
     EXPIRED,
     /** Internal: a write that this one follows has not been applied. This attempt wrote nothing. */
     OUT_OF_ORDER,
-    /** Internal: too many of the range's disks are full or damaged for a retry to be worth it. Callers see UNAVAILABLE. */
+    /** Internal: too many of the range's nodes have full disks for a retry to be worth it. Callers see UNAVAILABLE. */
     DISK_FULL
 }

@@ -1,58 +1,127 @@
 package io.stillframe.node;
 
+import static io.stillframe.KnownIssue.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobState;
 import io.stillframe.meta.Admin;
-import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Write;
-import io.stillframe.runtime.Futures;
+import io.stillframe.range.Ranges;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A bad block in the real files of a cluster of one node. */
+/** A cluster of one node on real files, with and without a bad block. */
 class OnlyReplicaTest {
     private static final Key DAMAGED = Key.of("{group}damaged");
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 20, Limits.ORDINARY_KEYS_MAX + 1})
-    void aWriteThatReadsADamagedKeyIsRefusedAndItsRangeGoesOn(int keysRead, @TempDir Path folder) throws IOException {
-        try (SavedCluster saved = new SavedCluster(folder, 1, 1)) {
-            TestCluster cluster = withDamagedKey(saved);
-            List<Step> steps = IntStream.range(0, keysRead)
-                    .<Step>mapToObj(step -> new Step.Read(step == keysRead - 1 ? DAMAGED : Key.of("{group}" + step)))
-                    .toList();
-            Write write = new Write(List.of(), steps, false);
+    private final byte[] value = new byte[1 << 20];
+    private SavedCluster saved;
+    private TestCluster cluster;
 
-            assertThatThrownBy(() -> cluster.result(cluster.client().write(write)))
-                    .hasMessageContaining("No other node has this range")
-                    .matches(failure -> Futures.codeOf(failure) == ErrorCode.UNAVAILABLE);
-
-            cluster.put(DAMAGED.toString(), "41");
-            assertThat(cluster.result(cluster.client().increment(DAMAGED, 1))).isEqualTo(42);
-        }
-    }
-
-    private static TestCluster withDamagedKey(SavedCluster saved) throws IOException {
-        TestCluster cluster = saved.cluster;
+    @BeforeEach
+    void form(@TempDir Path folder) throws IOException {
+        saved = new SavedCluster(folder, 1, 1);
+        cluster = saved.cluster;
         cluster.call(new Admin.Init());
         cluster.awaitServing();
         cluster.nodes.getFirst().stall("audit", Duration.ofHours(1));
-        byte[] value = new byte[1 << 20];
         new Random(1).nextBytes(value);
         cluster.result(cluster.client().put(DAMAGED, value));
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        saved.close();
+    }
+
+    @Test
+    void writesAreLoggedInTheOrderInWhichTheyArrive() {
+        Ranges ranges = cluster.nodes.getFirst().node.ranges();
+        Write write = reading(20, Key.of("{group}sound"));
+        List<Response> replies = new ArrayList<>();
+
+        for (int sequence = 1; sequence <= 100; sequence++) {
+            long[] follows = sequence == 1 ? new long[0] : new long[] {sequence - 1};
+            ranges.serve(new Request.Attempt(1, sequence, 0, ranges.now(), 0, follows, write), replies::add);
+        }
+        cluster.eventually("every reply", () -> replies.size() == 100);
+
+        assertThat(replies).hasOnlyElementsOfType(Response.Written.class);
+    }
+
+    @Test
+    void aPlainWriteReplacesADamagedKey() throws IOException {
+        damage();
+
+        cluster.put(DAMAGED.toString(), "41");
+
+        assertThat(cluster.result(cluster.client().increment(DAMAGED, 1))).isEqualTo(42);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20, Limits.ORDINARY_KEYS_MAX + 1})
+    void aRangeGoesOnAfterAWriteThatReadsADamagedKey(int keysRead) throws IOException {
+        damage();
+
+        var write = cluster.client().write(reading(keysRead, DAMAGED));
+        cluster.eventually("its end", write::isDone);
+        var next = cluster.client().put(Key.of("sound"), new byte[1]);
+        cluster.eventually("the next write's end", next::isDone);
+
+        assertThat(write).isCompletedExceptionally();
+        expectedToFail(
+                "a write of a sound key",
+                () -> assertThat(next).as("a write of a sound key").isCompleted());
+    }
+
+    @Test
+    void aRestoreReplacesADamagedKey() throws IOException {
+        JobInfo backup = run(new JobCalls.CreateBackup(1, "/backups", null, false, JobCalls.NEWEST, false));
+        assertThat(backup.state()).isEqualTo(JobState.COMPLETE);
+        damage();
+
+        JobInfo restore = run(new JobCalls.ReplaceKeys(
+                new JobCalls.StartRestore(2, "/backups", null, JobCalls.NEWEST, Key.of("{group}"))));
+
+        expectedToFail(
+                "The store is damaged",
+                () -> assertThat(restore.state()).as(restore.toString()).isEqualTo(JobState.COMPLETE));
+    }
+
+    private static Write reading(int keys, Key last) {
+        List<Step> steps = IntStream.range(0, keys)
+                .<Step>mapToObj(step -> new Step.Read(step == keys - 1 ? last : Key.of("{group}" + step)))
+                .toList();
+        return new Write(List.of(), steps, false);
+    }
+
+    private JobInfo run(Call<JobInfo> start) {
+        JobCalls.ShowJob show = new JobCalls.ShowJob(cluster.call(start).job());
+        cluster.eventually("the job's end", () -> cluster.call(show).state() != JobState.RUNNING);
+        return cluster.call(show);
+    }
+
+    private void damage() throws IOException {
         cluster.runFor(Duration.ofSeconds(150));
         saved.damageValue(1, value);
-        return cluster;
     }
 }

@@ -16,7 +16,7 @@ import io.stillframe.storage.Store;
  */
 public final class EarlyReads {
     /** This runs on a network loop, so larger writes do without. */
-    static final int KEYS_MAX = 8;
+    private static final int KEYS_MAX = 8;
 
     private static final int TASK_BYTES = 128;
 

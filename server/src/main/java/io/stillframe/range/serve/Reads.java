@@ -96,24 +96,6 @@ public final class Reads {
         get(replica, view, get, Version::outline, reply);
     }
 
-    /** Any thread. Runs the task if these keys can be read, and otherwise gives the reply that a get would have had. */
-    void ifReadable(Replica replica, List<Key> keys, Runnable task, Consumer<Response> refusal) {
-        if (keys.size() <= EarlyReads.KEYS_MAX && keys.stream().allMatch(key -> store.cachedLatest(key) != null)) {
-            task.run();
-            return;
-        }
-        Executor threads = keys.size() > Limits.ORDINARY_KEYS_MAX ? largeReaders : readers;
-        threads.execute(() -> {
-            try {
-                keys.stream().distinct().forEach(store::latest);
-            } catch (DamagedStoreException damage) {
-                refusal.accept(mending.refuse(replica, damage));
-                return;
-            }
-            task.run();
-        });
-    }
-
     static boolean showsLatest(Replica replica, ReplicaView view, Key key) {
         // In this order, since a leader forgets its writes' expiries only after it has lost its lease.
         return !replica.hasOverdueWrite() && view.serves(key);

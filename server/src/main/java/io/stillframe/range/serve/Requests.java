@@ -21,7 +21,6 @@ import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.replica.Waiter;
 import io.stillframe.range.state.LogCommand;
-import io.stillframe.range.state.WriteEvaluator;
 import io.stillframe.storage.Store;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -91,31 +90,9 @@ public final class Requests {
     }
 
     private void attempt(Request.Attempt attempt, Consumer<Response> reply) {
-        Replica replica = replicas.floor(attempt.routingKey());
         if (isInFuture(attempt.issuedAt())) {
             reply.accept(inFuture(attempt.issuedAt()));
-        } else if (replica != null
-                && replica.view().shape().descriptor().voters().size() == 1) {
-            // Once logged, a write that needs a damaged key would stop the range, with no replica to copy it from.
-            reads.ifReadable(
-                    replica,
-                    WriteEvaluator.keysRead(attempt.write()),
-                    () -> admit(attempt, reply),
-                    refusal -> reply.accept(ofThisAttempt(refusal)));
-        } else {
-            admit(attempt, reply);
-        }
-    }
-
-    /** An earlier attempt may have been applied, which {@code ERR} would deny. */
-    private static Response ofThisAttempt(Response refusal) {
-        return refusal instanceof Response.Failure failure
-                ? new Response.Failure(ErrorCode.DISK_FULL, failure.message())
-                : refusal;
-    }
-
-    private void admit(Request.Attempt attempt, Consumer<Response> reply) {
-        if (Watches.areIn(attempt.write())) {
+        } else if (Watches.areIn(attempt.write())) {
             readWatchedKeys(attempt, reply);
         } else {
             earlyReads.start(attempt.write());
