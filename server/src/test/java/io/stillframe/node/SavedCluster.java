@@ -50,6 +50,7 @@ final class SavedCluster implements AutoCloseable {
     private static final long MEMORY_BYTES = 128 << 20;
 
     final TestCluster cluster;
+    final MemoryDestination destination = new MemoryDestination();
     private final Path folder;
     private final List<DataDirectory> directories = new ArrayList<>();
 
@@ -63,7 +64,6 @@ final class SavedCluster implements AutoCloseable {
         cluster = new TestCluster(seed);
         List<String> join =
                 IntStream.rangeClosed(1, size).mapToObj(TestNode::addressOf).toList();
-        MemoryDestination destination = new MemoryDestination();
         for (int number = 1; number <= size; number++) {
             DataDirectory directory = DataDirectory.open(folder.resolve("node-" + number), folder, MEMORY_BYTES);
             directories.add(directory);

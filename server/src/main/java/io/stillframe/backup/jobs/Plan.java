@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.stillframe.archive.Chain;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,20 +46,11 @@ public record Plan(
         return new Plan(from, asOf, List.of(), 0, 0, 0, 0, null, null, null, null, false);
     }
 
-    Plan into(String collection, boolean doubtful) {
-        return new Plan(
-                from,
-                asOf,
-                chain,
-                expectedBytes,
-                fencedAfter,
-                emptyAt,
-                visibleAt,
-                source,
-                baseline,
-                following,
-                collection,
-                doubtful);
+    Plan into(@Nullable String collection, boolean doubtful) {
+        return changed(copy -> {
+            copy.collectionId = collection;
+            copy.mayLackKeys = doubtful;
+        });
     }
 
     Plan toRestore(Chain backups, long checkedAt, boolean allowsBackups, boolean doubtful) {
@@ -69,85 +61,27 @@ public record Plan(
     }
 
     Plan fenced(Baseline start, long bytes) {
-        long empty = holdsUpBackups() ? HOLDS_UP_BACKUPS : start.at();
-        return new Plan(
-                from,
-                asOf,
-                chain,
-                bytes,
-                fencedAfter,
-                empty,
-                visibleAt,
-                source,
-                start,
-                following,
-                collectionId,
-                mayLackKeys);
+        return changed(copy -> {
+            copy.expectedBytes = bytes;
+            copy.emptyAt = holdsUpBackups() ? HOLDS_UP_BACKUPS : start.at();
+            copy.baseline = start;
+        });
     }
 
     Plan withVisibleAt(long timestamp) {
-        return new Plan(
-                from,
-                asOf,
-                chain,
-                expectedBytes,
-                fencedAfter,
-                emptyAt,
-                timestamp,
-                source,
-                baseline,
-                following,
-                collectionId,
-                mayLackKeys);
+        return changed(copy -> copy.visibleAt = timestamp);
     }
 
     Plan withAsOf(long reached) {
-        return new Plan(
-                from,
-                reached,
-                chain,
-                expectedBytes,
-                fencedAfter,
-                emptyAt,
-                visibleAt,
-                source,
-                baseline,
-                following,
-                collectionId,
-                mayLackKeys);
+        return changed(copy -> copy.asOf = reached);
     }
 
     Plan withBaselineAt(long timestamp) {
-        Baseline moved = new Baseline(timestamp, isPristine());
-        return new Plan(
-                from,
-                asOf,
-                chain,
-                expectedBytes,
-                fencedAfter,
-                emptyAt,
-                visibleAt,
-                source,
-                moved,
-                following,
-                collectionId,
-                mayLackKeys);
+        return changed(copy -> copy.baseline = new Baseline(timestamp, isPristine()));
     }
 
     Plan with(Following next) {
-        return new Plan(
-                from,
-                asOf,
-                chain,
-                expectedBytes,
-                fencedAfter,
-                emptyAt,
-                visibleAt,
-                source,
-                baseline,
-                next,
-                collectionId,
-                mayLackKeys);
+        return changed(copy -> copy.following = next);
     }
 
     Following standby() {
@@ -164,5 +98,35 @@ public record Plan(
 
     boolean holdsUpBackups() {
         return fencedAfter != 0 && emptyAt == HOLDS_UP_BACKUPS;
+    }
+
+    private Plan changed(Consumer<Copy> change) {
+        Copy copy = new Copy();
+        change.accept(copy);
+        return new Plan(
+                from,
+                copy.asOf,
+                chain,
+                copy.expectedBytes,
+                fencedAfter,
+                copy.emptyAt,
+                copy.visibleAt,
+                source,
+                copy.baseline,
+                copy.following,
+                copy.collectionId,
+                copy.mayLackKeys);
+    }
+
+    /** The fields that change once a plan has been made. */
+    private final class Copy {
+        private long asOf = asOf();
+        private long expectedBytes = expectedBytes();
+        private long emptyAt = emptyAt();
+        private long visibleAt = visibleAt();
+        private @Nullable Baseline baseline = baseline();
+        private @Nullable Following following = following();
+        private @Nullable String collectionId = collectionId();
+        private boolean mayLackKeys = mayLackKeys();
     }
 }
