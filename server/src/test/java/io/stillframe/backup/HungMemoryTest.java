@@ -2,12 +2,14 @@ package io.stillframe.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import java.util.List;
 import java.util.stream.Stream;
@@ -41,6 +43,47 @@ class HungMemoryTest extends ClusterFixture {
         assertThat(jobs)
                 .allSatisfy(job -> assertThat(cluster.ended(job).state()).isEqualTo(JobState.CANCELLED));
         assertThat(cluster.contents()).isEqualTo(before);
+    }
+
+    @Test
+    void aHungRestoreLeavesRoomForAnother() {
+        assertThat(restoreBesideHungOnes(1)).matches(job -> job.state() == JobState.COMPLETE);
+    }
+
+    @Test
+    void twoHungRestoresLeaveRoomForAnother() {
+        JobInfo healthy = restoreBesideHungOnes(2);
+
+        KnownIssue.expectedToFail(
+                "memory that other restores hold",
+                () -> assertThat(healthy).matches(job -> job.state() == JobState.COMPLETE));
+    }
+
+    private JobInfo restoreBesideHungOnes(int count) {
+        cluster.splitEvery(400, 2);
+        cluster.load(400, 20_000);
+        cluster.completed(cluster.startFull());
+        MemoryDestination copy = new MemoryDestination();
+        copy.files().putAll(destination.files());
+        TestCluster target = anotherCluster("b", 3);
+        for (TestNode node : target.nodes) {
+            node.destinations = uri -> uri.equals("/copy") ? copy : destination;
+        }
+        target.splitEvery(400, 2);
+        target.set("restore.rate", "1KiB");
+        for (int tenant = 0; tenant < count; tenant++) {
+            target.startRestore(JobCalls.NEWEST, "key/00" + tenant);
+        }
+        pass(10);
+        target.nodes.forEach(node -> node.hang(TestNode.DESTINATION_THREADS));
+        target.set("restore.rate", "unlimited");
+        pass(10);
+        target.nodes.forEach(TestNode::hangNoMore);
+
+        JobInfo healthy = target.call(
+                new JobCalls.StartRestore(target.newRequestId(), "/copy", null, JobCalls.NEWEST, Key.of("key/003")));
+        pass(180);
+        return target.show(healthy);
     }
 
     @Test
