@@ -38,6 +38,8 @@ final class Elections {
     private long standAtNanos;
     private int lostElections;
     private int hollowRefusals;
+    private int imposer = NO_NODE;
+    private long imposedTerm;
 
     Elections(Raft raft, RaftLog log, RaftHost host, Promises promises, StickyLeader stickyLeader) {
         this.raft = raft;
@@ -143,11 +145,17 @@ final class Elections {
         }
     }
 
-    void onTakeOver(long term) {
+    void onTakeOver(int from, long term) {
         if (term == log.term() && raft.leadership() == null && mayStand()) {
             stickyLeader.release();
             stand(Ballot.HANDOVER);
+            imposer = host.wantsToLead() ? NO_NODE : from;
+            imposedTerm = log.term();
         }
+    }
+
+    int imposedBy() {
+        return imposedTerm == log.term() ? imposer : NO_NODE;
     }
 
     private void onElectionTimeout() {

@@ -82,6 +82,11 @@ public final class Raft {
         return leadership;
     }
 
+    /** The leader that handed this term over although this node did not want to lead, or {@code NO_NODE}. */
+    public int imposedBy() {
+        return elections.imposedBy();
+    }
+
     /** Leads a new group without an election. The host must ensure that only one node ever does this, once. */
     public void leadFirstTerm() {
         check(log.term() == FIRST_TERM, "only a new group is led without an election");
@@ -177,7 +182,7 @@ public final class Raft {
             case AppendReply reply -> onAppendReply(from, reply);
             case VoteRequest request -> elections.onVoteRequest(from, request);
             case VoteReply reply -> elections.onVoteReply(from, reply);
-            case TakeOver(long term) -> elections.onTakeOver(term);
+            case TakeOver(long term) -> elections.onTakeOver(from, term);
             case LeaderCheck(long term) -> onLeaderCheck(from, term);
             case Resigned(long term) -> {
                 stickyLeader.onResigned(from, term);

@@ -2,6 +2,7 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -266,6 +267,57 @@ class LatentDamageTest {
         assertEveryKeyIsRight();
     }
 
+    @Test
+    void aRangeDoesNotSplitJustAfterOneReplicaHasStalledWhileAnotherIsDown() throws IOException {
+        writeAndStopComparing();
+        cluster.nodes.get(2).kill();
+        cluster.runFor(Duration.ofSeconds(10));
+        int metaLeader = cluster.status().metaLeader();
+        cluster.call(new Admin.MoveLease(Key.of("key"), metaLeader));
+        int follower = 3 - leaderNumber();
+        // The split waits for this write alone, so the next one gets in before it.
+        cluster.nodes.get(follower - 1).stall("writer", Duration.ofSeconds(1));
+        cluster.put("earlier", "write");
+        cluster.send(cluster.withId(metaLeader), SPLIT);
+        cluster.runFor(Duration.ofMillis(500));
+        stall(follower);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        var write = cluster.client().put(Key.of("key7/new"), new byte[1]);
+        cluster.runFor(Duration.ofMinutes(1));
+
+        cluster.put("key2/new", "v");
+        String reason = "a write to the right half";
+        KnownIssue.expectedToFail(reason, () -> assertThat(write).as(reason).isCompleted());
+    }
+
+    /** Both of the others refuse leases while the link between them is cut. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLeaderThatMeetsDamageBesideACutLinkGivesItsLeaseAwayForGood(boolean inAWrite) throws IOException {
+        writeAndStopComparing();
+        TestNode damaged = cluster.nodes.getFirst();
+        cluster.simulator.network().block(cluster.nodes.get(1).machine, cluster.nodes.get(2).machine);
+        cluster.simulator.network().block(cluster.nodes.get(2).machine, cluster.nodes.get(1).machine);
+        cluster.runFor(Duration.ofSeconds(30));
+        assertThat(leaderNumber()).isEqualTo(1);
+
+        if (inAWrite) {
+            stall(1);
+        } else {
+            damageValue(1, DAMAGED_KEYS.getFirst());
+        }
+        assertEveryKeyIsRight();
+
+        for (int look = 0; look < 3000; look++) {
+            cluster.runFor(Duration.ofMillis(20));
+            assertThat(damaged.node.ranges().route(Key.of("key")).leader()).isNotEqualTo(damaged.id());
+        }
+        cluster.put("still", "serving");
+        cluster.simulator.network().heal();
+        awaitMended(1);
+    }
+
     /** One of the two moments is long before the lease moves. */
     @ParameterizedTest
     @ValueSource(ints = {0, 250})
@@ -302,7 +354,7 @@ class LatentDamageTest {
         }
     }
 
-    /** Has these followers meet a bad block as they apply a write. */
+    /** Has these replicas meet a bad block as they apply a write. */
     private void stall(int... numbers) throws IOException {
         int key = DAMAGED_KEYS.getFirst();
         for (int number : numbers) {

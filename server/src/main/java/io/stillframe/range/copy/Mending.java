@@ -146,7 +146,12 @@ public final class Mending {
     /** While no repair can follow, the lease moves only for a request's sake: the heir may be damaged too. */
     private void giveLeaseAway(Replica replica, boolean urgent) {
         Leadership leadership = replica.raft.leadership();
-        if (leadership != null && (urgent || replica.isStalled() || leadership.canSpare(node.id()))) {
+        if (leadership == null) {
+            return;
+        }
+        if (urgent || replica.isStalled()) {
+            leaseShedder.abdicate(replica, leadership);
+        } else if (leadership.canSpare(node.id())) {
             leaseShedder.handOver(replica, leadership);
         }
     }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Gives this node's leases away for as long as it refuses them. */
 public final class LeaseShedder {
@@ -64,13 +65,28 @@ public final class LeaseShedder {
         return underWay;
     }
 
-    /** Whether the lease is on its way to a voter that is caught up. */
+    /**
+     * Whether the lease is on its way to a voter that is caught up and takes leases. It does not go back to one that
+     * had to {@link #abdicate}.
+     */
     public boolean handOver(Replica replica, Leadership leadership) {
+        return handOverTo(
+                replica, leadership, voter -> !liveness.refusesLeases(voter) && voter != replica.raft.imposedBy());
+    }
+
+    /** For a leader that cannot serve. An heir that refuses leases is better than none. */
+    public void abdicate(Replica replica, Leadership leadership) {
+        if (!handOverTo(replica, leadership, voter -> !liveness.refusesLeases(voter))) {
+            handOverTo(replica, leadership, _ -> true);
+        }
+    }
+
+    private boolean handOverTo(Replica replica, Leadership leadership, Predicate<Integer> eligible) {
         if (replica.changer() == null && !replica.isStalled()) {
             return true;
         }
         List<Integer> fit = replica.raft.members().voters().stream()
-                .filter(voter -> voter != node.id() && !liveness.refusesLeases(voter))
+                .filter(voter -> voter != node.id() && eligible.test(voter))
                 .filter(leadership::isCaughtUp)
                 .toList();
         List<Integer> warm = fit.stream()
