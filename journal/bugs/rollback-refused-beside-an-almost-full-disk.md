@@ -6,8 +6,8 @@
 
 **Cause.** The check for room did without a disk only if that had no room at all.
 
-**Fix.** A rollback is also accepted if as many nodes as a range's majority each have room for all of it. So more room never
-turns it into a refusal.
+**Fix.** A rollback is also accepted if the nodes that lack room for all of it are too few to be a range's majority. So more room
+never turns it into a refusal. The first form of this [counted a dead node's disk](rollback-counts-a-dead-nodes-disk.md).
 
 **Tests.** `RestoreResourcesTest.aReplacementIsNotRefusedForOneDiskThatIsAlmostFull`.
 

@@ -72,6 +72,25 @@ class RestoreResourcesTest extends ClusterFixture {
     }
 
     @Test
+    void aReplacementDoesNotCountOnTheDiskOfANodeThatIsDown() {
+        cluster.load(KEYS, 1);
+        leaveRoom(cluster.nodes.subList(0, 1), KEYS * VALUE_BYTES / 2);
+        cluster.nodes.getLast().process().kill();
+        pass(20);
+
+        assertThatThrownBy(() -> cluster.startReplace(NEWEST, "key/")).hasMessageContaining("cannot fit");
+        cluster.completed(cluster.startReplace(NEWEST, "key/001"));
+    }
+
+    @Test
+    void twoRoomyDisksOfFiveAreNoMajorityOfEveryRange() {
+        TestCluster five = anotherCluster("c", 5);
+        leaveRoom(five.nodes.subList(0, 3), KEYS * VALUE_BYTES / 10);
+
+        assertThatThrownBy(() -> five.startReplace(NEWEST, "key/")).hasMessageContaining("cannot fit");
+    }
+
+    @Test
     void overwrittenVersionsNeedNoRoom() {
         for (int i = 0; i < 4; i++) {
             cluster.load(KEYS, VALUE_BYTES);

@@ -20,29 +20,24 @@ import java.util.List;
  * <p>A wrong refusal in a disaster is worse than a wrong start, so the estimate is on the low side: rows are taken to
  * be as small in a store as in the collection, and overwritten versions are left out.
  *
- * @param roomByNode the bytes that each node can take before it refuses writes
- * @param nodesEnough so many nodes that each have room for all of it are enough
+ * @param majoritiesSuffice whether it is enough that every range can go on taking writes
  */
-record RestoreSpace(List<Long> roomByNode, int replicas, int nodesEnough) {
+record RestoreSpace(List<NodeStatus> nodes, int replicas, boolean majoritiesSuffice) {
     private static final long MIB = 1 << 20;
     private static final long SLICE_BYTES = 64 * MIB;
     private static final int SAMPLES_MAX = 8;
 
-    /** A node that has yet to report its disk may have any amount of room. */
     static RestoreSpace of(MetaLeader leader) {
-        List<Long> room = leader.nodes().stream()
+        List<NodeStatus> nodes = leader.nodes().stream()
                 .filter(node -> node.state() == NodeStatus.State.ACTIVE)
-                .map(node -> node.disk().totalBytes() == 0
-                        ? Long.MAX_VALUE
-                        : node.disk().roomBytes())
                 .toList();
-        int replicas = Math.min(room.size(), leader.settings().get(Setting.REPLICATION_FACTOR));
-        return new RestoreSpace(room, replicas, replicas);
+        int replicas = Math.min(nodes.size(), leader.settings().get(Setting.REPLICATION_FACTOR));
+        return new RestoreSpace(nodes, replicas, false);
     }
 
-    /** A range takes writes while a minority of its disks are full, so a change to live keys need not wait for those. */
+    /** A range takes writes while a minority of its disks are full or down, so a change to live keys need not wait for those. */
     RestoreSpace besideFullMinority() {
-        return new RestoreSpace(roomByNode, replicas, replicas / 2 + 1);
+        return new RestoreSpace(nodes, replicas, true);
     }
 
     /** Runs on a worker. It reads data only if the manifests and catalogs leave a doubt. */
@@ -61,19 +56,29 @@ record RestoreSpace(List<Long> roomByNode, int replicas, int nodesEnough) {
             throw new StillframeException(
                     ErrorCode.ERR,
                     ("the restore cannot fit: its %d replicas need at least %,d MiB of disk, and the nodes have room"
-                                    + " for %,d MiB of them. Add nodes or disk space, or restore a narrower --prefix")
+                                    + " for %,d MiB of them. Start any node that is down, add nodes or disk space, or restore a narrower --prefix")
                             .formatted(replicas, Math.ceilDiv(needed * replicas, MIB), roomFor(needed) / MIB));
         }
     }
 
     private boolean holds(long bytes) {
-        return roomFor(bytes) >= bytes * replicas
-                || roomByNode.stream().filter(room -> room >= bytes).count() >= nodesEnough;
+        long lacking = nodes.stream()
+                .filter(node -> roomOn(node) < bytes && (node.live() || node.replicas() > 0))
+                .count();
+        return roomFor(bytes) >= bytes * replicas || (majoritiesSuffice && 2 * lacking < replicas);
     }
 
     /** No node holds two replicas of a range, so one large disk does not make up for the small ones. */
     private long roomFor(long bytes) {
-        return roomByNode.stream().mapToLong(room -> Math.min(room, bytes)).sum();
+        return nodes.stream().mapToLong(node -> Math.min(roomOn(node), bytes)).sum();
+    }
+
+    /** What it can take before it refuses writes. A node that has yet to report its disk may have any amount of room. */
+    private long roomOn(NodeStatus node) {
+        if (majoritiesSuffice && !node.live()) {
+            return 0;
+        }
+        return node.disk().totalBytes() == 0 ? Long.MAX_VALUE : node.disk().roomBytes();
     }
 
     private static double liveShare(Archive archive, Chain chain, List<RestoreSlice> slices) {

@@ -1,0 +1,15 @@
+# A rollback counted a dead node's disk, and filled one that was needed
+
+**Found by** the tester of connectors and runbooks, before 0.6.0 was released. [An earlier
+fix](rollback-refused-beside-an-almost-full-disk.md) had brought it in.
+
+**How it showed.** Of three nodes one was dead, and one had little room. `restore --replace` was accepted and filled that disk, so other
+tenants' writes failed until the job was cancelled.
+
+**Cause.** Two nodes with room were enough, dead or alive, and in a cluster of any size.
+
+**Fix.** For a rollback, a node that is down has no room. The nodes that lack room must be too few to be any range's majority.
+
+**Tests.** `RestoreResourcesTest.aReplacementDoesNotCountOnTheDiskOfANodeThatIsDown` and `twoRoomyDisksOfFiveAreNoMajorityOfEveryRange`.
+
+**Cost.** Beside one tight disk, a rollback is refused while another node restarts. The check is made once: a node that dies later is not foreseen.
