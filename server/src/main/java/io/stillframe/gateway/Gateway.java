@@ -31,6 +31,7 @@ public final class Gateway implements AutoCloseable {
     private final Map<Loop, Backend> backends = new ConcurrentHashMap<>();
     private final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
     private final Channel listener;
+    private volatile boolean finishing;
 
     Gateway(
             ServerLoops loops,
@@ -92,6 +93,24 @@ public final class Gateway implements AutoCloseable {
         return state.connections();
     }
 
+    /** Takes no more connections or commands. Completes once those that were started have been answered. */
+    public CompletableFuture<Void> finish() {
+        finishing = true;
+        return CompletableFuture.allOf(channels.stream()
+                .map(channel -> CompletableFuture.completedFuture(channel)
+                        .thenComposeAsync(Gateway::finish, channel.eventLoop()))
+                .toArray(CompletableFuture[]::new));
+    }
+
+    private static CompletableFuture<Void> finish(Channel channel) {
+        RedisConnection connection = channel.pipeline().get(RedisConnection.class);
+        if (connection != null) {
+            return connection.finish();
+        }
+        channel.close();
+        return CompletableFuture.allOf();
+    }
+
     /** Call it off the loops. */
     @Override
     public void close() {
@@ -103,6 +122,10 @@ public final class Gateway implements AutoCloseable {
 
     private void accept(Channel channel, @Nullable Tls tls, Backend backend) {
         channels.add(channel);
+        if (finishing) {
+            channel.close();
+            return;
+        }
         if (tls != null) {
             channel.pipeline().addLast(tls.newServerHandler(channel.alloc(), ClientAuth.REQUIRE));
         }

@@ -2,12 +2,18 @@ package io.stillframe.gateway;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.ssl.SslHandler;
+import io.stillframe.net.Transport;
 import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,12 +37,16 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     private final RequestParser parser;
     private final ReplyQueue replies = new ReplyQueue();
     private final ArrayDeque<ByteBuf> unparsed = new ArrayDeque<>(1);
-    private final Presence presence = new Presence(System::nanoTime);
+    private final Presence presence;
     private final Future<?> stallChecks;
 
     private long unsentBytes;
     private boolean pumpScheduled;
     private boolean inputEnded;
+
+    /** Set once the node is stopping, and completed when all that was started has been answered. */
+    private @Nullable CompletableFuture<Void> finished;
+
     private int checksWithoutRequest;
     private int checksWithoutSend;
     private int checksWithTransaction;
@@ -44,6 +54,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     /** Serves a connection that is open, and whose peer's role is known. */
     RedisConnection(Channel channel, GatewayState gateway, RedisSession session, Backend backend) {
         this.channel = channel;
+        presence = new Presence(System::nanoTime, () -> Transport.sincePeerEnded(channel));
         memory = session.memory();
         this.session = session;
         scheduler =
@@ -78,6 +89,9 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        if (finished != null) {
+            finished.complete(null);
+        }
         stallChecks.cancel(false);
         scheduler.close();
         session.giveUpTransaction();
@@ -91,6 +105,25 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         channel.close();
     }
 
+    /** Starts no more commands, and answers the others. So a client that sends its unanswered ones again repeats none. */
+    CompletableFuture<Void> finish() {
+        CompletableFuture<Void> answered = new CompletableFuture<>();
+        finished = answered;
+        pump();
+        return channel.isActive() ? answered : CompletableFuture.allOf();
+    }
+
+    private boolean takesCommands() {
+        return !session.hasEnded() && finished == null;
+    }
+
+    /** Closing with input unread would send a reset, at which clients drop the replies that they have yet to read. */
+    private void endOutput() {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        ChannelFuture farewell = tls == null ? channel.newSucceededFuture() : tls.closeOutbound();
+        farewell.addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
+    }
+
     private void pump() {
         if (!channel.isActive()) {
             return;
@@ -98,8 +131,13 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         sendReplies();
         startRequests();
         reportHeldBytes();
-        if ((session.hasEnded() || inputEnded) && unparsed.isEmpty() && replies.isEmpty() && unsentBytes == 0) {
+        if (!unparsed.isEmpty() || !replies.isEmpty() || unsentBytes > 0) {
+            return;
+        }
+        if (session.hasEnded() || inputEnded) {
             channel.close();
+        } else if (finished != null && finished.complete(null)) {
+            endOutput();
         }
     }
 
@@ -115,7 +153,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void startRequests() {
-        while (!unparsed.isEmpty() && !session.hasEnded() && hasRoom()) {
+        while (!unparsed.isEmpty() && takesCommands() && hasRoom()) {
             Frame frame = parser.next(unparsed.getFirst());
             if (!unparsed.getFirst().isReadable()) {
                 unparsed.removeFirst().release();
@@ -128,7 +166,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         if (memory.takeRefusedLarge()) {
             backend.shedLarge();
         }
-        if (session.hasEnded()) {
+        if (!takesCommands()) {
             discardInput();
         }
         if (!inputEnded) {
@@ -233,7 +271,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         if (checksWithoutSend > CHECKS_PER_STALL_TIMEOUT) {
             LOG.info("Closing the Redis connection from {}: it reads no replies", channel.remoteAddress());
             channel.close();
-        } else if (checksWithoutRequest > CHECKS_PER_STALL_TIMEOUT && !session.hasEnded()) {
+        } else if (checksWithoutRequest > CHECKS_PER_STALL_TIMEOUT && takesCommands()) {
             start(new Frame.Malformed("timed out waiting for the rest of the request"));
         }
     }

@@ -37,11 +37,15 @@ final class Incarnation {
     private static final int HALT_EXIT_STATUS = 1;
     private static final long HAND_OVER_SECONDS_MAX = 10;
 
+    /** For the Redis commands under way. It is enough for a failover. */
+    private static final long FINISH_SECONDS_MAX = 3;
+
     /** Time for clients to be redirected to the new leaseholders, and for answers on their way to get out. */
     private static final Duration LINGER = Duration.ofMillis(200);
 
     private final Deque<Runnable> closers = new ArrayDeque<>();
     private final Node node;
+    private final Gateway gateway;
 
     Incarnation(NodeOptions options, Endpoints endpoints, DataDirectory directory, NodeConfig.Listener listener) {
         Tls tls = options.certsDir() == null ? null : Tls.load(options.certsDir(), Role.NODE);
@@ -74,7 +78,7 @@ final class Incarnation {
             console.listen(endpoints.listen(NodeOptions.HTTP_PORT_OFFSET), node::describe);
             closers.push(console::close);
             ClientOptions self = ClientOptions.of(endpoints.advertised());
-            Gateway gateway = Gateway.start(
+            gateway = Gateway.start(
                     environment, endpoints.listen(NodeOptions.RESP_PORT_OFFSET), tls, self, node, this::latestAtHand);
             closers.push(gateway::close);
             node.serving().thenRun(gateway::warmUp);
@@ -108,6 +112,8 @@ final class Incarnation {
         Executor lingering = CompletableFuture.delayedExecutor(LINGER.toMillis(), TimeUnit.MILLISECONDS);
         node.handOver()
                 .orTimeout(HAND_OVER_SECONDS_MAX, TimeUnit.SECONDS)
+                .exceptionally(_ -> null)
+                .thenCompose(_ -> gateway.finish().orTimeout(FINISH_SECONDS_MAX, TimeUnit.SECONDS))
                 .handleAsync((_, failure) -> failure == null, lingering)
                 .join();
     }

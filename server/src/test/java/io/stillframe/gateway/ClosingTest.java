@@ -1,8 +1,10 @@
 package io.stillframe.gateway;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.util.internal.ThreadExecutorMap;
+import io.stillframe.KnownIssue;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.environment.NodeMemory.Share;
 import io.stillframe.protocol.Key;
@@ -10,6 +12,9 @@ import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,9 +23,11 @@ import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** What becomes of a connection's commands when its client closes it, or its sending half. */
+/** What becomes of a connection's commands when its client closes it or its sending half, or its node stops. */
 @Timeout(120)
 class ClosingTest {
+    private static final Duration DELAY = Duration.ofSeconds(1);
+
     private final NodeMemory memory = new NodeMemory(1L << 30);
     private final GatewayLimits limits = new GatewayLimits(10, memory, Duration.ofMinutes(1));
     private final SlowBackend backend = new SlowBackend();
@@ -53,6 +60,33 @@ class ClosingTest {
         }
     }
 
+    /** A read holds the connection's loop, as a freeze of the process does. */
+    private static final class FreezingBackend extends MemoryBackend {
+        final CompletableFuture<Void> froze = new CompletableFuture<>();
+        final CompletableFuture<Void> thaw = new CompletableFuture<>();
+        final CompletableFuture<Duration> goneAtWrite = new CompletableFuture<>();
+        private volatile LongSupplier goneNanos = () -> 0;
+
+        @Override
+        public Backend forConnection(LongSupplier gone) {
+            goneNanos = gone;
+            return this;
+        }
+
+        @Override
+        public synchronized CompletableFuture<List<Version>> get(List<Key> keys, long asOf) {
+            froze.complete(null);
+            thaw.join();
+            return super.get(keys, asOf);
+        }
+
+        @Override
+        public synchronized CompletableFuture<Response.Written> write(Write write) {
+            goneAtWrite.complete(Duration.ofNanos(goneNanos.getAsLong()));
+            return super.write(write);
+        }
+    }
+
     @Test
     void aConnectionThatIsResetStartsNoMoreCommands() throws Exception {
         try (TestGateway server = new TestGateway(backend, limits, null)) {
@@ -82,6 +116,62 @@ class ClosingTest {
             assertThat(backend.calls).hasValue(1);
             assertThat(backend.goneNanos.getAsLong()).isLessThan(Long.MAX_VALUE);
             backend.letGo.complete(null);
+        }
+    }
+
+    @Test
+    void theTimeoutRunsFromACloseThatAFrozenNodeNoticesLate() throws Exception {
+        FreezingBackend frozen = new FreezingBackend();
+        try (TestGateway server = new TestGateway(frozen, limits, null)) {
+            try (RawClient client = server.connect()) {
+                client.send("GET a\r\n");
+                frozen.froze.join();
+                client.send("SET a 1\r\n");
+            }
+            Thread.sleep(DELAY);
+            frozen.thaw.complete(null);
+
+            assertThat(frozen.goneAtWrite.join()).isGreaterThan(DELAY.dividedBy(2));
+        }
+    }
+
+    @Test
+    void theTimeoutRunsFromACloseThatTheNetworkHeldUp() throws Exception {
+        FreezingBackend watched = new FreezingBackend();
+        try (TestGateway server = new TestGateway(watched, limits, null);
+                ServerSocket relay = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                RawClient onward = server.connect()) {
+            try (RawClient client = new RawClient(relay.getLocalPort())) {
+                client.send("SET a 1\r\n");
+            }
+            try (Socket held = relay.accept()) {
+                Thread.sleep(DELAY);
+                onward.send(new String(held.getInputStream().readAllBytes(), ISO_8859_1));
+            }
+            Duration gone = watched.goneAtWrite.join();
+
+            String reason = "how long the node takes the client to be gone";
+            KnownIssue.expectedToFail(reason, () -> assertThat(gone).as(reason).isGreaterThan(DELAY.dividedBy(2)));
+        }
+    }
+
+    @Test
+    void aNodeThatStopsAnswersAllThatItHasStartedAndStartsNoMore() throws Exception {
+        try (TestGateway server = new TestGateway(backend, limits, null);
+                RawClient client = server.connect()) {
+            client.send("INCR a\r\nINCR b\r\n");
+            GatewayTest.await(() -> backend.calls.get() == 2);
+            CompletableFuture<Void> finished = server.gateway.finish();
+            Thread.sleep(DELAY);
+            client.send("INCR c\r\n");
+            assertThat(finished).isNotDone();
+            backend.letGo.complete(null);
+
+            assertThat(client.reply()).isEqualTo(":1");
+            assertThat(client.reply()).isEqualTo(":1");
+            assertThat(client.isClosedByServer()).isTrue();
+            finished.join();
+            assertThat(backend.calls).hasValue(2);
         }
     }
 

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class PresenceTest {
     private Duration now = Duration.ZERO;
-    private final Presence presence = new Presence(() -> now.toNanos());
+    private final Presence presence = new Presence(() -> now.toNanos(), () -> null);
 
     @Test
     void anIdleClientIsThereUntilItsInputEnds() {

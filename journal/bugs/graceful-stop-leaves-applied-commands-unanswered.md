@@ -1,0 +1,16 @@
+# A graceful restart made ioredis repeat increments
+
+**Found by** the tester of connectors and runbooks, before 0.6.0 was released.
+
+**How it showed.** 13,129 calls of `INCR`, none of which failed, left a counter of 13,178 after the client's node got SIGTERM and was started again.
+
+**Cause.** The node closed its Redis connections with commands applied and unanswered. By default ioredis reconnects and sends those again.
+
+**Fix.** After handing its leases over, the node starts no more commands, and answers those that it has started, for up to 3 s. It then closes only its
+sending half. A full close with input unread would send a reset, at which a client can drop replies that it has not read yet.
+
+**Tests.** `ClosingTest.aNodeThatStopsAnswersAllThatItHasStartedAndStartsNoMore`.
+
+**Left.** A crash or a cut still leaves commands unanswered, and any new connection has lost its `WATCH`.
+
+**Cost.** A stopping node's Redis port closes 200 ms earlier. A stop takes up to 3 s longer if a command hangs.
