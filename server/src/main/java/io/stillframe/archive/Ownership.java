@@ -56,6 +56,11 @@ public final class Ownership {
                 .filter(owner -> !owner.equals(clusterId));
     }
 
+    /** Whether the collection is the cluster's, and yet a write from this node fails. Another's is not written to. */
+    public boolean isReadOnlyFor(String clusterId, int node) {
+        return !wasTakenFrom(clusterId) && !identities.takesWritesOf(node);
+    }
+
     /** Refuses unless the cluster could start a backup with this key. It writes nothing. */
     public void requireMayWrite(String clusterId) {
         Identity identity = identities.newest().identity();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.backup.api.JobCalls;
@@ -186,9 +187,29 @@ class OneNodesTroubleTest extends ClusterFixture {
         JobInfo job = cluster.startIncremental();
         pass(120);
 
-        KnownIssue.expectedToFail(
-                "the destination is unavailable",
-                () -> assertThat(cluster.show(job)).matches(shown -> shown.state() == JobState.COMPLETE));
+        assertThat(cluster.show(job)).matches(shown -> shown.state() == JobState.COMPLETE);
+        assertExact(cluster.show(job));
+        assertThat(destination.list(Layout.IDENTITY)).hasSize(1);
+    }
+
+    @Test
+    void roundsGoOnWhileTheCoordinatorAloneCanOnlyRead() {
+        AtomicBoolean readOnly = new AtomicBoolean();
+        failCalls(coordinator, method -> readOnly.get() && method.startsWith("put"));
+        beginRounds();
+        readOnly.set(true);
+        worstLagIn(60);
+
+        assertThat(worstLagIn(30)).isLessThan(LAG_MAX);
+    }
+
+    @Test
+    void theLeadStaysWhileNoNodeCanWrite() {
+        cluster.completed(cluster.startFull());
+        cluster.nodes.forEach(node -> failCalls(node, method -> method.startsWith("put")));
+        cluster.startIncremental();
+
+        assertLeadStays();
     }
 
     @Test

@@ -42,6 +42,11 @@ public final class Layout {
         return ID.matcher(text).matches();
     }
 
+    /** Where a node tries whether it can write. Each has its own, since some stores limit the writes to one name. */
+    public static String probeOf(int node) {
+        return IDENTITY + "/probe-" + node;
+    }
+
     public static String manifestOf(String backupId) {
         return MANIFESTS + "/" + checked(backupId) + MANIFEST_SUFFIX;
     }

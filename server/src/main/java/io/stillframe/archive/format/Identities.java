@@ -3,6 +3,7 @@ package io.stillframe.archive.format;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.UploadLimits;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -39,6 +40,17 @@ public final class Identities {
     /** False if another change came first. */
     public boolean replace(Generation current, Identity next) {
         return destination.putIfAbsent(nameOf(current.number() + 1), CheckedJson.encode(next));
+    }
+
+    /** Tries an empty file here, since this folder is in every collection that has been claimed. */
+    public boolean takesWritesOf(int node) {
+        try {
+            destination.putInExistingFolder(Layout.probeOf(node), List.of(), UploadLimits.patient(0));
+            destination.delete(List.of(Layout.probeOf(node)));
+            return true;
+        } catch (ArchiveException refusal) {
+            return false;
+        }
     }
 
     /** The keys that the collection had before this one. */

@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Only the metadata leader writes marks and manifests, so one that alone cannot reach a collection hands the lead on.
+ * Only the metadata leader writes marks and manifests, so one that alone cannot use a collection hands the lead on.
  * The heir must see every collection in use as well as the leader does, and one better. So an outage of the store
  * itself moves nothing, and the lead never goes round in a circle.
  */
@@ -38,10 +38,12 @@ public final class Succession {
     enum Sight {
         NOTHING,
         EMPTY_PLACE,
+        READ_ONLY_COLLECTION,
         COLLECTION
     }
 
-    record LookAtCollection(Location location) implements Call<Seen> {}
+    /** @param writes whether to try a write too, if the collection is this cluster's */
+    record LookAtCollection(Location location, boolean writes) implements Call<Seen> {}
 
     record Seen(Sight sight) {}
 
@@ -66,10 +68,14 @@ public final class Succession {
                 call -> archives.call(call.location(), archive -> {
                     String found = archive.ownership().collectionId();
                     String expected = call.location().id();
-                    if (expected != null) {
-                        return new Seen(expected.equals(found) ? Sight.COLLECTION : Sight.NOTHING);
+                    if (expected != null && !expected.equals(found)) {
+                        return new Seen(Sight.NOTHING);
                     }
-                    return new Seen(found == null ? Sight.EMPTY_PLACE : Sight.COLLECTION);
+                    if (found == null) {
+                        return new Seen(Sight.EMPTY_PLACE);
+                    }
+                    boolean readOnly = call.writes() && archive.ownership().isReadOnlyFor(cluster.clusterId(), cluster.nodeId());
+                    return new Seen(readOnly ? Sight.READ_ONLY_COLLECTION : Sight.COLLECTION);
                 }));
     }
 
@@ -85,16 +91,16 @@ public final class Succession {
             return;
         }
         List<Location> locations = inUse.get().distinct().toList();
-        boolean inDoubt = locations.stream()
-                .map(Location::uri)
-                .anyMatch(
-                        uri -> failed.contains(uri) || term.archives().threads().isAwaited(uri));
+        boolean failing = locations.stream().map(Location::uri).anyMatch(failed::contains);
+        boolean inDoubt = failing || locations.stream().map(Location::uri).anyMatch(term.archives().threads()::isAwaited);
         failed.clear();
+        // Calls are under way most of the time, which is not worth a write.
+        List<LookAtCollection> looks = locations.stream().map(location -> new LookAtCollection(location, failing)).toList();
         if (inDoubt && term.cluster().release() >= Release.V0_6) {
             reviewing = true;
             term.leader()
                     .heirs()
-                    .thenCompose(heirs -> alwaysBetter(heirs, locations, COMPARISONS))
+                    .thenCompose(heirs -> alwaysBetter(heirs, looks, COMPARISONS))
                     .thenCompose(this::handOverToOneOf)
                     .whenComplete((_, _) -> reviewing = false);
         }
@@ -110,24 +116,24 @@ public final class Succession {
     }
 
     /** Those of the heirs that do better than this node so many times in a row. */
-    private CompletableFuture<List<Integer>> alwaysBetter(List<Integer> heirs, List<Location> locations, int times) {
+    private CompletableFuture<List<Integer>> alwaysBetter(List<Integer> heirs, List<LookAtCollection> looks, int times) {
         if (heirs.isEmpty()) {
             return completedFuture(heirs);
         }
-        return better(heirs, locations)
+        return better(heirs, looks)
                 .thenCompose(left -> times == 1 || left.isEmpty()
                         ? completedFuture(left)
                         : Futures.delay(term.cluster().loop(), PERIOD)
-                                .thenCompose(_ -> alwaysBetter(left, locations, times - 1)));
+                                .thenCompose(_ -> alwaysBetter(left, looks, times - 1)));
     }
 
-    private CompletableFuture<List<Integer>> better(List<Integer> heirs, List<Location> locations) {
-        return sightsOf(term.cluster().nodeId(), locations).thenCompose(own -> {
+    private CompletableFuture<List<Integer>> better(List<Integer> heirs, List<LookAtCollection> looks) {
+        return sightsOf(term.cluster().nodeId(), looks).thenCompose(own -> {
             if (own.stream().allMatch(Sight.COLLECTION::equals)) {
                 return completedFuture(List.of());
             }
             return Futures.all(heirs.stream()
-                            .map(heir -> sightsOf(heir, locations)
+                            .map(heir -> sightsOf(heir, looks)
                                     .thenApply(sights -> Optional.of(heir).filter(_ -> isBetter(sights, own))))
                             .toList())
                     .thenApply(found -> found.stream().flatMap(Optional::stream).toList());
@@ -139,10 +145,10 @@ public final class Succession {
                 && IntStream.range(0, own.size()).allMatch(i -> sights.get(i).compareTo(own.get(i)) >= 0);
     }
 
-    private CompletableFuture<List<Sight>> sightsOf(int node, List<Location> locations) {
-        return Futures.all(locations.stream()
-                .map(location -> term.cluster()
-                        .call(node, new LookAtCollection(location), LOOK_TIMEOUT)
+    private CompletableFuture<List<Sight>> sightsOf(int node, List<LookAtCollection> looks) {
+        return Futures.all(looks.stream()
+                .map(look -> term.cluster()
+                        .call(node, look, LOOK_TIMEOUT)
                         .thenApply(Seen::sight)
                         .exceptionally(_ -> Sight.NOTHING))
                 .toList());
