@@ -4,6 +4,7 @@ import static io.stillframe.backup.TestCluster.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stillframe.archive.Period;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
@@ -15,6 +16,7 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
 import io.stillframe.meta.Admin;
+import io.stillframe.meta.MetaTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -168,6 +170,29 @@ class ScheduleTest extends ClusterFixture {
 
         assertThat(jobs()).hasSize(started);
         assertThat(cluster.status().protections()).isEmpty();
+    }
+
+    @Test
+    void aNextRunThatAnEarlierReleasePutTooLateIsBroughtForward() {
+        cluster.call(new CreateSchedule(1, URI, null, "0 0 1 11 *", null, 0));
+        cluster.nodes.forEach(node -> node.whenLeading(leader -> {
+            // Version 0.5.0 read these months as November alone.
+            MetaTable<ObjectNode> schedules = leader.table("schedules.1", ObjectNode.class);
+            Map.Entry<String, ObjectNode> row = schedules.rows().firstEntry();
+            row.getValue().withObject("/full").put("cron", "0 * * * 11-2 *");
+            leader.changes().put(schedules, row.getKey(), row.getValue()).commit();
+        }));
+        // One term rewrites the row, and the next reads it.
+        for (int term = 0; term < 2; term++) {
+            TestNode coordinator = cluster.coordinator();
+            coordinator.cutPower();
+            pass(10);
+            coordinator.start();
+            pass(20);
+        }
+        pass(120);
+
+        assertThat(archive.list()).isNotEmpty();
     }
 
     @Test

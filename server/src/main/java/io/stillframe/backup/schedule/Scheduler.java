@@ -15,7 +15,9 @@ import io.stillframe.meta.MetaLeader;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +28,9 @@ public final class Scheduler {
     private static final Duration TICK = Duration.ofMillis(500);
     private static final Duration ROUND_TICK = Duration.ofMillis(100);
 
+    /** A run that the last coordinator has just started may still lie ahead by this one's clock. */
+    private static final Duration CLOCK_MARGIN = Duration.ofSeconds(10);
+
     private final Term term;
     private final MetaLeader leader;
     private final Coordinator coordinator;
@@ -34,6 +39,9 @@ public final class Scheduler {
     private final ContinuousSchedules continuous;
     private final HeldHistory held;
     private final Surveys surveys;
+
+    /** The schedules whose next runs this term has checked. */
+    private final Set<Long> retimed = new HashSet<>();
 
     private Scheduler(Term term, Coordinator coordinator, ScheduleStore store) {
         this.term = term;
@@ -80,7 +88,11 @@ public final class Scheduler {
 
     private void tick(Schedule schedule) {
         held.keepUpToDate(schedule);
-        startIfDue(schedule, JobKind.FULL);
+        if (retimed.add(schedule.id())) {
+            bringForward(current(schedule), JobKind.FULL);
+            bringForward(current(schedule), JobKind.INCREMENTAL);
+        }
+        startIfDue(current(schedule), JobKind.FULL);
         startIfDue(current(schedule), JobKind.INCREMENTAL);
         startIfRoundsCannotGoOn(current(schedule));
         surveys.runIfDue(current(schedule));
@@ -89,6 +101,17 @@ public final class Scheduler {
 
     private Schedule current(Schedule earlier) {
         return Objects.requireNonNull(store.find(earlier.id()));
+    }
+
+    /** An earlier release may have read the timetable as naming fewer times. */
+    private void bringForward(Schedule schedule, JobKind kind) {
+        Series series = schedule.series(kind);
+        if (series != null) {
+            Series fresh = series.after(term.time() + CLOCK_MARGIN.toNanos());
+            if (fresh.next() < series.next()) {
+                store.save(schedule.with(kind, fresh));
+            }
+        }
     }
 
     private void startIfDue(Schedule schedule, JobKind kind) {
