@@ -64,5 +64,5 @@ retained also heals gaps from other causes, such as a lost manifest. The row onl
 ## Damaged manifests
 
 A chain is right whatever else is unreadable, so only "the newest" is in doubt. Ids begin with their job's start, so a
-damaged manifest that was started before the newest readable one is passed over, and any other makes `restore` ask for
+damaged manifest that was started before both the start and the time of the newest readable one is passed over, and any other makes `restore` ask for
 a time.

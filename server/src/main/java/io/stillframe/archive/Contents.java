@@ -1,7 +1,6 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
-import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import java.util.List;
@@ -90,9 +89,7 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
 
     /** A damaged manifest that may be newer than the backup. */
     private Optional<String> damagedAfter(Manifest backup) {
-        return damaged.keySet().stream()
-                .filter(id -> !Layout.startedBefore(id, backup.id()))
-                .findFirst();
+        return damaged.keySet().stream().filter(id -> !backup.isLaterThan(id)).findFirst();
     }
 
     private ArchiveException besides(String refusal, String damagedId) {

@@ -159,11 +159,16 @@ final class Manifests {
     List<Manifest> reopen(List<String> ids) {
         Map<String, Manifest> found = read(ids, DamagedRecord.class::isInstance).backups().stream()
                 .collect(Collectors.toMap(Manifest::id, backup -> backup));
-        RestorableTimes present = new RestorableTimes(found.size() == ids.size() ? List.of() : readNew());
+        RestorableTimes present = new RestorableTimes(
+                found.size() == ids.size() ? List.of() : readNewButLost().backups());
         Set<Manifest> backups = new TreeSet<>(OLDEST_FIRST);
         for (String id : ids) {
             RoundId round = found.containsKey(id) ? null : RoundId.parse(id);
             List<Manifest> wider = round == null ? List.of() : present.replacing(round);
+            if (round != null && wider.isEmpty()) {
+                // Only a reading of every manifest can show that none has replaced it.
+                wider = new RestorableTimes(readNew()).replacing(round);
+            }
             backups.addAll(
                     wider.isEmpty() ? List.of(Objects.requireNonNullElseGet(found.get(id), () -> get(id))) : wider);
         }

@@ -18,7 +18,7 @@ record UnreadableBackup(String id, List<Manifest> staying) {
     Set<Manifest> replacements(List<Intents.Publication> publications, List<Holds.Hold> holds) {
         RestorableTimes after = new RestorableTimes(staying);
         Optional<Manifest> nextFull = staying.stream()
-                .filter(backup -> backup.startsChain() && precedes(backup))
+                .filter(backup -> backup.startsChain() && backup.isLaterThan(id))
                 .findFirst();
         Set<Manifest> replacements = new LinkedHashSet<>();
         nextFull.ifPresent(replacements::add);
@@ -28,7 +28,9 @@ record UnreadableBackup(String id, List<Manifest> staying) {
                 throw neededBy("backup " + backup.id(), "Name that one too");
             }
             if (!Layout.startedBefore(backup.id(), id)) {
-                chain.backups().stream().filter(member -> !precedes(member)).forEach(replacements::add);
+                chain.backups().stream()
+                        .filter(member -> !member.isLaterThan(id))
+                        .forEach(replacements::add);
             }
         }
         for (Intents.Publication next : publications) {
@@ -44,10 +46,6 @@ record UnreadableBackup(String id, List<Manifest> staying) {
             }
         }
         return replacements;
-    }
-
-    private boolean precedes(Manifest backup) {
-        return Layout.startedBefore(id, backup.id());
     }
 
     private ArchiveException neededBy(String user, String remedy) {

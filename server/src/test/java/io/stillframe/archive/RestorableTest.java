@@ -3,6 +3,7 @@ package io.stillframe.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
@@ -100,16 +101,34 @@ class RestorableTest {
 
     @Test
     void aDamagedManifestStopsOnlyTheRestoresThatCouldNeedIt() {
-        history.backUp(archive, dated("20300101", 100), dated("20300102", 200), dated("20300103", 300));
+        history.backUp(archive, dated("19690101", 100), dated("19690102", 200), dated("19690103", 300));
 
-        destination.files().put("manifests/20300101-000000-a-1.manifest", new byte[0]);
+        destination.files().put("manifests/19690101-000000-a-1.manifest", new byte[0]);
         assertThat(History.restore(archive, null)).isEqualTo(history.stateAt(300));
-        destination.files().put("manifests/20300103-000000-a-1.manifest", new byte[0]);
+        destination.files().put("manifests/19690103-000000-a-1.manifest", new byte[0]);
 
-        assertThatThrownBy(() -> archive.chain(null)).hasMessageContainingAll("--as-of", "20300103");
+        assertThatThrownBy(() -> archive.chain(null)).hasMessageContainingAll("--as-of", "19690103");
         assertThat(History.restore(archive, 200L)).isEqualTo(history.stateAt(200));
         archive.delete(archive.contents().damaged().keySet(), 0, Runnable::run);
-        assertThat(destination.list("data")).containsExactly("20300102-000000-a-1");
+        assertThat(destination.list("data")).containsExactly("19690102-000000-a-1");
+    }
+
+    @Test
+    void aFullOfAnEarlierMomentDoesNotHideADamagedNewerBackup() {
+        history.backUp(archive, dated("19700102", 300), dated("19700103", 200));
+        destination.files().put("manifests/19700102-000000-a-1.manifest", new byte[0]);
+
+        assertThatThrownBy(() -> archive.chain(null)).hasMessageContainingAll("--as-of", "19700102");
+        assertThat(archive.contents().doubtAboutNewest(History.CLUSTER, 200)).isPresent();
+    }
+
+    @Test
+    void norDoesOneThatOvertookItsJob() {
+        history.backUp(archive, dated("19690102", 300), dated("19690103", 200));
+        destination.files().put("manifests/19690102-000000-a-1.manifest", new byte[0]);
+
+        KnownIssue.expectedToFail(
+                "Expecting code to raise a throwable", () -> assertThatThrownBy(() -> archive.chain(null)));
     }
 
     @Test

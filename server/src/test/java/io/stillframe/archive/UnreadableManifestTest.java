@@ -83,7 +83,7 @@ class UnreadableManifestTest {
     @Test
     void itGoesOnlyWithTheBackupsThatMayNeedIt() {
         BackupSpec follower =
-                new BackupSpec("20300101-120000-a", History.CLUSTER, Kind.INCREMENTAL, 100, 150, List.of());
+                new BackupSpec("19690101-120000-a", History.CLUSTER, Kind.INCREMENTAL, 100, 150, List.of());
         history.backUp(archive, follower);
         failReadsOf(OLD, Integer.MAX_VALUE);
 
@@ -150,6 +150,36 @@ class UnreadableManifestTest {
         assertThat(History.fold(archive, 300)).containsExactly(round);
     }
 
+    @Test
+    void aRestoreGoesOnBesideItAfterAFold() {
+        String round = new RoundId(History.CLUSTER, 0, 200, 220).toString();
+        failReadsOf(OLD, Integer.MAX_VALUE);
+
+        Chain reopened = archive.chain(List.of(FULL.id(), round), 220);
+
+        assertThat(reopened.ids()).containsExactly(FULL.id(), NEWEST.id());
+    }
+
+    @Test
+    void aRestoreWaitsIfItMayHaveReplacedARound() {
+        String round = new RoundId(History.CLUSTER, 0, 200, 220).toString();
+        history.backUp(archive, backup(4, Kind.FULL, 0, 300));
+        failReadsOf(NEWEST, Integer.MAX_VALUE);
+
+        assertWaits(() -> archive.chain(List.of(FULL.id(), round), 220));
+    }
+
+    @Test
+    void aFullOfAnEarlierMomentDoesNotStandInForItWithARestore() {
+        BackupSpec needed = new BackupSpec("19700102-000000-a", History.CLUSTER, Kind.FULL, 0, 300, List.of());
+        history.backUp(
+                archive, needed, new BackupSpec("19700103-000000-a", History.CLUSTER, Kind.FULL, 0, 260, List.of()));
+        archive.hold("reader", History.CLUSTER, 300, 1000);
+        failReadsOf(needed, Integer.MAX_VALUE);
+
+        assertThatThrownBy(() -> delete(needed)).hasMessageContaining("a restore, reader, may need");
+    }
+
     private void delete(BackupSpec... backups) {
         Set<String> ids = Stream.of(backups).map(BackupSpec::id).collect(Collectors.toSet());
         new Archive(destination, null).delete(ids, 300, Runnable::run);
@@ -182,6 +212,6 @@ class UnreadableManifestTest {
     }
 
     private static BackupSpec backup(int day, Kind kind, long from, long asOf) {
-        return new BackupSpec("2030010" + day + "-000000-a", History.CLUSTER, kind, from, asOf, List.of());
+        return new BackupSpec("1969010" + day + "-000000-a", History.CLUSTER, kind, from, asOf, List.of());
     }
 }

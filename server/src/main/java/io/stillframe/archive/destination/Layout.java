@@ -35,7 +35,12 @@ public final class Layout {
 
     /** Whether the id shows that its backup was started after the time. */
     public static boolean startedAfter(String id, long timestamp) {
-        return startedBefore(ID_TIME.format(Instant.EPOCH.plusNanos(timestamp)) + "-", id);
+        return startedBefore(idAt(timestamp), id);
+    }
+
+    /** Whether the id shows that its backup was started before the time. */
+    public static boolean startedBefore(String id, long timestamp) {
+        return startedBefore(id, idAt(timestamp));
     }
 
     public static boolean isId(String text) {
@@ -86,6 +91,10 @@ public final class Layout {
     public static boolean belongsTo(String backupId, String name) {
         String prefix = folderOf(backupId) + "/";
         return name.startsWith(prefix) && name.indexOf('/', prefix.length()) < 0;
+    }
+
+    private static String idAt(long timestamp) {
+        return ID_TIME.format(Instant.EPOCH.plusNanos(timestamp)) + "-";
     }
 
     private static String checked(String backupId) {

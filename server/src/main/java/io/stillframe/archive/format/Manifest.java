@@ -1,6 +1,7 @@
 package io.stillframe.archive.format;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import io.stillframe.archive.destination.Layout;
 import io.stillframe.protocol.Key;
 import java.util.List;
 import java.util.Optional;
@@ -42,6 +43,11 @@ public record Manifest(
 
     public boolean startsChain() {
         return kind != Kind.INCREMENTAL;
+    }
+
+    /** Whether it has a later state than a backup of which only the id is known. Its own id is no proof, after --as-of. */
+    public boolean isLaterThan(String otherId) {
+        return Layout.startedBefore(otherId, id) && Layout.startedBefore(otherId, asOf);
     }
 
     /** The restore that leaves no state at all at this time, if there was one. */

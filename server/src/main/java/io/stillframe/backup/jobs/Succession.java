@@ -74,7 +74,8 @@ public final class Succession {
                     if (found == null) {
                         return new Seen(Sight.EMPTY_PLACE);
                     }
-                    boolean readOnly = call.writes() && archive.ownership().isReadOnlyFor(cluster.clusterId(), cluster.nodeId());
+                    boolean readOnly =
+                            call.writes() && archive.ownership().isReadOnlyFor(cluster.clusterId(), cluster.nodeId());
                     return new Seen(readOnly ? Sight.READ_ONLY_COLLECTION : Sight.COLLECTION);
                 }));
     }
@@ -92,10 +93,15 @@ public final class Succession {
         }
         List<Location> locations = inUse.get().distinct().toList();
         boolean failing = locations.stream().map(Location::uri).anyMatch(failed::contains);
-        boolean inDoubt = failing || locations.stream().map(Location::uri).anyMatch(term.archives().threads()::isAwaited);
+        boolean inDoubt = failing
+                || locations.stream()
+                        .map(Location::uri)
+                        .anyMatch(term.archives().threads()::isAwaited);
         failed.clear();
         // Calls are under way most of the time, which is not worth a write.
-        List<LookAtCollection> looks = locations.stream().map(location -> new LookAtCollection(location, failing)).toList();
+        List<LookAtCollection> looks = locations.stream()
+                .map(location -> new LookAtCollection(location, failing))
+                .toList();
         if (inDoubt && term.cluster().release() >= Release.V0_6) {
             reviewing = true;
             term.leader()
@@ -116,7 +122,8 @@ public final class Succession {
     }
 
     /** Those of the heirs that do better than this node so many times in a row. */
-    private CompletableFuture<List<Integer>> alwaysBetter(List<Integer> heirs, List<LookAtCollection> looks, int times) {
+    private CompletableFuture<List<Integer>> alwaysBetter(
+            List<Integer> heirs, List<LookAtCollection> looks, int times) {
         if (heirs.isEmpty()) {
             return completedFuture(heirs);
         }
