@@ -72,6 +72,25 @@ class FoldedRoundsTest {
     }
 
     @Test
+    void aReaderWhoseRoundWasFoldedTakesTheReplacementThatItsKeyOpens() {
+        MemoryDestination place = new MemoryDestination();
+        Archive reader = new Archive(place, History.KEY);
+        reader.ownership().claim(History.CLUSTER, false, new Random(1));
+        history.backUp(reader, History.full(100), round(0, 100, 150));
+        List<String> chain = reader.chain(150L).ids();
+        reader.hold("restore", History.CLUSTER, 100, 1000);
+        history.backUp(reader, round(1, 100, 170));
+        assertThat(History.fold(reader, 170)).hasSize(1);
+        EncryptionKey next = EncryptionKey.parse("f0".repeat(32), "the next key");
+        reader.ownership().changeKey(History.CLUSTER, next, null, new Random(1));
+
+        history.backUp(new Archive(place, next), History.incremental(100, 200));
+
+        assertThat(History.drain(reader.liveKeys(reader.chain(chain, 150), Span.ALL)))
+                .isEqualTo(history.stateAt(150));
+    }
+
+    @Test
     void aDamagedReplacementReplacesNothing() {
         history.backUp(archive, History.incremental(100, 250));
         destination.files().keySet().removeIf(name -> name.matches("data/inc-100-250/.*data"));
