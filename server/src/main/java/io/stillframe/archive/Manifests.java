@@ -160,13 +160,17 @@ final class Manifests {
         Map<String, Manifest> found = read(ids, DamagedRecord.class::isInstance).backups().stream()
                 .collect(Collectors.toMap(Manifest::id, backup -> backup));
         RestorableTimes present = new RestorableTimes(
-                found.size() == ids.size() ? List.of() : readNewButLost().backups()).only(keys::opens);
+                        found.size() == ids.size()
+                                ? List.of()
+                                : readNewButLost().backups())
+                .only(keys::opens);
         Set<Manifest> backups = new TreeSet<>(OLDEST_FIRST);
         for (String id : ids) {
             RoundId round = found.containsKey(id) ? null : RoundId.parse(id);
             List<Manifest> wider = round == null ? List.of() : present.replacing(round);
             if (round != null && wider.isEmpty()) {
-                // One that cannot be read may have replaced it, or one with a later key. The caller must hear of either.
+                // One that cannot be read may have replaced it, or one with a later key. The caller must hear of
+                // either.
                 wider = new RestorableTimes(readNew()).replacing(round);
             }
             backups.addAll(

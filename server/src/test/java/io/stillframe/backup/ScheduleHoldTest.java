@@ -3,6 +3,7 @@ package io.stillframe.backup;
 import static io.stillframe.backup.TestCluster.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
@@ -21,8 +22,10 @@ import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
 import io.stillframe.meta.DiskUse;
+import io.stillframe.protocol.Version;
 import io.stillframe.sim.SimDisk;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -130,6 +133,31 @@ class ScheduleHoldTest extends ClusterFixture {
         mount(share);
 
         assertExact(cluster.hurry(job));
+    }
+
+    @Test
+    void soDoesARestore() {
+        cluster.load(400, 20_000);
+        JobInfo full = cluster.completed(cluster.startFull());
+        TestCluster target = anotherCluster("b", 3);
+        target.set("restore.rate", "100KiB");
+        JobInfo job = target.until(target.startRestore(JobCalls.NEWEST, ""), shown -> shown.doneBytes() > 0);
+        Map<String, byte[]> share = unmountBeside(full.id());
+
+        target.set("restore.rate", "unlimited");
+        pass(10);
+        target.call(new JobCalls.PauseJob(job.job()));
+        target.call(new JobCalls.ResumeJob(job.job()));
+        pass(30);
+        assertThat(target.show(job).waitingFor()).contains("another collection");
+        mount(share);
+
+        target.completed(job);
+        assertThat(target.contents())
+                .extracting(Version::key, row -> Arrays.hashCode(row.value()))
+                .isEqualTo(cluster.contents().stream()
+                        .map(row -> tuple(row.key(), Arrays.hashCode(row.value())))
+                        .toList());
     }
 
     @Test

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param source the cluster whose backups a restore reads
  * @param baseline what a restore goes back to if it is given up; null until its span is fenced
  * @param following null until a standby has followed, or been promoted
- * @param collectionId that of the collection in which a backup began; null if a release before 0.6.0 planned it
+ * @param collectionId that of the collection in which a backup or restore began; null if that is not known
  * @param mayLackKeys whether nodes of version 0.4.0 may have exported this backup, or the full that this restore reads
  */
 public record Plan(
@@ -53,11 +53,11 @@ public record Plan(
         });
     }
 
-    Plan toRestore(Chain backups, long checkedAt, boolean allowsBackups, boolean doubtful) {
+    Plan toRestore(Chain backups, long checkedAt, boolean allowsBackups) {
         String cluster = backups.backups().getFirst().clusterId();
         long empty = allowsBackups ? NOT_LOADING : HOLDS_UP_BACKUPS;
         return new Plan(
-                0, backups.asOf(), backups.ids(), 0, checkedAt, empty, 0, cluster, null, following, null, doubtful);
+                0, backups.asOf(), backups.ids(), 0, checkedAt, empty, 0, cluster, null, following, null, false);
     }
 
     Plan fenced(Baseline start, long bytes) {

@@ -6,6 +6,7 @@ import io.stillframe.archive.RestoreSlice;
 import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.restore.Fence;
 import io.stillframe.backup.work.Location;
+import io.stillframe.backup.work.Strays;
 import io.stillframe.backup.work.Work;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.NodeStatus;
@@ -15,6 +16,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Invariants;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A restore: check the span; split and fence it; check again; load; lift the fence. A {@link Standby} follows its
@@ -25,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
  * load from a frozen node is refused, and then takes the span back to its {@link Baseline}.
  */
 final class RestoreProcedure implements Procedure {
+    private record Chosen(@Nullable String collectionId, RestoreSource source) {}
+
     private final Term term;
     private final ReadTimes times;
     private final Provenance provenance;
@@ -96,13 +100,15 @@ final class RestoreProcedure implements Procedure {
         run.waitFor("the collection");
         RestoreSpace space = RestoreSpace.of(term.leader());
         return term.archives()
-                .call(job.order().collection(), archive -> RestoreSource.choose(archive, job.order(), space))
-                .thenCompose(source -> inherit(job, run, source)
+                .call(
+                        job.order().collection(),
+                        archive -> new Chosen(Strays.idOf(archive), RestoreSource.choose(archive, job.order(), space)))
+                .thenCompose(chosen -> inherit(job, run, chosen.source())
                         .thenCompose(_ -> fences.check())
                         .thenApply(now -> provenance.isGated() ? Plan.BEHIND_GATE : fences.afterBackups(now))
                         .thenApply(checkedAt -> job.plan()
-                                .toRestore(
-                                        source.chain(), checkedAt, allowsBackups(job.order()), source.mayLackKeys())))
+                                .toRestore(chosen.source().chain(), checkedAt, allowsBackups(job.order()))
+                                .into(chosen.collectionId(), chosen.source().mayLackKeys())))
                 .thenApply(plan -> job.with(plan).in(Phase.FENCING));
     }
 
@@ -136,7 +142,10 @@ final class RestoreProcedure implements Procedure {
                 1, (int) term.leader().nodes().stream().filter(NodeStatus::live).count());
         long bytesMax = term.leader().settings().get(Setting.RANGE_MAX_SIZE) / 2;
         return term.archives()
-                .call(job.order().collection(), archive -> RestoreSource.divide(archive, job, nodes, bytesMax))
+                .call(
+                        job.order().collection(),
+                        archive -> Strays.readUnlessStray(
+                                archive, expectedAt(job), () -> RestoreSource.divide(archive, job, nodes, bytesMax)))
                 .thenCompose(division -> (replaces
                                 ? CompletableFuture.allOf()
                                 : ranges.begin(job, run, division, nodes))
@@ -149,7 +158,7 @@ final class RestoreProcedure implements Procedure {
 
     private CompletableFuture<Job> load(Job job, PhaseRun run, Fence fence) {
         Plan plan = job.plan();
-        Location location = job.order().collection();
+        Location location = expectedAt(job);
         Work work = job.order().mode() == RestoreMode.REPLACE
                 ? new Work.Replace(fence.token(), location, plan.chain(), plan.asOf())
                 : new Work.Load(fence.token(), location, plan.chain(), plan.asOf());
@@ -157,6 +166,11 @@ final class RestoreProcedure implements Procedure {
                 .thenCompose(outcome -> job.order().mode() == RestoreMode.FOLLOW
                         ? completedFuture(job.in(Phase.FOLLOWING))
                         : afterLastWrite(job.with(outcome), Phase.FINISHING));
+    }
+
+    private static Location expectedAt(Job job) {
+        String id = job.plan().collectionId();
+        return id == null ? job.order().collection() : job.order().collection().withId(id);
     }
 
     private CompletableFuture<?> undo(Job job, PhaseRun run, RestoreFences fences) {

@@ -7,6 +7,9 @@ import io.stillframe.archive.Chain;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.backup.work.Assignment;
 import io.stillframe.backup.work.Blocking;
+import io.stillframe.backup.work.Location;
+import io.stillframe.backup.work.Strays;
+import io.stillframe.backup.work.Trouble;
 import io.stillframe.backup.work.Work;
 import io.stillframe.backup.work.Worker;
 import io.stillframe.flow.MemoryBudget;
@@ -144,9 +147,10 @@ public final class Loader {
             Assignment assignment, Work.FromCollection work, Function<Archive, Chain> openChain, ChainFeeds feeds) {
         Blocking blocking = archives.blocking(work.location());
         CompletableFuture<Archive> opened = archives.open(work.location());
-        CompletableFuture<Function<Span, Feed>> ready =
-                opened.thenCompose(archive -> blocking.call(() -> openChain.apply(archive))
-                        .thenApply(chain -> span -> feeds.of(blocking, archive, chain, span)));
+        CompletableFuture<Function<Span, Feed>> ready = opened.thenCompose(archive -> blocking.call(
+                        () -> Strays.readUnlessStray(archive, work.location(), () -> openChain.apply(archive)))
+                .thenApply(chain ->
+                        span -> waitingOutStrays(feeds.of(blocking, archive, chain, span), archive, work.location())));
         return new LoadWorker(
                 new Stalls(
                         loop,
@@ -157,6 +161,15 @@ public final class Loader {
                 assignment,
                 plan(memory, work.chain().size(), ready),
                 () -> archives.close(work.location(), opened));
+    }
+
+    private Feed waitingOutStrays(Feed feed, Archive archive, Location location) {
+        return bytes -> feed.next(bytes)
+                .exceptionallyCompose(failure -> Trouble.of(failure).fatal()
+                        ? archives.blocking(location)
+                                .run(() -> Strays.requireNone(archive, location))
+                                .thenCompose(_ -> CompletableFuture.failedFuture(failure))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** Unthrottled, since the span is of no use to anyone until it is done. */
