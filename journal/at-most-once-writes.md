@@ -19,10 +19,10 @@ shape changes, or after 8 MiB of later pages. Recovery replays the pages after e
 
 ## Expiry that replicas agree on
 
-A write carries the cluster time of its first attempt, and is refused if its entry is stamped more than 30 s later. Its
+A write carries a date, and is refused if its entry is stamped more than 30 s later. Its
 receipt can go at that same moment. An expired session counts as absent whether or not it has been swept, so replicas
-that sweep at different times give the same answers. The client's estimate of the time need not be right: a wrong one
-only gets the write refused.
+that sweep at different times give the same answers. A wrong date never has a write applied twice. The client chooses it so that
+[the write has expired by its deadline](bugs/write-lands-after-unknown-when-the-greeting-was-slow.md).
 
 [A later fix](bugs/splitting-after-a-load-stops-the-cluster.md) bounds the receipts of a whole node.
 

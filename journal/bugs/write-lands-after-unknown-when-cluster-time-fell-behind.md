@@ -9,7 +9,7 @@ its timeout. A read showed the old value, a newer write was acknowledged, and th
 That estimate ran on through the outage, and never goes back. Cluster time had lost the outage, so each write outlived its
 timeout by the difference, for an hour.
 
-**Fix.** A node whose hello is below what the client reckoned before it connected gets a clock of its own, as after a `FUTURE`
+**First fix,** since [replaced](write-lands-after-unknown-when-the-greeting-was-slow.md). A node whose hello is below what the client reckoned before it connected gets a clock of its own, as after a `FUTURE`
 refusal, until it has caught up with the estimate. All connections are new after such a reboot. A write that was under way at the
 reboot must keep its expiry, so its deadline moves by what the cluster has lost.
 
@@ -17,5 +17,3 @@ reboot must keep its expiry, so its deadline moves by what the cluster has lost.
 accept its former cluster's timestamps.
 
 **Tests.** `EndedWriteTest.noAttemptLandsAfterUnknownOnceTheClusterHasRestartedWithSlowClocks`, and the test after it.
-
-**Cost.** Such a write can take up to 30 s more than its timeout to end in `UNKNOWN`.

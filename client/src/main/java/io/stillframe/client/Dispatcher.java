@@ -336,7 +336,7 @@ final class Dispatcher {
         // Held back meanwhile, or each expiry would release the next write of its key just before that expires too.
         dispatching = true;
         for (Operation<?> operation : old) {
-            if (nowNanos - operation.startNanos - operation.graceNanos >= timeout.toNanos()) {
+            if (nowNanos - operation.startNanos >= timeout.toNanos()) {
                 giveUp(operation, why);
             } else if (!shed(operation) && operation.isOverdue(nowNanos)) {
                 operation.trustedNanos = nowNanos;

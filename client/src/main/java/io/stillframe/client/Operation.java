@@ -50,9 +50,6 @@ abstract class Operation<T> implements RpcConnection.Listener {
     /** The latest reason for the delay, for the error message if the deadline passes. */
     String problem = "the range has no leader that answers; check `stillframe status`";
 
-    /** For how long past its timeout an attempt of it can still land. */
-    long graceNanos;
-
     /** For how long its caller may have been gone. */
     LongSupplier goneNanos = PRESENT;
 

@@ -9,6 +9,7 @@ import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Validation;
 import io.stillframe.protocol.Write;
 import io.stillframe.rpc.RpcConnection;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,15 +25,18 @@ import org.jspecify.annotations.Nullable;
  * predecessor it has not applied. So one refusal dooms everything behind it. To keep that from becoming a storm, the
  * first in line retries alone, and the rest go again, together, once it has finished.
  *
- * <p>An attempt that went unanswered may still be on its way. So every attempt expires by the write's deadline, and the
- * write is not given up before that: nothing can land after its caller has been told UNKNOWN.
+ * <p>An attempt that went unanswered may still be on its way. So an attempt goes only to a node whose own clock, as
+ * heard on that connection, will have passed its expiry by the write's deadline: nothing can land after its caller has
+ * been told UNKNOWN. A retry keeps the expiry, since receipts go by it.
  */
 final class WriteOperation<T> extends Operation<T> {
     private static final long[] NOTHING = {};
     private static final long NOT_ISSUED = -1;
 
-    /** If the client's idea of cluster time may lag by this share of the timeout, a write first asks for the time. */
-    private static final int LAG_SHARE_MAX = 10;
+    /** A write expires early by this share of its time, so that its retry suits a node that seems a little behind. */
+    private static final int MARGIN_ONE_IN = 10;
+
+    private static final Duration PAUSE_FOR_A_CLOCK = Duration.ofMillis(100);
 
     private final Write write;
     private final Session session;
@@ -43,6 +47,9 @@ final class WriteOperation<T> extends Operation<T> {
 
     private long sequence;
     private long issuedAt = NOT_ISSUED;
+
+    /** From then on no attempt may land. It is set together with {@link #issuedAt}. */
+    private long lastChanceNanos;
 
     /** The attempt in flight is expected to be applied, so later writes may be sent behind it. */
     private boolean promising;
@@ -62,23 +69,37 @@ final class WriteOperation<T> extends Operation<T> {
     void onStarted() {
         write.conditions().forEach(condition -> queueFor(condition.key()));
         write.steps().forEach(step -> queueFor(step.key()));
-        if (isTooMuchLag(dispatcher.caller.clockLagNanos())) {
-            askForTime();
-        }
     }
 
+    /** By an old reading a new write would expire too early to ride out a failover, and a retry would not be sent. */
     @Override
     boolean prepareFor(RpcConnection connection) {
-        if (issuedAt != NOT_ISSUED || connection == askedForTime || !isTooMuchLag(connection.clockDoubtNanos())) {
+        boolean asked = connection == askedForTime;
+        long doubtNanos = connection.clockDoubtNanos();
+        if (issuedAt == NOT_ISSUED) {
+            if (asked || doubtNanos <= lifeNanos() / MARGIN_ONE_IN) {
+                return true;
+            }
+            askForTime(connection, Duration.ZERO);
+            return false;
+        }
+        long leftNanos = Math.max(0, lastChanceNanos - dispatcher.loop.nanoTime());
+        long lateNanos = issuedAt + Limits.RETRY_WINDOW_NANOS - connection.nodeTimeIn(leftNanos);
+        if (lateNanos < 0) {
             return true;
         }
-        askedForTime = connection;
-        askForTime();
+        if (doubtNanos > lateNanos) {
+            askForTime(connection, asked ? PAUSE_FOR_A_CLOCK : Duration.ZERO);
+        } else {
+            dispatcher.loop.schedule(PAUSE_FOR_A_CLOCK, this::wake);
+        }
         return false;
     }
 
-    private boolean isTooMuchLag(long lagNanos) {
-        return lagNanos > dispatcher.timeout.toNanos() / LAG_SHARE_MAX;
+    /** For how much longer a new attempt may land. */
+    private long lifeNanos() {
+        long usedNanos = Math.max(dispatcher.loop.nanoTime() - startNanos, goneNanos.getAsLong());
+        return Math.clamp(dispatcher.timeout.toNanos() - usedNanos, 0, Limits.RETRY_WINDOW_NANOS);
     }
 
     @Override
@@ -104,16 +125,11 @@ final class WriteOperation<T> extends Operation<T> {
 
     @Override
     Request nextAttempt(RpcConnection connection) {
-        long elapsedNanos = dispatcher.loop.nanoTime() - startNanos;
         if (issuedAt == NOT_ISSUED) {
-            long leftNanos = dispatcher.timeout.toNanos() - Math.max(elapsedNanos, goneNanos.getAsLong());
-            long expiry = connection.clusterTimeIn(Math.min(leftNanos, Limits.RETRY_WINDOW_NANOS)) - 1;
+            long lifeNanos = lifeNanos();
+            lastChanceNanos = dispatcher.loop.nanoTime() + lifeNanos;
+            long expiry = connection.nodeTimeIn(lifeNanos - lifeNanos / MARGIN_ONE_IN) - 1;
             issuedAt = Math.max(0, expiry - Limits.RETRY_WINDOW_NANOS);
-        } else {
-            // Cluster time may have lost an outage since. A retry must keep its expiry, so the deadline gives way.
-            long atDeadline = connection.clusterTimeIn(dispatcher.timeout.toNanos() - elapsedNanos);
-            long lateNanos = issuedAt + Limits.RETRY_WINDOW_NANOS - atDeadline;
-            graceNanos = Math.clamp(lateNanos, graceNanos, Limits.RETRY_WINDOW_NANOS);
         }
         if (lane == null) {
             Session.Lane followed = followedLane();
@@ -151,7 +167,6 @@ final class WriteOperation<T> extends Operation<T> {
         // With no attempt unaccounted for, the write is as good as new, and gets the time from its next node.
         if (!isUnsettled()) {
             issuedAt = NOT_ISSUED;
-            graceNanos = 0;
         }
     }
 
@@ -194,15 +209,17 @@ final class WriteOperation<T> extends Operation<T> {
         wakeFollowers();
     }
 
-    /** After a long silence the write would expire early, and a failover could not be ridden out. */
-    private void askForTime() {
+    private void askForTime(RpcConnection connection, Duration pause) {
+        askedForTime = connection;
         awaitingTime = true;
-        dispatcher
-                .submit(new RepeatableOperation<>(dispatcher, new Request.Time(key), 0, Function.identity()))
-                .whenComplete((unused, unusedFailure) -> {
-                    awaitingTime = false;
-                    wake();
-                });
+        dispatcher.loop.schedule(
+                pause,
+                () -> dispatcher
+                        .submit(new RepeatableOperation<>(dispatcher, new Request.Time(key), 0, Function.identity()))
+                        .whenComplete((unused, unusedFailure) -> {
+                            awaitingTime = false;
+                            wake();
+                        }));
     }
 
     private void queueFor(Key named) {

@@ -14,6 +14,7 @@ final class HeardClock {
     HeardClock(Loop loop) {
         this.loop = loop;
         heardNanos = loop.nanoTime();
+        confirmedNanos = heardNanos;
     }
 
     void hear(long heard) {
@@ -23,6 +24,12 @@ final class HeardClock {
             reading = heard;
             heardNanos = nowNanos;
         }
+    }
+
+    /** Goes by this reading even if it is lower. */
+    void startOver(long heard) {
+        reading = heard;
+        heardNanos = loop.nanoTime();
     }
 
     long now() {
@@ -36,7 +43,7 @@ final class HeardClock {
 
     /** What it has lost on purpose since it last heard a reading. */
     long lagNanos() {
-        return reading == 0 ? 0 : (loop.nanoTime() - confirmedNanos) / LOSES_ONE_IN;
+        return (loop.nanoTime() - confirmedNanos) / LOSES_ONE_IN;
     }
 
     boolean hasHeardWithin(long nanos) {

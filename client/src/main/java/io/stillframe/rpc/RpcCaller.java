@@ -53,11 +53,6 @@ public final class RpcCaller implements AutoCloseable {
         return clock.now();
     }
 
-    /** About how far {@link #clusterTime} has fallen behind for want of answers. Only for use on the loop. */
-    public long clockLagNanos() {
-        return clock.lagNanos();
-    }
-
     public <R> CompletableFuture<R> call(String address, Call<R> call, Duration timeout) {
         return callAny(List.of(address), call, timeout);
     }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calling end of one connection, for use on its loop only. Nothing is sent before the node's hello arrives, so a
@@ -51,11 +52,14 @@ public final class RpcConnection {
         }
     }
 
+    /** {@code sentAt} is what the node's clock was reckoned to have reached when the request left. */
+    private record Awaited(Listener listener, long sentAt) {}
+
     private final String address;
     private final Loop loop;
     private final ClusterCheck check;
     private final Connection connection;
-    private final Map<Long, Listener> outstanding = new HashMap<>();
+    private final Map<Long, Awaited> outstanding = new HashMap<>();
     private final List<Runnable> waitingForChange = new ArrayList<>();
     private final Silence silence = new Silence();
     private State state = State.CONNECTING;
@@ -64,10 +68,12 @@ public final class RpcConnection {
     private boolean ticking;
     private long lastId;
     private final HeardClock sharedClock;
-    private final long estimateAtConnect;
 
-    /** The shared clock, or one of its own for as long as this node is behind that. */
-    private HeardClock clock;
+    /** This node's readings alone. Cluster time can lose an outage in which all nodes rebooted, so others prove nothing. */
+    private final HeardClock clock;
+
+    /** How far the node was behind the shared clock at its last answer. */
+    private long behindNanos;
 
     private long closedAtNanos;
     private String problem = "it does not answer";
@@ -75,8 +81,7 @@ public final class RpcConnection {
     RpcConnection(Network network, Loop loop, Self self, ClusterCheck check, String address, HeardClock sharedClock) {
         this.check = check;
         this.sharedClock = sharedClock;
-        clock = sharedClock;
-        estimateAtConnect = sharedClock.now();
+        clock = new HeardClock(loop);
         this.address = address;
         this.loop = loop;
         connection = network.connect(address, loop, new Inbound());
@@ -98,22 +103,18 @@ public final class RpcConnection {
         return "cannot reach " + address + ": " + problem;
     }
 
-    /**
-     * A time that the cluster will have reached once this long has passed. It goes by the highest clock heard from any
-     * node, unless this one is known to be behind that.
-     */
-    public long clusterTimeIn(long nanos) {
-        return Math.max(0, clock.in(nanos));
+    /** A time that this node's clock will have reached once this long has passed. */
+    public long nodeTimeIn(long nanos) {
+        return clock.in(nanos);
     }
 
     /**
-     * How far {@link #clusterTimeIn} may lag because this node was behind when last heard, as one is that has just
-     * started, and may have caught up since.
+     * How much an answer might move {@link #nodeTimeIn} forward: after a long silence, or because the node was behind
+     * when last heard, as one is that has just started.
      */
     public long clockDoubtNanos() {
-        return clock == sharedClock || clock.hasHeardWithin(Silence.TICK.toNanos())
-                ? 0
-                : sharedClock.now() - clock.now();
+        long confirmedNanos = clock.hasHeardWithin(Silence.TICK.toNanos()) ? behindNanos : 0;
+        return Math.max(clock.lagNanos(), sharedClock.now() - clock.now() - confirmedNanos);
     }
 
     /** Runs the action once, when the state next changes. Not for a closed connection. */
@@ -153,11 +154,11 @@ public final class RpcConnection {
         problem = reason;
         closedAtNanos = loop.nanoTime();
         connection.close();
-        Map<Long, Listener> lostInOrder = new TreeMap<>(outstanding);
+        Map<Long, Awaited> lostInOrder = new TreeMap<>(outstanding);
         outstanding.clear();
         changeTo(State.CLOSED);
         Response lost = new Response.Failure(ErrorCode.UNKNOWN, "lost the connection to " + address + ": " + reason);
-        lostInOrder.values().forEach(listener -> listener.onResponse(lost));
+        lostInOrder.values().forEach(awaited -> awaited.listener.onResponse(lost));
     }
 
     private long send(byte[] frame, Listener listener) {
@@ -165,7 +166,7 @@ public final class RpcConnection {
     }
 
     private long await(int sentBytes, Listener listener) {
-        outstanding.put(++lastId, listener);
+        outstanding.put(++lastId, new Awaited(listener, clock.now()));
         silence.onSent(sentBytes);
         startTicking();
         return lastId;
@@ -216,21 +217,25 @@ public final class RpcConnection {
             close(objection);
             return;
         }
-        if (node.clock() < estimateAtConnect) {
-            // Cluster time can lose an outage in which all nodes rebooted, while the estimate runs on.
-            clock = new HeardClock(loop);
-        }
         hear(node.clock());
         nodeId = node.nodeId();
         greeted = true;
     }
 
     private void hear(long reading) {
-        if (reading >= sharedClock.now()) {
-            clock = sharedClock;
-        }
         clock.hear(reading);
         sharedClock.hear(reading);
+    }
+
+    /** Returns who waits for the answer. A reading below what was reckoned before asking shows that the clock went back. */
+    private @Nullable Listener takeAnswer(long id, long reading) {
+        Awaited awaited = outstanding.remove(id);
+        if (awaited != null && reading < awaited.sentAt) {
+            clock.startOver(reading);
+        }
+        hear(reading);
+        behindNanos = sharedClock.now() - clock.now();
+        return awaited == null ? null : awaited.listener;
     }
 
     private void receiveAnswer(ByteReader in) {
@@ -239,21 +244,16 @@ public final class RpcConnection {
                 long id = in.readVarint();
                 long reading = in.readLong();
                 Response response = Codec.readResponse(in);
-                if (response instanceof Response.Failure failure && failure.code() == ErrorCode.FUTURE) {
-                    // The estimate may have run ahead of this node, so go by what it says.
-                    clock = new HeardClock(loop);
-                }
-                hear(reading);
-                Listener listener = outstanding.remove(id);
+                Listener listener = takeAnswer(id, reading);
                 if (listener != null) {
                     listener.onResponse(response);
                 }
             }
             case REPLY -> {
                 long id = in.readVarint();
-                hear(in.readLong());
+                long reading = in.readLong();
                 byte[] json = in.readBytes();
-                if (outstanding.remove(id) instanceof CallListener call) {
+                if (takeAnswer(id, reading) instanceof CallListener call) {
                     call.onReply.accept(json);
                 }
             }

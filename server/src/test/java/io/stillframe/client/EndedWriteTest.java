@@ -53,12 +53,62 @@ class EndedWriteTest extends ModelTestBase {
         CompletableFuture<Long> sum = client.increment(KEY, 1);
         simulator.runFor(Duration.ofSeconds(1));
         rebootAllWithSlowClocks();
+        int receivedBefore = cluster.received.size();
+        long restartNanos = simulator.nowNanos();
 
         assertThat(refusalOf(sum)).isEqualTo(ErrorCode.UNKNOWN);
 
-        assertThat(cluster.count(Request.Attempt.class)).isGreaterThan(1);
+        assertThat(since(restartNanos)).isLessThan(OPTIONS.timeout());
+        // What was sent to the nodes before has died with them.
+        List<Request> sentSince = cluster.received.subList(receivedBefore, cluster.received.size());
+        assertThat(sentSince).isNotEmpty().allSatisfy(request -> cluster.answer(1, request));
+        assertThat(cluster.history).isEmpty();
+    }
+
+    @Test
+    void norDoesOneOnAConnectionThatTookLongerToOpenThanTheClocksAreSlow() {
+        ModelCluster.ADDRESSES.forEach(cluster::move);
+        cluster.clockOffsetNanos -= Duration.ofSeconds(3).toNanos();
+        ModelCluster.ADDRESSES
+                .keySet()
+                .forEach(id -> cluster.node(id).pause(Duration.ofSeconds(5).toNanos()));
+        await(client.get(KEY));
+        cluster.interceptor = (_, _, _) -> {};
+
+        assertThat(refusalOf(client.increment(KEY, 1))).isEqualTo(ErrorCode.UNKNOWN);
+
         deliverDelayedAttempts();
         assertThat(cluster.history).isEmpty();
+    }
+
+    @Test
+    void norDoesOneToANodeWhoseClockWasSetBackWhileItsConnectionStayedOpen() {
+        cluster.clockOffsetNanos -= Duration.ofSeconds(8).toNanos();
+        await(client.get(KEY));
+        cluster.interceptor = (_, _, _) -> {};
+
+        assertThat(refusalOf(client.increment(KEY, 1))).isEqualTo(ErrorCode.UNKNOWN);
+
+        deliverDelayedAttempts();
+        assertThat(cluster.history).isEmpty();
+    }
+
+    /** The first lag is that of a healthy node with a bad link, and the second that of one that has just started. */
+    @ParameterizedTest
+    @ValueSource(longs = {1_200, 900_000})
+    void aRetryGetsThroughToANodeThatWasBehindWhenItGreeted(long lagMillis) {
+        cluster.interceptor = (_, _, _) -> {};
+        CompletableFuture<Long> sum = client.increment(KEY, 1);
+        simulator.runFor(Duration.ofMillis(100));
+        ModelCluster.ADDRESSES.forEach(cluster::move);
+        cluster.clockOffsetNanos -= Duration.ofMillis(lagMillis).toNanos();
+        cluster.interceptor = (_, _, reply) -> reply.accept(new Response.Redirect(null));
+        simulator.runFor(Duration.ofSeconds(2));
+
+        cluster.clockOffsetNanos += Duration.ofMillis(lagMillis - 1_200).toNanos();
+        cluster.interceptor = (node, request, reply) -> reply.accept(cluster.answer(node, request));
+
+        assertThat(await(sum)).isEqualTo(1);
     }
 
     @ParameterizedTest
