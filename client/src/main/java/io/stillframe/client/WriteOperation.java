@@ -191,7 +191,7 @@ final class WriteOperation<T> extends Operation<T> {
             // These depend only on the write, or are its recorded outcome, so they hold for every attempt.
             case ERR, CROSSGROUP, NOPERM -> fail(failure.code(), failure.message());
             default -> {
-                if (isUnsettled()) {
+                if (isUnsettled() && !failure.equals(Response.Failure.WRITE_RETURNS_TOO_MUCH)) {
                     retry();
                 } else {
                     fail(failure.code(), failure.message());

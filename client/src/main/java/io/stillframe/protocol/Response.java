@@ -25,5 +25,12 @@ public sealed interface Response {
     record Redirect(@Nullable Route route) implements Response {}
 
     /** A refusal. {@link ErrorCode#UNKNOWN} means that this attempt may yet be applied, so a retry should settle it. */
-    record Failure(ErrorCode code, String message) implements Response {}
+    record Failure(ErrorCode code, String message) implements Response {
+        /**
+         * A write's recorded outcome. Any other {@code TOOLARGE} may speak for one attempt alone, and only the words tell
+         * them apart, so they must not change.
+         */
+        public static final Failure WRITE_RETURNS_TOO_MUCH =
+                new Failure(ErrorCode.TOOLARGE, "the write's reply would exceed 16 MiB; read fewer keys at once");
+    }
 }

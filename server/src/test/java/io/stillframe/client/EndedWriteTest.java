@@ -126,6 +126,20 @@ class EndedWriteTest extends ModelTestBase {
         assertThat(cluster.history).isEmpty();
     }
 
+    @Test
+    void aRetryThatIsToldTheRecordedOutcomeEndsAtOnce() {
+        cluster.interceptor = (node, request, reply) -> {
+            Response outcome = cluster.count(Request.Attempt.class) == 1
+                    ? new Response.Failure(ErrorCode.UNKNOWN, "")
+                    : Response.Failure.WRITE_RETURNS_TOO_MUCH;
+            reply.accept(request instanceof Request.Attempt ? outcome : cluster.answer(node, request));
+        };
+
+        assertThat(refusalOf(client.increment(KEY, 1))).isEqualTo(ErrorCode.TOOLARGE);
+
+        assertThat(cluster.count(Request.Attempt.class)).isEqualTo(2);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {20, 3_600})
     void noAttemptLandsAfterItsClientWasClosed(int timeoutSeconds) {

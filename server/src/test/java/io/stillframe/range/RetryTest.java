@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stillframe.KnownIssue;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Write;
 import io.stillframe.range.peer.PeerMessage;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +57,19 @@ class RetryTest {
         }
 
         assertAnsweredFromTheReceipt(timestamp);
+    }
+
+    @Test
+    void aWriteThatReturnsTooMuchIsRefusedForGood() {
+        Key key = Key.of("z");
+        cluster.ask(cluster.attempt(Step.put(key, new byte[Limits.VALUE_BYTES_MAX])));
+        Write reads = new Write(List.of(), Collections.<Step>nCopies(5, new Step.Read(key)), false);
+        Request.Attempt attempt = new Request.Attempt(8, 1, 0, increment.issuedAt(), 0, new long[0], reads);
+        assertThat(cluster.ask(attempt)).isEqualTo(Response.Failure.WRITE_RETURNS_TOO_MUCH);
+
+        cluster.ask(cluster.attempt(Step.delete(key)));
+
+        assertThat(cluster.ask(attempt)).isEqualTo(Response.Failure.WRITE_RETURNS_TOO_MUCH);
     }
 
     @Test

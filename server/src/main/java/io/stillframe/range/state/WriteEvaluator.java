@@ -113,8 +113,7 @@ public final class WriteEvaluator {
             byte[] returned = result.value();
             returnedBytes += returned == null ? 0 : returned.length;
             if (returnedBytes > Limits.REQUEST_BYTES_MAX) {
-                return new Response.Failure(
-                        ErrorCode.TOOLARGE, "the reply would exceed 16 MiB; read fewer keys at once");
+                return Response.Failure.WRITE_RETURNS_TOO_MUCH;
             }
             results.add(result);
         }
