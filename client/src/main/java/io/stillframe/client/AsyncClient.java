@@ -82,7 +82,7 @@ public final class AsyncClient implements AutoCloseable {
 
     /** Fetches all routes in key order. For a busy client of many ranges that is far cheaper than finding each in turn. */
     public CompletableFuture<Void> fetchAllRoutes() {
-        return onLoop(attachment -> attachment.dispatcher().locator.fetchFrom(Key.EMPTY));
+        return onLoop(attachment -> attachment.dispatcher().locator.fetchAll());
     }
 
     /**

@@ -39,7 +39,7 @@ record Attachment(
         RpcCaller data = new RpcCaller(environment, loop, self, pin);
         RpcCaller control = data.withCheck(pin.orUnformed());
         Dispatcher dispatcher = new Dispatcher(
-                loop, data, pin, environment.newRandom().nextLong(), options, highestSeen, environment.gatheredReads());
+                loop, data, pin, environment.newRandom().nextLong(), options, highestSeen, environment.gatheredReads(), new EarlyDeletes(formerTime));
         return new Attachment(pin, data, control, dispatcher, new SnapshotClock(dispatcher), formerTime);
     }
 
@@ -55,7 +55,8 @@ record Attachment(
 
     /**
      * The timestamp of an {@code UnchangedSince} may be a former cluster's, or that of a restored version. It is this
-     * cluster's if the key still has exactly that version, so only then does the condition hold.
+     * cluster's if the key still has exactly that version, so only then does the condition hold. No condition can test
+     * a delete that way, so it has to be one that this cluster has shown.
      */
     Write withOwnConditions(Write write) {
         if (formerTime == 0) {
@@ -63,6 +64,7 @@ record Attachment(
         }
         List<Condition> conditions = write.conditions().stream()
                 .map(condition -> condition instanceof Condition.UnchangedSince since && mayBeFormer(since.timestamp())
+                        && !dispatcher.earlyDeletes.includes(since.timestamp())
                         ? new Condition.HasVersion(since.key(), since.timestamp())
                         : condition)
                 .toList();
@@ -84,6 +86,7 @@ record Attachment(
     CompletableFuture<Void> drain() {
         CompletableFuture<Void> drained = dispatcher.drain();
         dispatcher.loop.execute(clock::close);
+        dispatcher.loop.execute(dispatcher.locator::close);
         control.close();
         return drained.thenRun(data::close);
     }

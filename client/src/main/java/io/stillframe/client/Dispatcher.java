@@ -42,6 +42,7 @@ final class Dispatcher {
     final Duration timeout;
     final MemoryBudget gathered;
     final Rereads rereads;
+    final EarlyDeletes earlyDeletes;
 
     final AtomicLong highestSeen;
     private final ClusterPin pin;
@@ -74,7 +75,9 @@ final class Dispatcher {
             long sessionId,
             ClientOptions options,
             AtomicLong highestSeen,
-            MemoryBudget gathered) {
+            MemoryBudget gathered,
+            EarlyDeletes earlyDeletes) {
+        this.earlyDeletes = earlyDeletes;
         this.gathered = gathered;
         this.highestSeen = highestSeen;
         this.loop = loop;
@@ -207,6 +210,7 @@ final class Dispatcher {
     private void observe(List<Version> versions) {
         for (Version version : versions) {
             observe(version.timestamp());
+            earlyDeletes.onRead(version);
         }
     }
 

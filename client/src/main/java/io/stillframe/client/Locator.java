@@ -1,7 +1,9 @@
 package io.stillframe.client;
 
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Locate;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
@@ -33,7 +35,9 @@ final class Locator {
     private final Nodes nodes;
     private final RouteCache routes;
     private List<Operation<?>> waiting = new ArrayList<>();
+    private final List<CompletableFuture<Void>> fetches = new ArrayList<>();
     private boolean busy;
+    private boolean closed;
 
     /** One for each search that waits, in the order of asking. */
     private final Queue<Lookup> queuedLookups = new ArrayDeque<>();
@@ -90,10 +94,27 @@ final class Locator {
         });
     }
 
-    /** Fetches every route from this key on. It stops at a lasting failure, and leaves the rest until needed. */
-    CompletableFuture<Void> fetchFrom(Key key) {
+    /** Fetches every route. It stops at a lasting failure, and leaves the rest until needed. */
+    CompletableFuture<Void> fetchAll() {
+        CompletableFuture<Void> fetch = new CompletableFuture<>();
+        fetches.add(fetch);
+        fetchFrom(Key.EMPTY)
+                .whenComplete(Futures.into(fetch))
+                .whenComplete((unused, unusedFailure) -> fetches.removeIf(CompletableFuture::isDone));
+        return fetch;
+    }
+
+    /** A closed client's loop may end before the next retry is due. */
+    void close() {
+        closed = true;
+        StillframeException failure = new StillframeException(ErrorCode.UNAVAILABLE, Dispatcher.CLOSED);
+        List.copyOf(fetches).forEach(fetch -> fetch.completeExceptionally(failure));
+    }
+
+    private CompletableFuture<Void> fetchFrom(Key key) {
         Locate call = new Locate(key, ROUTES_PER_CALL);
-        return Futures.retry(loop, PAGE_TIMEOUT, PAUSE, Futures::isTransient, () -> nodes.ask(call))
+        return Futures.retry(
+                        loop, PAGE_TIMEOUT, PAUSE, failure -> !closed && Futures.isTransient(failure), () -> nodes.ask(call))
                 .handle((reply, failure) -> {
                     take(reply, failure);
                     return failure != null || reply.routes().isEmpty()

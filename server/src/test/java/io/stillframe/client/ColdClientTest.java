@@ -2,6 +2,7 @@ package io.stillframe.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,17 @@ class ColdClientTest extends ModelTestBase {
     private static final int READS = 2_000;
     private static final int PAGES = Math.ceilDiv(RANGES, 128);
     private static final Duration LOOKUP = Duration.ofMillis(100);
+
+    @Test
+    void closingFailsAFetchOfAllRoutesBeforeTheClientsLoopMayEnd() {
+        cluster.directoryUp = false;
+        CompletableFuture<Void> fetch = client.fetchAllRoutes();
+        simulator.runFor(Duration.ofMillis(120));
+
+        await(client.drain().thenApply(_ -> assertThat(fetch).isDone()));
+
+        assertThat(refusalOf(fetch)).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
 
     @Test
     void aBusyClientFindsThousandsOfRoutesInAFewRounds() {
