@@ -13,9 +13,11 @@ import io.stillframe.runtime.Futures;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -77,39 +79,47 @@ record CountingSteps(List<Step> steps, BitSet counting) {
         });
     }
 
-    /** Writes without counting the live keys, on condition that they still have these versions. */
+    /**
+     * Writes without counting these live keys, on condition that they still have these versions. A key that has changed
+     * may well do so again, so the next try counts it in the write itself, if its value fits.
+     */
     private CompletableFuture<Response.Written> writeGiven(
             Backend backend, List<Condition> watches, Map<Key, Long> live, int triesLeft) {
         List<Condition> conditions = new ArrayList<>(watches);
         live.forEach((key, timestamp) -> conditions.add(new Condition.HasVersion(key, timestamp)));
-        List<Step> rest = places().filter(place -> !isKnown(place, live))
+        BitSet known = knownPlaces(live);
+        List<Step> rest = places().filter(place -> !known.get(place))
                 .mapToObj(steps::get)
                 .toList();
         return backend.write(new Write(conditions, rest, true)).thenCompose(written -> {
             if (written.applied()) {
                 return CompletableFuture.completedFuture(
-                        new Response.Written(written.timestamp(), true, allResults(written.results(), live)));
+                        new Response.Written(written.timestamp(), true, allResults(written.results(), known)));
             }
             return liveVersions(backend).thenCompose(since -> {
-                if (since.entrySet().containsAll(live.entrySet())) {
+                Map<Key, Long> steady = new HashMap<>(live);
+                steady.entrySet().retainAll(since.entrySet());
+                if (steady.size() == live.size()) {
                     // Those versions held throughout, so a watch failed.
                     return CompletableFuture.completedFuture(written);
                 }
                 return triesLeft > 1
-                        ? writeGiven(backend, watches, since, triesLeft - 1)
+                        ? orIfTooLarge(
+                                writeGiven(backend, watches, steady, triesLeft - 1),
+                                () -> writeGiven(backend, watches, since, triesLeft - 1))
                         : Futures.failed(ErrorCode.UNAVAILABLE, "the large values that EXISTS names keep changing");
             });
         });
     }
 
     /** A key that was live stays so until one of the transaction's own steps deletes it. */
-    private List<StepResult> allResults(List<StepResult> sent, Map<Key, Long> live) {
+    private List<StepResult> allResults(List<StepResult> sent, BitSet known) {
         Map<Key, Boolean> deleted = new HashMap<>();
         Iterator<StepResult> next = sent.iterator();
         List<StepResult> results = new ArrayList<>();
         for (int place = 0; place < steps.size(); place++) {
             Step step = steps.get(place);
-            if (isKnown(place, live)) {
+            if (known.get(place)) {
                 results.add(deleted.getOrDefault(step.key(), false) ? StepResult.DONE : PRESENT);
                 continue;
             }
@@ -121,8 +131,18 @@ record CountingSteps(List<Step> steps, BitSet counting) {
         return results;
     }
 
-    private boolean isKnown(int place, Map<Key, Long> live) {
-        return counting.get(place) && live.containsKey(steps.get(place).key());
+    /** The counts that need no read: of these keys, and of those that an earlier step sets whatever they held. */
+    private BitSet knownPlaces(Map<Key, Long> live) {
+        Set<Key> keys = new HashSet<>(live.keySet());
+        BitSet known = new BitSet();
+        for (int place = 0; place < steps.size(); place++) {
+            Step step = steps.get(place);
+            if (step instanceof Step.Set set && (set.when() == Step.When.ALWAYS || set.when() == Step.When.IF_ABSENT)) {
+                keys.add(set.key());
+            }
+            known.set(place, counting.get(place) && keys.contains(step.key()));
+        }
+        return known;
     }
 
     private List<Key> keys(boolean counted) {

@@ -3,6 +3,7 @@ package io.stillframe.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
@@ -11,9 +12,12 @@ import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Validation;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import io.stillframe.runtime.Futures;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
@@ -122,10 +126,55 @@ class WatchCommandTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, Limits.VALUE_BYTES_MAX})
+    void existsOfLargeValuesIsNotStarvedByOneKeyThatKeepsChanging(int changingBytes) throws IOException {
+        LimitedBackend backend = new LimitedBackend();
+        try (TestGateway server = new TestGateway(backend, GatewayLimits.defaults(), null);
+                RawClient client = server.connect()) {
+            client.call("SET", "{t}large", "x".repeat(Limits.VALUE_BYTES_MAX));
+            client.call("SET", "{t}hot", "0");
+            backend.beforeEveryWrite = Step.put(Key.of("{t}hot"), new byte[changingBytes]);
+
+            client.send("MULTI\r\nEXISTS" + " {t}large".repeat(5) + " {t}hot\r\nINCR {t}n\r\nEXEC\r\n");
+
+            assertThat(replies(client, 4)).endsWith("*[:6, :1]");
+        }
+    }
+
+    @Test
+    void existsCountsValuesThatFitInNoReplyAndChangeOnce() throws IOException {
+        LimitedBackend backend = new LimitedBackend();
+        try (TestGateway server = new TestGateway(backend, GatewayLimits.defaults(), null);
+                RawClient client = server.connect()) {
+            client.call("SET", "{t}large", "x".repeat(Limits.VALUE_BYTES_MAX));
+            backend.beforeGivenVersions = Step.put(Key.of("{t}large"), new byte[Limits.VALUE_BYTES_MAX]);
+
+            client.send("MULTI\r\nEXISTS" + " {t}large".repeat(5) + "\r\nINCR {t}n\r\nEXEC\r\n");
+
+            assertThat(replies(client, 4)).endsWith("*[:5, :1]");
+        }
+    }
+
+    @Test
+    void existsCountsALargeValueThatItsOwnTransactionHasSet() throws IOException {
+        try (TestGateway server = new TestGateway(new LimitedBackend(), GatewayLimits.defaults(), null);
+                RawClient client = server.connect()) {
+            String exists = "EXISTS" + " new".repeat(5) + "\r\n";
+
+            client.send("MULTI\r\n" + exists + RawClient.encode("SET", "new", "x".repeat(Limits.VALUE_BYTES_MAX)) + exists
+                    + "DEL new\r\n" + exists + "EXEC\r\n");
+
+            assertThat(replies(client, 7)).endsWith("*[:0, +OK, :5, :1, :0]");
+        }
+    }
+
     /** Refuses what a cluster would for the size of its reply. */
     private static final class LimitedBackend extends MemoryBackend {
         /** Another client's write, which lands just before the next one that names versions. */
         volatile Step beforeGivenVersions;
+
+        volatile Step beforeEveryWrite;
 
         @Override
         public synchronized CompletableFuture<List<Version>> get(List<Key> keys, long asOf) {
@@ -143,11 +192,22 @@ class WatchCommandTest {
                 super.write(new Write(List.of(), List.of(beforeGivenVersions), false));
                 beforeGivenVersions = null;
             }
-            List<Key> read = write.steps().stream()
-                    .filter(Step.Read.class::isInstance)
-                    .map(Step::key)
-                    .toList();
-            return get(read, Request.LATEST).thenCompose(_ -> super.write(write));
+            if (beforeEveryWrite != null) {
+                super.write(new Write(List.of(), List.of(beforeEveryWrite), false));
+            }
+            Map<Key, Long> lengths = new HashMap<>();
+            long returnedBytes = 0;
+            for (Step step : write.steps()) {
+                if (step instanceof Step.Set set) {
+                    lengths.put(set.key(), set.value() == null ? 0L : set.value().length);
+                } else if (step instanceof Step.Read) {
+                    Version stored = super.get(List.of(step.key()), Request.LATEST).join().getFirst();
+                    returnedBytes += lengths.getOrDefault(step.key(), (long) stored.logicalBytes());
+                }
+            }
+            return returnedBytes > Limits.REQUEST_BYTES_MAX
+                    ? Futures.failed(ErrorCode.TOOLARGE, "the reply is too large")
+                    : super.write(write);
         }
     }
 
