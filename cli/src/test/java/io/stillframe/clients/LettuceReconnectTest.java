@@ -1,0 +1,120 @@
+package io.stillframe.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lettuce.core.ClientOptions;
+import io.lettuce.core.RedisClient;
+import io.lettuce.core.RedisException;
+import io.lettuce.core.api.sync.RedisCommands;
+import io.lettuce.core.resource.ClientResources;
+import io.lettuce.core.resource.NettyCustomizer;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.ReferenceCountUtil;
+import io.stillframe.KnownIssue;
+import io.stillframe.cli.ProcessCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What Lettuce makes of a connection that breaks just as a reply arrives. */
+class LettuceReconnectTest {
+    private static ProcessCluster cluster;
+
+    private final AtomicBoolean breakAtNextReply = new AtomicBoolean();
+    private final ClientResources resources = ClientResources.builder()
+            .nettyCustomizer(new NettyCustomizer() {
+                @Override
+                public void afterChannelInitialized(Channel channel) {
+                    channel.pipeline().addFirst(new Breaker());
+                }
+            })
+            .build();
+    private final RedisClient client = RedisClient.create(resources, "redis://" + cluster.resp(0));
+
+    @BeforeAll
+    static void start(@TempDir Path dir) throws IOException {
+        cluster = ProcessCluster.start(dir, 1);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @AfterEach
+    void closeClient() {
+        client.close();
+        resources.shutdown();
+    }
+
+    @Test
+    void byDefaultAnIncrementCountsOnce() {
+        String count = countAfterABrokenIncrement("default/count");
+
+        KnownIssue.expectedToFail("but was: \"2\"", () -> assertThat(count).isEqualTo("1"));
+    }
+
+    @Test
+    void byDefaultAWatchGuardsItsTransaction() {
+        String balance = balanceAfterABrokenWatch("default/balance");
+
+        KnownIssue.expectedToFail("but was: \"90\"", () -> assertThat(balance).isEqualTo("150"));
+    }
+
+    @Test
+    void bothHoldWithTheSettingThatTheManualGives() {
+        client.setOptions(ClientOptions.builder().autoReconnect(false).build());
+
+        assertThat(countAfterABrokenIncrement("manual/count")).isEqualTo("1");
+        assertThat(balanceAfterABrokenWatch("manual/balance")).isEqualTo("150");
+    }
+
+    private String countAfterABrokenIncrement(String key) {
+        RedisCommands<String, String> redis = client.connect().sync();
+        breakDuring(() -> redis.incr(key));
+        return client.connect().sync().get(key);
+    }
+
+    private String balanceAfterABrokenWatch(String key) {
+        RedisCommands<String, String> redis = client.connect().sync();
+        RedisCommands<String, String> other = client.connect().sync();
+        redis.set(key, "100");
+        redis.watch(key);
+        other.incrby(key, 50);
+        breakDuring(() -> {
+            redis.ping();
+            redis.multi();
+            redis.set(key, "90");
+            redis.exec();
+        });
+        return other.get(key);
+    }
+
+    private void breakDuring(Runnable commands) {
+        breakAtNextReply.set(true);
+        try {
+            commands.run();
+        } catch (RedisException told) {
+            // A program that is told can find out what happened. Only what is stored is checked.
+        }
+    }
+
+    private final class Breaker extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object bytes) {
+            if (breakAtNextReply.getAndSet(false)) {
+                ReferenceCountUtil.release(bytes);
+                context.close();
+            } else {
+                context.fireChannelRead(bytes);
+            }
+        }
+    }
+}

@@ -1,0 +1,27 @@
+# Some Redis libraries repeat increments, and run `EXEC` without its `WATCH`
+
+**Found by** the tester of the fixes to clients, with Lettuce, and by a later tester, with ioredis.
+
+**How it showed.** A connection was reset. 3,000 pipelined increments left 3,005, and a transaction overwrote a change to its watched key.
+
+**Cause.** The library opens a new connection, sends the unanswered commands again, and tells the program nothing.
+
+**Compared with Redis 8.8.0,** through a relay that cut the connection in place of a reply:
+
+| Library, with its defaults | One `INCR` left | A watched key that had changed |
+|---|---|---|
+| Lettuce 7.9.0 | 2 | Was overwritten |
+| ioredis 6.2.0 | 2 | Was overwritten |
+| redis-py 8.1.0 | 2 (version 4.3.4: 1, and an error) | Not tried |
+| node-redis 6.4.0 | 1, and an error | Was kept, with an error |
+| Jedis 8.0.2 | 1, and an error | Not tried |
+
+**Why no server can fix it.** Lettuce greets on the second connection with the same words as on the first: its name and version, and
+nothing that names the client or a command. So a node receives the same bytes in two histories. In one, a program's increment is sent again.
+In the other, that program has died and a second one on its machine makes an increment of its own. The first must be dropped and the second
+applied. The same goes for a `MULTI` whose `WATCH` was on another connection. Refusing such commands after any broken connection from that address, or refusing
+these libraries, would break programs that are right, and the new connection may go to another node anyway.
+
+**What was done.** [The manual](../../docs/redis-protocol.md#clients-that-resend) gives a setting for each library. Each was tried, and gave an error and the right values.
+
+**Tests.** `LettuceReconnectTest`: two that are expected to fail, and one with the setting.
