@@ -16,3 +16,5 @@ The first run's generator was 0.4.0's, and its errors were not kept by window an
 **Not changed.** The nodes are working at their limit, so some request has to wait or be refused. Newest first would break the order of a key's writes, and
 refusing the old ones would fail requests that can still succeed. A client with a shorter timeout, or less outstanding, builds a smaller backlog. The fault test's
 check is as strict as it was, so a starved machine can fail it again.
+
+**Test.** `OverloadTest.newRequestsAreNotRefusedWhileTheBacklogOfAnOutageIsWorkedOff` is expected to fail.

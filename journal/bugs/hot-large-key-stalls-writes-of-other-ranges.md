@@ -17,6 +17,8 @@ leads, so the client took both for one range. While a range's own backlog waits,
 **Tests.** `SlowRangeTest`.
 
 **What remains.** The node's own limit on waiting writes is for all its ranges. In that run about 1% of the other range's writes
-got `OVERLOADED` from it. Sixteen slow ranges can still fill a window, or two once the node has been behind for a while.
+got `OVERLOADED` from it. `SlowRangeTest` has a test of that, which is expected to fail. A cure needs a limit for each range at the
+node, and a refusal that tells the client to slow down for that range alone.
+Sixteen slow ranges can still fill a window, or two once the node has been behind for a while.
 
 **Cost.** Up to 16 more requests in flight for each range, a lookup in a small map for each request, and those questions.

@@ -39,7 +39,14 @@ record Attachment(
         RpcCaller data = new RpcCaller(environment, loop, self, pin);
         RpcCaller control = data.withCheck(pin.orUnformed());
         Dispatcher dispatcher = new Dispatcher(
-                loop, data, pin, environment.newRandom().nextLong(), options, highestSeen, environment.gatheredReads(), new EarlyDeletes(formerTime));
+                loop,
+                data,
+                pin,
+                environment.newRandom().nextLong(),
+                options,
+                highestSeen,
+                environment.gatheredReads(),
+                new EarlyDeletes(formerTime));
         return new Attachment(pin, data, control, dispatcher, new SnapshotClock(dispatcher), formerTime);
     }
 
@@ -63,8 +70,9 @@ record Attachment(
             return write;
         }
         List<Condition> conditions = write.conditions().stream()
-                .map(condition -> condition instanceof Condition.UnchangedSince since && mayBeFormer(since.timestamp())
-                        && !dispatcher.earlyDeletes.includes(since.timestamp())
+                .map(condition -> condition instanceof Condition.UnchangedSince since
+                                && mayBeFormer(since.timestamp())
+                                && !dispatcher.earlyDeletes.includes(since.timestamp())
                         ? new Condition.HasVersion(since.key(), since.timestamp())
                         : condition)
                 .toList();

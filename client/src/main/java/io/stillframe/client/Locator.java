@@ -114,7 +114,11 @@ final class Locator {
     private CompletableFuture<Void> fetchFrom(Key key) {
         Locate call = new Locate(key, ROUTES_PER_CALL);
         return Futures.retry(
-                        loop, PAGE_TIMEOUT, PAUSE, failure -> !closed && Futures.isTransient(failure), () -> nodes.ask(call))
+                        loop,
+                        PAGE_TIMEOUT,
+                        PAUSE,
+                        failure -> !closed && Futures.isTransient(failure),
+                        () -> nodes.ask(call))
                 .handle((reply, failure) -> {
                     take(reply, failure);
                     return failure != null || reply.routes().isEmpty()

@@ -88,9 +88,8 @@ record CountingSteps(List<Step> steps, BitSet counting) {
         List<Condition> conditions = new ArrayList<>(watches);
         live.forEach((key, timestamp) -> conditions.add(new Condition.HasVersion(key, timestamp)));
         BitSet known = knownPlaces(live);
-        List<Step> rest = places().filter(place -> !known.get(place))
-                .mapToObj(steps::get)
-                .toList();
+        List<Step> rest =
+                places().filter(place -> !known.get(place)).mapToObj(steps::get).toList();
         return backend.write(new Write(conditions, rest, true)).thenCompose(written -> {
             if (written.applied()) {
                 return CompletableFuture.completedFuture(

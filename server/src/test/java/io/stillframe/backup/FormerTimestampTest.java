@@ -67,7 +67,8 @@ class FormerTimestampTest extends ClusterFixture {
     }
 
     private boolean writesIfUnchanged(AsyncClient client, Key key, long since) {
-        Write write = new Write(List.of(new Condition.UnchangedSince(key, since)), List.of(Step.put(key, new byte[1])), false);
+        Write write = new Write(
+                List.of(new Condition.UnchangedSince(key, since)), List.of(Step.put(key, new byte[1])), false);
         return cluster.await(() -> client.write(write)).applied();
     }
 }

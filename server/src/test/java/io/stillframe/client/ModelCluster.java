@@ -65,6 +65,7 @@ final class ModelCluster {
     private final Map<Integer, String> addresses = new TreeMap<>(ADDRESSES);
     private final Simulator simulator;
     private final Map<Integer, SimProcess> nodes = new HashMap<>();
+    private final Map<Integer, RpcServer> servers = new HashMap<>();
     private final TreeMap<Key, Route> routes = new TreeMap<>();
     private final TreeMap<Key, TreeMap<Long, Version>> data = new TreeMap<>();
     private final Map<List<Long>, Response> receipts = new HashMap<>();
@@ -79,6 +80,11 @@ final class ModelCluster {
 
     SimProcess node(int id) {
         return nodes.get(id);
+    }
+
+    /** Has the node admit fewer writes while it is behind, as a real one does. */
+    void reviewBacklogs(int id) {
+        node(id).newLoop("review").repeat(RpcServer.REVIEW_PERIOD, servers.get(id)::reviewBacklogs);
     }
 
     /** Restarts the node at another address. */
@@ -224,7 +230,7 @@ final class ModelCluster {
         SimProcess process =
                 simulator.newMachine(address.substring(0, address.indexOf(':'))).start();
         nodes.put(id, process);
-        new RpcServer(process, new Identity(id))
+        RpcServer server = new RpcServer(process, new Identity(id))
                 .onRequest((request, reply) -> {
                     received.add(request);
                     interceptor.serve(id, request, reply);
@@ -240,6 +246,7 @@ final class ModelCluster {
                     return completedFuture(new Now.Reply(now()));
                 })
                 .listen(address);
+        servers.put(id, server);
     }
 
     private final class Identity implements Self {

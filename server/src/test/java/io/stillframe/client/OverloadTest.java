@@ -117,6 +117,24 @@ class OverloadTest extends ModelTestBase {
     }
 
     @Test
+    void newRequestsAreNotRefusedWhileTheBacklogOfAnOutageIsWorkedOff() {
+        offer(CAPACITY_PER_SECOND * 45 / 100, 1);
+        Arrays.fill(busyUntilNanos, simulator.nowNanos() + 10 * SECOND_NANOS);
+        offer(CAPACITY_PER_SECOND * 45 / 100, 10);
+        assertThat(refused).as("refusals in the outage").isZero();
+
+        offer(CAPACITY_PER_SECOND * 45 / 100, 10);
+        int refusedSoonAfter = refused;
+        offer(CAPACITY_PER_SECOND * 45 / 100, 5);
+
+        assertThat(refused).as("refusals once ten seconds have passed").isEqualTo(refusedSoonAfter);
+        assertThat(unfinished()).isLessThan(50);
+        KnownIssue.expectedToFail(
+                "refusals after the outage",
+                () -> assertThat(refused).as("refusals after the outage").isZero());
+    }
+
+    @Test
     void aBatchThatTakesLongIsNotRefused() {
         IntStream.range(0, 10 * CAPACITY_PER_SECOND).forEach(_ -> startOperation());
         simulator.runFor(Duration.ofSeconds(15));

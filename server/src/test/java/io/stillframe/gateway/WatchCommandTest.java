@@ -162,8 +162,8 @@ class WatchCommandTest {
                 RawClient client = server.connect()) {
             String exists = "EXISTS" + " new".repeat(5) + "\r\n";
 
-            client.send("MULTI\r\n" + exists + RawClient.encode("SET", "new", "x".repeat(Limits.VALUE_BYTES_MAX)) + exists
-                    + "DEL new\r\n" + exists + "EXEC\r\n");
+            client.send("MULTI\r\n" + exists + RawClient.encode("SET", "new", "x".repeat(Limits.VALUE_BYTES_MAX))
+                    + exists + "DEL new\r\n" + exists + "EXEC\r\n");
 
             assertThat(replies(client, 7)).endsWith("*[:0, +OK, :5, :1, :0]");
         }
@@ -201,7 +201,9 @@ class WatchCommandTest {
                 if (step instanceof Step.Set set) {
                     lengths.put(set.key(), set.value() == null ? 0L : set.value().length);
                 } else if (step instanceof Step.Read) {
-                    Version stored = super.get(List.of(step.key()), Request.LATEST).join().getFirst();
+                    Version stored = super.get(List.of(step.key()), Request.LATEST)
+                            .join()
+                            .getFirst();
                     returnedBytes += lengths.getOrDefault(step.key(), (long) stored.logicalBytes());
                 }
             }
