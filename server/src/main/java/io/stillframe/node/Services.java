@@ -33,6 +33,8 @@ final class Services implements AgentConfig.Host {
     private static final Duration DISK_CHECK_PERIOD = Duration.ofMillis(500);
     private static final Duration RANGE_ID_PAUSE = Duration.ofSeconds(1);
     private static final Duration LATENCY_WINDOW = Duration.ofSeconds(5);
+    private static final String OLD_DISK =
+            "has an old disk, and is waiting to set it aside until its ranges have majorities without it; start the nodes that are down";
 
     private final NodeConfig config;
     private final NodeFiles files;
@@ -111,6 +113,7 @@ final class Services implements AgentConfig.Host {
         fullPeers = new FullPeers(agent, ranges);
         frontDoor = new FrontDoor(identity.nodeId(), ranges, fullPeers, loop, governor, onWrite);
         server.onPeerFrame(replicas::receive).onRequest(frontDoor::serve);
+        agent.reportWarnings(() -> hasOldDisk() ? List.of(OLD_DISK) : List.of());
         dateLastDoubt(loop);
         checkDisk();
         loop.repeat(DISK_CHECK_PERIOD, this::checkDisk);
@@ -156,6 +159,11 @@ final class Services implements AgentConfig.Host {
     @Override
     public List<Integer> awaitedNodes() {
         return silentPeers.longAwaited();
+    }
+
+    @Override
+    public boolean hasOldDisk() {
+        return replicas.ranges().hasOldDisk();
     }
 
     @Override

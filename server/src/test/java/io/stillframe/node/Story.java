@@ -50,6 +50,7 @@ final class Story {
             case "put" -> outcome(client(rest).put(KEY, rest.getFirst().getBytes(StandardCharsets.UTF_8)), _ -> "ok");
             case "get" -> outcome(client(rest).get(KEY), found -> new String(found.value(), StandardCharsets.UTF_8));
             case "status" -> outcome(cluster.send(anyNode(), new Admin.GetStatus()), Story::waitsIn);
+            case "whole" -> cluster.status().underReplicatedRanges() == 0 ? "yes" : "no";
             case "declare-lost" -> outcome(cluster.send(anyNode(), new Admin.DeclareLost(number(rest))), _ -> "ok");
             case "zone" -> membersOf(rest.getFirst());
             case "waits" -> waits();
@@ -68,6 +69,7 @@ final class Story {
             case "zones" ->
                 form(rest.stream().map(zone -> zone.equals("-") ? "" : zone).toList());
             case "replicas" -> place(rest);
+            case "set" -> cluster.set(rest.getFirst(), rest.getLast());
             case "lease-to" -> cluster.call(new Admin.MoveLease(KEY, number(rest)));
             case "begin-lease-to" -> cluster.send(anyNode(), new Admin.MoveLease(KEY, number(rest)));
             case "begin-put" -> client(rest).put(KEY, rest.getFirst().getBytes(StandardCharsets.UTF_8));

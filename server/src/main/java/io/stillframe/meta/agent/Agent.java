@@ -77,7 +77,7 @@ public final class Agent implements Cluster, AutoCloseable {
         ranges = config.ranges();
         jobs = new JobCluster(this, config.jobsLoop(), config.server(), config.jobsCaller());
         link = new LeaderLink(this, roster, () -> leader, config.random());
-        reporter = new Reporter(config, this, link, this::figures, () -> stopping, this::hear);
+        reporter = new Reporter(config, this, link, this::figures, this::isHalting, this::hear);
         time = new ClusterTime(this, roster::nodes);
         timekeeper = new Timekeeper(this, roster, ranges.timelines(), config.host(), config.random());
         answerPeers();
@@ -347,8 +347,12 @@ public final class Agent implements Cluster, AutoCloseable {
         });
     }
 
+    private boolean isHalting() {
+        return stopping || config.host().hasOldDisk();
+    }
+
     private void tick() {
-        boolean refuse = stopping
+        boolean refuse = isHalting()
                 || cutFromAPeer
                 || state() != NodeStatus.State.ACTIVE
                 || config.host().diskUse().full();

@@ -47,6 +47,9 @@ public record AgentConfig(
         /** The silent peers that some of this node's replicas have waited for too long to expect them back at once. */
         List<Integer> awaitedNodes();
 
+        /** Whether the disk has turned out to have been old, so that the node will set its data aside. */
+        boolean hasOldDisk();
+
         /** An operator says that a silent peer's data is gone for good. */
         void onDeclaredLost(int node);
 

@@ -165,6 +165,11 @@ public final class RangeHost implements Ranges, AutoCloseable {
         node.loop().execute(() -> vouching.hearOfAllNodes(nodes));
     }
 
+    /** Whether a peer has shown that the disk was old. The node then runs on only while it is needed. Any thread. */
+    public boolean hasOldDisk() {
+        return parts.diskCheck.isAccused();
+    }
+
     /** Whether the disk has been in doubt since {@link #noteNewRangeId} was last called. */
     public CompletableFuture<Boolean> needsNewRangeId() {
         return CompletableFuture.supplyAsync(vouching.doubts()::needsNewRangeId, node.loop());

@@ -3,7 +3,9 @@ package io.stillframe.range.olddisk;
 import io.stillframe.wal.Wal;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares this node's log with how far its peers remember it to have been, and keeps that memory for them. A peer is
@@ -17,6 +19,9 @@ public final class DiskCheck {
         boolean answerSyncing;
 
         boolean vouched;
+
+        /** Whether it has shown that the disk was old. It then never vouches. */
+        boolean accuses;
 
         /** The run of the peer that gave the first answer. */
         long answeredIncarnation;
@@ -38,6 +43,8 @@ public final class DiskCheck {
     private final Map<Integer, Peer> peers = new HashMap<>();
     private final Consumer<String> onStale;
     private final long startPosition;
+    private BooleanSupplier needed = () -> false;
+    private volatile @Nullable String evidence;
     private boolean stale;
 
     /** {@code inDoubt} says that the machine itself cannot show the disk to be current. */
@@ -57,6 +64,32 @@ public final class DiskCheck {
             wal.advancePosition();
             wal.sync(() -> {});
         }
+    }
+
+    /**
+     * Has the node run on after a peer's answer to an earlier doubt shows that the disk was old, for as long as it is
+     * needed. That peer stays ignored, so this is as safe as if its answer had been lost.
+     */
+    void runOnWhile(BooleanSupplier isNeeded) {
+        needed = isNeeded;
+    }
+
+    /** Whether a peer has shown that the disk was old. Any thread. */
+    public boolean isAccused() {
+        return evidence != null;
+    }
+
+    /** Gives the disk up if it is known to have been old, and is needed no more. */
+    void review() {
+        String found = evidence;
+        if (found != null && !stale && !needed.getAsBoolean()) {
+            giveUp(found);
+        }
+    }
+
+    private void giveUp(String reason) {
+        stale = true;
+        onStale.accept(reason);
     }
 
     /** Whether the peer has confirmed that this node's disk is not old. Until then its messages are ignored. */
@@ -98,11 +131,20 @@ public final class DiskCheck {
             peer.echoedPosition = Math.max(peer.echoedPosition, witnessed);
             return;
         }
+        if (peer.accuses) {
+            return;
+        }
         long endOfLog = doubts.awaitAnswerFrom(node) ? doubts.endOfLogFor(node) : startPosition;
         if (witnessed > endOfLog) {
-            stale = true;
-            onStale.accept("node %d has seen this node's log at position %d, but its disk ended at %d"
-                    .formatted(node, witnessed, endOfLog));
+            String found = "node %d has seen this node's log at position %d, but its disk ended at %d"
+                    .formatted(node, witnessed, endOfLog);
+            peer.accuses = true;
+            evidence = found;
+            if (doubts.awaitAnswerFrom(node)) {
+                review();
+            } else {
+                giveUp(found);
+            }
         } else if (doubts.awaitAnswerFrom(node)) {
             doubts.noteAnswerFrom(node);
             peer.answeredIncarnation = incarnation;

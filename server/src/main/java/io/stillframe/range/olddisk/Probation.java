@@ -84,6 +84,16 @@ public final class Probation {
         return review() && !raft.isLogInDoubt();
     }
 
+    /** Whether it holds all that it ever acknowledged, even if the disk was old. */
+    boolean isBeyondDoubt() {
+        return !inDoubt || isSettled();
+    }
+
+    /** Whether the range has a majority among these nodes, without this one. */
+    boolean canBeSparedBy(List<Integer> present) {
+        return isMajority(voters(), voter -> voter != node.self && present.contains(voter));
+    }
+
     /** The voters without whose word this replica stays out, or else without whose votes it cannot help elect. */
     List<Integer> blockers() {
         if (!isOver()) {
@@ -108,7 +118,7 @@ public final class Probation {
         return awaited().isEmpty();
     }
 
-    private boolean standsAlone() {
+    boolean standsAlone() {
         return voters().equals(List.of(node.self));
     }
 

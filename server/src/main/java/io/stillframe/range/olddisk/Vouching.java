@@ -4,6 +4,7 @@ import io.stillframe.raft.Alibi;
 import io.stillframe.raft.Raft;
 import io.stillframe.runtime.Loop;
 import io.stillframe.wal.Wal;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ public final class Vouching {
     /** A campaign's longest life, as a clock that runs a tenth faster than the candidate's would measure it. */
     private static final long FORGOTTEN_VOTES_NANOS = Raft.CAMPAIGN_MAX.toNanos() * 11 / 10;
 
+    /** By now no status counts this node any more, and a peer that was stopped on the word of one is missed. */
+    private static final long NOTICE_NANOS = Duration.ofSeconds(5).toNanos();
+
     final int self;
     final DiskCheck check;
     final Lockouts lockouts;
@@ -30,10 +34,12 @@ public final class Vouching {
     private final Heartbeats heartbeats;
     private final Runnable onSettled;
     private final long startNanos;
+    private final Map<Long, Probation> replicas = new LinkedHashMap<>();
     private final Map<Long, Probation> unsettled = new LinkedHashMap<>();
     private final Set<Integer> callers = new TreeSet<>();
     private PeerNews news = PeerNews.NONE;
     private List<Integer> allNodes = List.of();
+    private long unaccusedNanos;
 
     /** Whether the disk may be old, and some replica has yet to be let in or to catch up. */
     private boolean diskInDoubt;
@@ -51,6 +57,8 @@ public final class Vouching {
         lockouts = new Lockouts(wal, loop, check, heartbeats);
         diskInDoubt = check.startedInDoubt;
         startNanos = loop.nanoTime();
+        unaccusedNanos = startNanos;
+        check.runOnWhile(this::isNeeded);
     }
 
     /** Call it for each replica that is opened. A log is blank if it holds nothing beyond the range's birth. */
@@ -61,11 +69,13 @@ public final class Vouching {
         }
         Probation probation = new Probation(this, rangeId, raft, mayBeOld && diskInDoubt, blankLog);
         probation.review();
+        replicas.put(rangeId, probation);
         unsettled.put(rangeId, probation);
         return probation;
     }
 
     public void onReplicaGone(long rangeId) {
+        replicas.remove(rangeId);
         unsettled.remove(rangeId);
     }
 
@@ -99,6 +109,21 @@ public final class Vouching {
             }
         }
         lockouts.tick(news, diskInDoubt);
+        if (!check.isAccused()) {
+            unaccusedNanos = loop.nanoTime();
+        }
+        check.review();
+    }
+
+    /** Whether a range could stop if this node went now. A range's only voter has caught up with nobody. */
+    private boolean isNeeded() {
+        if (replicas.values().stream().anyMatch(Probation::standsAlone)) {
+            return false;
+        }
+        boolean noticeGiven = loop.nanoTime() - unaccusedNanos > NOTICE_NANOS;
+        List<Integer> present = lockouts.present();
+        return replicas.values().stream()
+                .anyMatch(replica -> replica.isBeyondDoubt() && !(noticeGiven && replica.canBeSparedBy(present)));
     }
 
     public void hear(PeerNews latest) {
@@ -123,11 +148,11 @@ public final class Vouching {
     }
 
     public boolean mayTakeNewReplicas() {
-        return allLetIn || !diskInDoubt;
+        return (allLetIn || !diskInDoubt) && !check.isAccused();
     }
 
     public boolean mayVoteWithoutReplica() {
-        return allLetIn;
+        return allLetIn && !check.isAccused();
     }
 
     public Doubts doubts() {
