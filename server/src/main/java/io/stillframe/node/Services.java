@@ -49,6 +49,7 @@ final class Services implements AgentConfig.Host {
     private final FullPeers fullPeers;
     private final FrontDoor frontDoor;
     private boolean checkingDisk;
+    private boolean doubtsNewRanges = true;
 
     /** Call it on the control loop. */
     Services(
@@ -167,6 +168,11 @@ final class Services implements AgentConfig.Host {
     }
 
     @Override
+    public boolean doubtsNewRanges() {
+        return doubtsNewRanges;
+    }
+
+    @Override
     public void onDeclaredLost(int node) {
         silentPeers.onDeclaredLost(node);
     }
@@ -204,6 +210,12 @@ final class Services implements AgentConfig.Host {
                         needed -> needed
                                 ? agent.takeRangeId().thenAccept(ranges::noteNewRangeId)
                                 : CompletableFuture.completedFuture(null),
+                        loop)
+                .thenRunAsync(
+                        () -> {
+                            doubtsNewRanges = false;
+                            agent.onRangeChanged();
+                        },
                         loop)
                 .exceptionally(_ -> {
                     loop.schedule(RANGE_ID_PAUSE, () -> dateLastDoubt(loop));

@@ -7,7 +7,9 @@ import io.stillframe.protocol.Key;
 import io.stillframe.sim.SimDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -197,6 +199,31 @@ class OldDiskTest {
         voters.forEach(TestNode::start);
 
         assertThat(cluster.get(key)).isEqualTo(key);
+    }
+
+    @ParameterizedTest(name = "node {0} is slow to reach the metadata leader")
+    @ValueSource(ints = {1, 2, 3})
+    void aRangeThatIsSplitOffJustAfterAPowerCutOutlivesItsFirstLeader(int slowId) {
+        Key key = Key.of("k");
+        TestNode slow = cluster.withId(slowId);
+        cluster.put("k", "v");
+        long parent = cluster.ranges().getFirst().id();
+        cluster.nodes.forEach(TestNode::cutPower);
+        cluster.nodes.forEach(TestNode::start);
+        cluster.runFor(Duration.ofMillis(300));
+        slow.stall("control", Duration.ofMillis(3500));
+
+        cluster.nodes.forEach(node -> cluster.send(node, new Admin.SplitRanges(List.of(key))));
+        Predicate<TestNode> hasSplit = node -> Optional.ofNullable(node.node.ranges())
+                .map(ranges -> ranges.route(key))
+                .filter(route -> route.range().id() != parent)
+                .isPresent();
+        cluster.simulator.await("the split", LONG_ENOUGH, () -> cluster.nodes.stream().anyMatch(hasSplit));
+        cluster.nodes.stream().filter(hasSplit).findFirst().orElseThrow().kill();
+        // What it has sent of the new range is lost.
+        cluster.simulator.network().breakConnections(1);
+
+        assertThat(isServed("k")).isTrue();
     }
 
     private void assertTheNewValueIsAwaitedWithSecondOn(SimDisk oldDisk) {

@@ -50,6 +50,9 @@ public record AgentConfig(
         /** Whether the disk has turned out to have been old, so that the node will set its data aside. */
         boolean hasOldDisk();
 
+        /** Whether a range that is made now could be one that this node's disk has forgotten, for all that it knows. */
+        boolean doubtsNewRanges();
+
         /** An operator says that a silent peer's data is gone for good. */
         void onDeclaredLost(int node);
 

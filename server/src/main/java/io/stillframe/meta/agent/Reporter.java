@@ -157,7 +157,8 @@ final class Reporter {
                         halting.getAsBoolean(),
                         unled,
                         new TreeSet<>(
-                                config.ranges().integrity().damage().needs().damaged())));
+                                config.ranges().integrity().damage().needs().damaged()),
+ config.host().doubtsNewRanges()));
         Duration timeout = Duration.ofNanos(
                 TIMEOUT_PERIODS * ReportPeriod.nanos(config.roster().size()));
         return link.call(report, timeout).thenApply(news -> {

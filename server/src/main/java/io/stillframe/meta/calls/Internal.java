@@ -89,11 +89,13 @@ public final class Internal {
      *
      * @param run tells this start of the node from its others
      * @param number rises with each report of a run
-     * @param halting whether the node is stopping, or its disk is stuck
+     * @param halting whether the node is stopping, or its disk is stuck or old
      * @param unled the ranges that it no longer serves
      * @param damaged the ranges whose replicas here cannot read all their keys
+     * @param doubtsNewRanges whether it has yet to {@linkplain TakeRangeId take an id} since its disk was in doubt
      */
-    public record Condition(long run, long number, boolean halting, List<Long> unled, Set<Long> damaged) {}
+    public record Condition(
+            long run, long number, boolean halting, List<Long> unled, Set<Long> damaged, boolean doubtsNewRanges) {}
 
     public record NodeFigures(
             long requestsPerSecond,

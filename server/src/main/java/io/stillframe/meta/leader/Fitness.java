@@ -38,7 +38,7 @@ final class Fitness {
     private static final Duration OUT_OF_STEP = Duration.ofSeconds(5);
 
     /** Stands for what a node of release 0.5.0 does not send. */
-    private static final Internal.Condition UNSTATED = new Internal.Condition(0, 0, false, List.of(), Set.of());
+    private static final Internal.Condition UNSTATED = new Internal.Condition(0, 0, false, List.of(), Set.of(), false);
 
     private record Word(Route route, List<Integer> lagging, OptionalLong withdrawnNanos) {
         boolean vouchesFor(int node) {
@@ -129,6 +129,12 @@ final class Fitness {
                 && members.isLive(node)
                 && !members.figures(node).disk().full()
                 && !isOutOfStep(node);
+    }
+
+    /** Whether a node that would seem to count may be unable to help elect the first leader of a range that is made now. */
+    boolean mayDoubtNewRanges(int node) {
+        Internal.Condition condition = conditions.get(node);
+        return members.isLive(node) && !isOutOfStep(node) && (condition == null || condition.doubtsNewRanges());
     }
 
     /** Whether the node reports, and yet has for some seconds been of no use to any of its ranges. */

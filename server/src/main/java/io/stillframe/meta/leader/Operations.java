@@ -139,6 +139,9 @@ final class Operations {
         if (state.span().start().equals(key) && (state.range().pinned() || !pinned)) {
             return done();
         }
+        if (state.voters().stream().anyMatch(fitness::mayDoubtNewRanges)) {
+            return notYet("a node of range " + state.id() + " has only just started, or has yet to report");
+        }
         return catalog.newRangeId()
                 .thenCompose(id -> change(state, new RangeChange.Split(key, id, pinned)))
                 .thenCompose(_ -> stepSplit(key, pinned));
