@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -218,6 +219,28 @@ class ContinuousTest extends ClusterFixture {
             pass(1);
             assertThat(archive.list()).allMatch(backup -> archive.covers(backup.clusterId(), backup.asOf()));
         }
+        assertRestorable(now() - PROMISE_NANOS);
+    }
+
+    @Test
+    void roundsThatHaveNothingToFollowLeaveTheRateToTheIncrementalThatMendsThat() {
+        long first = begin(null);
+        cluster.call(new ScheduleCalls.PauseSchedule(1));
+        pass(3);
+        Set<String> rounds = archive.list().stream()
+                .map(Manifest::id)
+                .filter(RoundId::isRound)
+                .collect(Collectors.toSet());
+        archive.delete(rounds, 0, Runnable::run);
+        cluster.load(200, 10_000);
+        cluster.set("export.rate", "64KiB");
+        long resumed = now();
+        cluster.call(new ScheduleCalls.ResumeSchedule(1, false));
+
+        pass(60);
+
+        assertRestorable(first);
+        assertRestorable(resumed);
         assertRestorable(now() - PROMISE_NANOS);
     }
 

@@ -58,6 +58,9 @@ public final class ContinuousBackup implements AutoCloseable {
         /** The collection cannot restore the newest round, which an incremental or a full backup must mend. */
         void onGap();
 
+        /** Whether one of the schedule's incrementals is at work. */
+        boolean hasIncrementalRunning();
+
         /** Rounds have begun to fail, or fail in a new way. The collection's key may have changed. */
         void onTrouble();
     }
@@ -67,6 +70,7 @@ public final class ContinuousBackup implements AutoCloseable {
         private final int number;
         private @Nullable RoundExport running;
         private @Nullable String trouble;
+        private boolean metGap;
         private long startedFrom;
         private long startedAtNanos = nowNanos() - PERIOD.toNanos();
 
@@ -75,7 +79,17 @@ public final class ContinuousBackup implements AutoCloseable {
         }
 
         boolean isFree() {
-            return running == null && nowNanos() - startedAtNanos >= PERIOD.toNanos();
+            return running == null && nowNanos() - startedAtNanos >= PERIOD.toNanos() && !awaitsMending();
+        }
+
+        /** A round after a gap is in vain, and would take the rate from the incremental that can mend it. */
+        private boolean awaitsMending() {
+            return metGap && host.hasIncrementalRunning();
+        }
+
+        private void onGap(RoundExport round) {
+            metGap |= running == round;
+            host.onGap();
         }
 
         void start(long from, long asOf, Supplier<CompletableFuture<?>> first, Runnable onSaved) {
@@ -87,7 +101,7 @@ public final class ContinuousBackup implements AutoCloseable {
             startedAtNanos = nowNanos();
             Futures.attempt(() -> first.get()
                             .thenComposeAsync(
-                                    _ -> round.run(host.configuration(), host::onGap),
+                                    _ -> round.run(host.configuration(), () -> onGap(round)),
                                     term.cluster().loop()))
                     .whenCompleteAsync(
                             (_, failure) -> {
@@ -96,6 +110,7 @@ public final class ContinuousBackup implements AutoCloseable {
                                     String earlier = trouble;
                                     trouble = noted(earlier, failure);
                                     if (failure == null) {
+                                        metGap = false;
                                         onSaved.run();
                                     } else if (!Objects.equals(trouble, earlier)) {
                                         host.onTrouble();
@@ -105,12 +120,13 @@ public final class ContinuousBackup implements AutoCloseable {
                             term.cluster().loop());
         }
 
-        void stopIfCovered(long reached) {
+        void stopIfNeedless(long reached) {
+            metGap &= startedFrom >= reached;
             if (running == null && startedFrom < reached) {
                 // Another backup has got past the round that failed, and no round of this width may be due for long.
                 trouble = null;
             }
-            if (running != null && running.id().asOf() <= reached) {
+            if (running != null && (running.id().asOf() <= reached || awaitsMending())) {
                 stop();
             }
         }
@@ -175,8 +191,8 @@ public final class ContinuousBackup implements AutoCloseable {
             wider.stop();
             return;
         }
-        shortest.stopIfCovered(reach.saved());
-        wider.stopIfCovered(reach.folded());
+        shortest.stopIfNeedless(reach.saved());
+        wider.stopIfNeedless(reach.folded());
         if (shortest.isFree() && asOf > reach.saved()) {
             shortest.start(
                     reach.saved(),

@@ -185,6 +185,12 @@ final class ContinuousSchedules {
                     }
 
                     @Override
+                    public boolean hasIncrementalRunning() {
+                        return coordinator.unfinishedOf(id).stream()
+                                .anyMatch(job -> job.kind() == JobKind.INCREMENTAL && !job.paused());
+                    }
+
+                    @Override
                     public void onTrouble() {
                         store.doubt(id);
                     }
