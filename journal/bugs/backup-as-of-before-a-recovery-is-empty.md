@@ -16,7 +16,7 @@ notes its window. That takes the earlier backups out of what is listed as restor
 
 Without such a manifest, a restore of all keys refuses a moment that has no key and is older than its full backup's start.
 
-**Cost.** That also refuses such a moment of a cluster that really was empty. Finding no key can read the whole full.
+**Cost.** That also refuses such a moment of a cluster that really was empty, unless [its full says so](really-empty-moment-is-refused.md). Finding no key can read the whole full.
 
 **Left.** An empty backup stays listed if its cluster adds no backup with 0.6.0 in those 14 days
 (`anEmptyOneIsNotListedThoughItsClusterAddsNoOther`, expected to fail). No reader can mend that: its files are those of a cluster

@@ -326,6 +326,13 @@ public final class Archive implements AutoCloseable {
         return Configuration.mayLackKeys(backup, keys);
     }
 
+    /** See {@link Configuration#soundPast}. */
+    public boolean hasSoundPast(Chain chain) {
+        Manifest full = chain.backups().getFirst();
+        Configuration saved = Configuration.in(full, keys.keyOf(full));
+        return saved != null && saved.soundPast();
+    }
+
     /** As they were at the chain's full backup. */
     public RangeStarts rangesOf(Chain chain) {
         Manifest full = chain.backups().getFirst();

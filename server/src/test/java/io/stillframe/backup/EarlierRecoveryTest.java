@@ -85,6 +85,21 @@ class EarlierRecoveryTest extends ClusterFixture {
     }
 
     @Test
+    void aMomentAtWhichAClusterReallyWasEmptyIsRestored() {
+        TestCluster fresh = anotherCluster("fresh", 1);
+        long empty = fresh.await(fresh.client::now);
+        pass(5);
+        fresh.load(3, 10);
+        fresh.completed(fresh.call(
+                new JobCalls.CreateBackup(1, URI, null, false, empty, false, false, Pace.USUAL, false)));
+        TestCluster next = fresh.replace(new Admin.InitForRestore());
+
+        next.completed(next.call(new JobCalls.RestoreCluster(1, URI, null, NEWEST, null, false)));
+
+        assertThat(next.contents()).isEmpty();
+    }
+
+    @Test
     void anEmptyOneIsNotListedThoughItsClusterAddsNoOther() {
         addEmptyBackup();
 

@@ -20,21 +20,28 @@ import org.jspecify.annotations.Nullable;
  * @param settings those that an operator has set, as written
  * @param schedules each as its cluster stores it
  * @param ranges {@linkplain RangeStarts#pack packed}; only a full backup has them, and none before version 0.5.0
+ * @param soundPast in a full, that no release before 0.6.0 recovered its cluster, so a moment without keys was empty
  */
 public record Configuration(
         SortedMap<String, String> settings,
         List<JsonNode> schedules,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Key ranges) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Key ranges,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean soundPast) {
     public static final Configuration NONE = new Configuration(Collections.emptySortedMap(), List.of());
 
     public Configuration(SortedMap<String, String> settings, List<JsonNode> schedules) {
-        this(settings, schedules, null);
+        this(settings, schedules, null, false);
     }
 
     public Configuration withRanges(RangeStarts starts) {
-        return new Configuration(settings, schedules, starts.pack());
+        return new Configuration(settings, schedules, starts.pack(), soundPast);
     }
 
+    public Configuration withSoundPast(boolean sound) {
+        return new Configuration(settings, schedules, ranges, sound);
+    }
+
+    /** Also without all else that is only about one full. */
     public Configuration withoutRanges() {
         return new Configuration(settings, schedules);
     }

@@ -18,6 +18,7 @@ import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.backup.work.Work;
+import io.stillframe.meta.Founding;
 import io.stillframe.meta.Release;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.ErrorCode;
@@ -221,6 +222,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     private CompletableFuture<Optional<String>> publish(Job job, PhaseRun run) {
         run.waitFor("the destination to store the manifest");
         Plan plan = job.plan();
+        Founding founding = term.leader().founding();
         BackupSpec spec = new BackupSpec(
                 job.name(),
                 term.cluster().clusterId(),
@@ -231,7 +233,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                 // A full without ranges is known as one that may lack keys.
                 kind(job) == Kind.INCREMENTAL || plan.mayLackKeys() || term.release() < Release.V0_5
                         ? inheritance.own()
-                        : inheritance.own().withRanges(RestoreRanges.startsIn(term.leader())));
+                        : inheritance.own().withRanges(RestoreRanges.startsIn(term.leader())).withSoundPast(!founding.gated() || founding.release() >= Release.V0_6));
         List<Section> lists = store.summaries(job.id()).stream()
                 .map(Summary::list)
                 .map(Objects::requireNonNull)

@@ -54,6 +54,7 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration, boolean
     private static void requireNoEmptyPast(Archive archive, Chain chain) {
         String full = chain.ids().getFirst();
         if (Layout.startedAfter(full, chain.asOf())
+                && !archive.hasSoundPast(chain)
                 && !archive.liveKeys(chain, Span.ALL).hasNext()) {
             throw new StillframeException(
                     ErrorCode.ERR,
