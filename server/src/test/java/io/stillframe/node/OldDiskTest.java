@@ -1,6 +1,7 @@
 package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
@@ -224,6 +225,24 @@ class OldDiskTest {
         cluster.simulator.network().breakConnections(1);
 
         assertThat(isServed("k")).isTrue();
+    }
+
+    @Test
+    void statusDoesNotNameANodeThatWasPutBackByItsSuccessorsId() {
+        second.cutPower();
+        SimDisk former = second.disk;
+        second.disk = TestNode.emptyDisk();
+        second.start();
+        cluster.awaitAllOn(1, 3, 4);
+        // Until node 1 no longer misses node 2, or it would wait for its witnesses too.
+        cluster.runFor(Duration.ofSeconds(70));
+        third.cutPower();
+        second.cutPower();
+        second.disk = former;
+        second.start();
+        cluster.runFor(LONG_ENOUGH);
+
+        assertThatThrownBy(cluster::status).hasMessageContaining("node 2 has replicas that are waiting");
     }
 
     private void assertTheNewValueIsAwaitedWithSecondOn(SimDisk oldDisk) {

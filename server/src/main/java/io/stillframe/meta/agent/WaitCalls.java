@@ -70,7 +70,7 @@ final class WaitCalls {
         cluster.call(voter, new Internal.AskAwaited(), TIMEOUT).thenAccept(reply -> {
             if (!reply.nodes().isEmpty()) {
                 String reason =
-                        "the metadata group has no leader: node " + voter + " " + PeerWait.warning(reply.nodes());
+                        "the metadata group has no leader: node " + reply.from() + " " + PeerWait.warning(reply.nodes());
                 status.completeExceptionally(new StillframeException(ErrorCode.UNAVAILABLE, reason));
             }
         });
