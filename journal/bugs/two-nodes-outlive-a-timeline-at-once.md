@@ -9,12 +9,18 @@ they must. Those timelines then had to be outlived too. The trial before binding
 timeline of its own that did not exist yet.
 
 **Fix.** The trial allows no further timeline. Each node also waits 5 s for every answering node with a lower id, up to 35 s.
+That left nodes whose holdovers had begun just that far apart. So an attempt now also gives way, before it binds, if its node was
+asked in the last 10 s to measure another attempt's timeline. Each asks before it looks, so at least one of two gives way. This only
+adds a reason to stop, and changes no proof.
 
 **Test.** `WriteOrderTest.aMajorityThatRestartsDuringAPartitionWaitsUntilTheOthersMustHaveStopped`. Without the fix it failed for
-one of twelve starting moments, and with it for none.
+one of twelve starting moments, and with it for none. `nodesWhoseWaitsEndAtOnceDoNotBeginThemAgain` failed for three of six
+before attempts gave way.
 
 **An option that lost.** Letting the higher id win is not safe: the other may have passed its proof already.
 
-**Cost.** The wait is some seconds longer if the first node has restarted meanwhile.
+**Cost.** The wait is some seconds longer if the first node has restarted meanwhile, and 10 s longer each time that two
+attempts both give way.
 
-**Left.** Nodes whose holdovers began just that far apart can still meet, if they bind within a few round trips.
+**Left.** An attempt that binds and then fails for another reason, such as its node's death, still begins the wait again. A node of
+0.5.0 does not give way.

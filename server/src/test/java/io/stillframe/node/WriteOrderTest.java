@@ -175,6 +175,34 @@ class WriteOrderTest {
         assertThat(cluster.put("west", "again")).isGreaterThan(before);
     }
 
+    /** Each restarts as much later as it would otherwise go earlier, and slow links make their attempts overlap. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void nodesWhoseWaitsEndAtOnceDoNotBeginThemAgain(int secondsLater) {
+        cluster.runFor(Duration.ofSeconds(secondsLater));
+        cutOffYonder();
+        List<TestNode> majority = Stream.of(4, 3, 2, 1).map(cluster::withId).toList();
+        for (TestNode node : majority) {
+            node.kill();
+            node.disk.forgetClock();
+            node.start();
+        }
+        for (TestNode node : majority) {
+            node.kill();
+            node.start();
+            cluster.runFor(Duration.ofSeconds(5));
+        }
+        cluster.runFor(Timelines.HOLDOVER.minusMinutes(1));
+        for (TestNode from : majority) {
+            majority.forEach(to -> cluster.simulator.network().setExtraDelay(from.machine, to.machine, 150_000_000));
+        }
+
+        cluster.simulator.await(
+                "the majority to take writes", Duration.ofMinutes(3), () -> clock(west).mayStampWrites());
+
+        assertThat(clock(yonder).mayStampWrites()).isFalse();
+    }
+
     @Test
     void aMajorityThatKeepsItsClocksThroughARestartInAPartitionWritesOnInOrder() {
         cutOffYonder();

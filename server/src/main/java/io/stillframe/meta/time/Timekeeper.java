@@ -15,7 +15,9 @@ import io.stillframe.range.clock.WallLead;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -52,8 +54,11 @@ public final class Timekeeper {
      */
     private static final long TIME_SAVE_NANOS = Duration.ofSeconds(15).toNanos();
 
-    /** Two nodes that outlive a timeline at once both fail, and the holdover starts again. So each waits for those before it. */
+    /** Two nodes that outlive a timeline at once hold each other up. So each waits for those before it. */
     private static final Duration HOLDOVER_STAGGER = Duration.ofSeconds(5);
+
+    /** Longer than an attempt takes from its trial to its binding. */
+    private static final long RIVALRY_NANOS = Duration.ofSeconds(10).toNanos();
 
     private final Cluster cluster;
     private final RandomGenerator random;
@@ -63,6 +68,9 @@ public final class Timekeeper {
 
     /** Later deaths do not count, or the first nodes of a slow start would outvote the rest. */
     private final List<Integer> deadAtStart;
+
+    /** When this node was asked to measure each recent timeline, which is the step before that binds. */
+    private final Map<Long, Long> announcedNanos = new HashMap<>();
 
     private List<Charter> saved;
     private CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
@@ -113,6 +121,7 @@ public final class Timekeeper {
 
     public void tick() {
         timelines.setClusterSize(roster.size());
+        announcedNanos.values().removeIf(nanos -> cluster.loop().nanoTime() - nanos > RIVALRY_NANOS);
         Standing standing = timelines.standing();
         if (saving.isDone() && !standing.binding().isEmpty()) {
             save(standing.binding());
@@ -185,7 +194,7 @@ public final class Timekeeper {
 
     private void change(Standing standing) {
         changing = true;
-        new TimelineChange(cluster, roster, deadAtStart, random, this::hasOutlivedHoldover, standing.dueJumpNanos())
+        new TimelineChange(cluster, roster, deadAtStart, random, this::hasOutlivedHoldover, this::hasRival, standing.dueJumpNanos())
                 .run()
                 .whenComplete((settled, failure) -> {
                     changing = false;
@@ -213,6 +222,10 @@ public final class Timekeeper {
         int turn = Math.min(survey.answering().indexOf(cluster.nodeId()), Charter.MEMBERS_MAX);
         return nowNanos - stoppedSinceNanos
                 > Timelines.HOLDOVER.plus(HOLDOVER_STAGGER.multipliedBy(turn)).toNanos();
+    }
+
+    private boolean hasRival(long timeline) {
+        return announcedNanos.keySet().stream().anyMatch(other -> other != timeline);
     }
 
     /** A timeline that can neither be measured nor replaced would otherwise never stop, and never be outlived. */
@@ -251,6 +264,7 @@ public final class Timekeeper {
     }
 
     private CompletableFuture<Boolean> measure(Charter charter) {
+        announcedNanos.put(charter.id(), cluster.loop().nanoTime());
         return eventually(MEASURE_TIMEOUT, () -> timelines.measure(charter), measured -> measured);
     }
 

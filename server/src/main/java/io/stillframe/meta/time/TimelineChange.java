@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -52,6 +53,7 @@ final class TimelineChange {
     private final Roster roster;
     private final RandomGenerator random;
     private final Predicate<TimeSurvey> outlivedHoldover;
+    private final LongPredicate hasRival;
     private final long dueJumpNanos;
     private final List<Integer> nodes;
     private final List<Integer> dead;
@@ -62,6 +64,7 @@ final class TimelineChange {
      *
      * @param dead see {@link TimeSurvey#dead}
      * @param outlivedHoldover whether every timeline in a survey has long stopped; asked when there is no other proof
+     * @param hasRival whether this node has lately been asked to measure any timeline but the given one
      * @param dueJumpNanos how far this node has for long seen the wall clocks ahead, or 0
      */
     TimelineChange(
@@ -70,11 +73,13 @@ final class TimelineChange {
             List<Integer> dead,
             RandomGenerator random,
             Predicate<TimeSurvey> outlivedHoldover,
+            LongPredicate hasRival,
             long dueJumpNanos) {
         this.cluster = cluster;
         this.roster = roster;
         this.random = random;
         this.outlivedHoldover = outlivedHoldover;
+        this.hasRival = hasRival;
         this.dueJumpNanos = dueJumpNanos;
         this.nodes = roster.nodes();
         this.dead = dead;
@@ -97,10 +102,12 @@ final class TimelineChange {
         long count = old.isEmpty() ? 0 : old.getLast().id() >> RANDOM_ID_BITS;
         long id = ((count + 1) << RANDOM_ID_BITS) + random.nextLong(1, 1L << RANDOM_ID_BITS);
         Charter charter = new Charter(id, before.chooseMembers());
+        giveWayToRivals(charter, before);
         return setMembersClocks(charter, before)
                 .thenCompose(_ -> askAll(before.answering(), new MeasureTimeline(charter)))
                 .thenCompose(measured -> {
                     require(measured.size() > before.answering().size() / 2, "too few nodes could measure it");
+                    giveWayToRivals(charter, before);
                     return survey(before.answering(), new BindTimeline(charter));
                 })
                 .thenCompose(bound -> outlastPromises(bound).thenCompose(_ -> prove(bound, before, 1)))
@@ -111,6 +118,15 @@ final class TimelineChange {
                             new EstablishTimeline(charter, after.highestTimestamp(), !before.settlesTime()));
                 })
                 .thenAccept(_ -> {});
+    }
+
+    /**
+     * If two attempts that rest on the holdover both bind, both fail, and their timelines must be outlived too. Each has
+     * the other's node measure its timeline before it looks here, so at least one gives way while that costs nothing.
+     */
+    private void giveWayToRivals(Charter charter, TimeSurvey before) {
+        boolean restsOnHoldover = !before.silent().isEmpty() && !before.coversKeyspace();
+        require(!restsOnHoldover || !hasRival.test(charter.id()), "another attempt has just been made");
     }
 
     /**
