@@ -90,8 +90,8 @@ class EarlierRecoveryTest extends ClusterFixture {
         long empty = fresh.await(fresh.client::now);
         pass(5);
         fresh.load(3, 10);
-        fresh.completed(fresh.call(
-                new JobCalls.CreateBackup(1, URI, null, false, empty, false, false, Pace.USUAL, false)));
+        fresh.completed(
+                fresh.call(new JobCalls.CreateBackup(1, URI, null, false, empty, false, false, Pace.USUAL, false)));
         TestCluster next = fresh.replace(new Admin.InitForRestore());
 
         next.completed(next.call(new JobCalls.RestoreCluster(1, URI, null, NEWEST, null, false)));

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Keys are closed while a restore's writes are undone, so that must need little time and no room. */
@@ -52,8 +53,8 @@ class UndoingTest extends ClusterFixture {
 
     @Test
     void aPromotionAtOnceTakesNoLongerForMoreKeys() {
-        long few = nanosToPromoteMidStep("b", 100);
-        long many = nanosToPromoteMidStep("c", 40_000);
+        long few = leastNanosToPromoteMidStep("b", 100);
+        long many = leastNanosToPromoteMidStep("c", 40_000);
 
         assertThat(many).as("the time to undo the same step").isLessThan(few * 2);
     }
@@ -104,6 +105,14 @@ class UndoingTest extends ClusterFixture {
         cluster.completed(cluster.startFull());
         standby.call(new JobCalls.ResumeJob(job.job()));
         return nanosToPromote(standby, job, false);
+    }
+
+    /** Now and then the simulator holds a frame up for seconds, so one run says little. More keys would slow all three. */
+    private long leastNanosToPromoteMidStep(String name, int keys) {
+        return Stream.of("x", "y", "z")
+                .mapToLong(run -> nanosToPromoteMidStep(name + run, keys))
+                .min()
+                .orElseThrow();
     }
 
     private long nanosToPromoteMidStep(String name, int keys) {

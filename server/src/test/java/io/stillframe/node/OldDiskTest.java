@@ -219,7 +219,8 @@ class OldDiskTest {
                 .map(ranges -> ranges.route(key))
                 .filter(route -> route.range().id() != parent)
                 .isPresent();
-        cluster.simulator.await("the split", LONG_ENOUGH, () -> cluster.nodes.stream().anyMatch(hasSplit));
+        cluster.simulator.await(
+                "the split", LONG_ENOUGH, () -> cluster.nodes.stream().anyMatch(hasSplit));
         cluster.nodes.stream().filter(hasSplit).findFirst().orElseThrow().kill();
         // What it has sent of the new range is lost.
         cluster.simulator.network().breakConnections(1);

@@ -198,7 +198,9 @@ class WriteOrderTest {
         }
 
         cluster.simulator.await(
-                "the majority to take writes", Duration.ofMinutes(3), () -> clock(west).mayStampWrites());
+                "the majority to take writes",
+                Duration.ofMinutes(3),
+                () -> clock(west).mayStampWrites());
 
         assertThat(clock(yonder).mayStampWrites()).isFalse();
     }

@@ -233,7 +233,10 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                 // A full without ranges is known as one that may lack keys.
                 kind(job) == Kind.INCREMENTAL || plan.mayLackKeys() || term.release() < Release.V0_5
                         ? inheritance.own()
-                        : inheritance.own().withRanges(RestoreRanges.startsIn(term.leader())).withSoundPast(!founding.gated() || founding.release() >= Release.V0_6));
+                        : inheritance
+                                .own()
+                                .withRanges(RestoreRanges.startsIn(term.leader()))
+                                .withSoundPast(!founding.gated() || founding.release() >= Release.V0_6));
         List<Section> lists = store.summaries(job.id()).stream()
                 .map(Summary::list)
                 .map(Objects::requireNonNull)

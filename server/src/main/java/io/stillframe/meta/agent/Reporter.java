@@ -158,7 +158,7 @@ final class Reporter {
                         unled,
                         new TreeSet<>(
                                 config.ranges().integrity().damage().needs().damaged()),
- config.host().doubtsNewRanges()));
+                        config.host().doubtsNewRanges()));
         Duration timeout = Duration.ofNanos(
                 TIMEOUT_PERIODS * ReportPeriod.nanos(config.roster().size()));
         return link.call(report, timeout).thenApply(news -> {

@@ -69,8 +69,8 @@ final class WaitCalls {
     private void failIfWaiting(int voter, CompletableFuture<Admin.Status> status) {
         cluster.call(voter, new Internal.AskAwaited(), TIMEOUT).thenAccept(reply -> {
             if (!reply.nodes().isEmpty()) {
-                String reason =
-                        "the metadata group has no leader: node " + reply.from() + " " + PeerWait.warning(reply.nodes());
+                String reason = "the metadata group has no leader: node " + reply.from() + " "
+                        + PeerWait.warning(reply.nodes());
                 status.completeExceptionally(new StillframeException(ErrorCode.UNAVAILABLE, reason));
             }
         });

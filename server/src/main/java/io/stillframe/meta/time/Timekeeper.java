@@ -194,7 +194,14 @@ public final class Timekeeper {
 
     private void change(Standing standing) {
         changing = true;
-        new TimelineChange(cluster, roster, deadAtStart, random, this::hasOutlivedHoldover, this::hasRival, standing.dueJumpNanos())
+        new TimelineChange(
+                        cluster,
+                        roster,
+                        deadAtStart,
+                        random,
+                        this::hasOutlivedHoldover,
+                        this::hasRival,
+                        standing.dueJumpNanos())
                 .run()
                 .whenComplete((settled, failure) -> {
                     changing = false;
