@@ -15,5 +15,7 @@ each open batch. Each job can have one batch in any case.
 **Cost.** Those single batches can take uploads to twice their budget, or 14% of the heap. On a heap under 256 MiB a job fills
 fewer files at once.
 
-**Left.** Each hung job keeps one value. By calculation, a dozen of them with values of 4 MiB use up even that on a heap of
-512 MiB. From 2 GiB on there is room for all 32 jobs.
+**Left.** Each hung job keeps one value. Two dozen of them with values of 4 MiB use up even that on a heap of 512 MiB
+(`alsoTwoDozenOnASmallHeap`, expected to fail). A thread that hangs cannot be made to let go, and a job cannot know a value's size
+before it has read it. So going on beside all 32 jobs takes a quarter of that heap, which has been promised to others: the
+node would risk running out of memory to spare a backup its wait. By calculation there is room for them from 2 GiB on.

@@ -88,12 +88,35 @@ class HungMemoryTest extends ClusterFixture {
 
     @Test
     void hungBackupsOfLargeValuesLeaveRoomForAnother() {
+        JobInfo healthy = backUpBesideHungOnes(8);
+
+        assertThat(healthy).matches(job -> job.state() == JobState.COMPLETE);
+        assertExact(healthy);
+    }
+
+    @Test
+    void alsoTwoDozenOnASmallHeap() {
+        for (TestNode node : cluster.nodes) {
+            node.heapBytes = 512 << 20;
+            node.cutPower();
+            node.start();
+            pass(20);
+        }
+
+        JobInfo healthy = backUpBesideHungOnes(24);
+
+        KnownIssue.expectedToFail(
+                "memory, which other uploads hold",
+                () -> assertThat(healthy).matches(job -> job.state() == JobState.COMPLETE));
+    }
+
+    private JobInfo backUpBesideHungOnes(int hung) {
         cluster.splitEvery(18, 1);
         for (int key = 0; key < 18; key++) {
             cluster.write(List.of(TestCluster.key(key)), 4 << 20);
         }
         cluster.set("export.rate", "1KiB");
-        for (int job = 0; job < 8; job++) {
+        for (int job = 0; job < hung; job++) {
             String uri = "/hung-" + job;
             MemoryDestination own = new MemoryDestination();
             for (TestNode node : cluster.nodes) {
@@ -110,8 +133,6 @@ class HungMemoryTest extends ClusterFixture {
 
         JobInfo healthy = cluster.startFull();
         pass(60);
-
-        assertThat(cluster.show(healthy)).matches(job -> job.state() == JobState.COMPLETE);
-        assertExact(cluster.show(healthy));
+        return cluster.show(healthy);
     }
 }

@@ -32,6 +32,7 @@ final class TestNode implements NodeConfig.Listener, Environment {
     static final String DESTINATION_THREADS = "backup-transfer";
 
     SimDisk disk = emptyDisk();
+    long heapBytes = 1 << 30;
     Function<String, Destination> destinations;
 
     private final Simulator simulator;
@@ -55,6 +56,7 @@ final class TestNode implements NodeConfig.Listener, Environment {
 
     void start() {
         process = machine.start();
+        process.setHeapBytes(heapBytes);
         node = Node.start(new NodeConfig(
                 this, disk, address, address, join, "", List.of(), uri -> destinations.apply(uri), this));
     }
