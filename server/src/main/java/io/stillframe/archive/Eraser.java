@@ -124,9 +124,11 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
         throw new BackupRejected("the files of backup " + backup.id() + " were deleted as it was being completed");
     }
 
-    /** Whether no erasure has begun on the backup, or ended. */
+    /** Whether no erasure has begun on the backup, or ended. A job that was still preparing may have started anew since. */
     boolean isUntouched(Manifest backup) {
-        return !hasBegunOn(backup.id()) && hasItsFiles(backup);
+        return !hasBegunOn(backup.id())
+                && destination.read(Layout.barOf(backup.id()), 0, 1) == null
+                && hasItsFiles(backup);
     }
 
     private boolean hasItsFiles(Manifest backup) {

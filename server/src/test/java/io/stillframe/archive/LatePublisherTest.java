@@ -1,10 +1,12 @@
 package io.stillframe.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Piece;
@@ -81,6 +83,20 @@ class LatePublisherTest {
         destination.files().put(Layout.manifestOf(spec.id()), onItsWay);
 
         assertThat(archive.list()).isEmpty();
+    }
+
+    @Test
+    void aBackupThatWasDeletedBeforeItsExportDoesNotCountAsComplete() {
+        Archive archive = new Archive(new MemoryDestination(), null);
+        BackupSpec spec = History.full(100);
+        archive.mark(spec.id());
+        archive.deleteUnfinished(spec.id(), 1);
+        archive.mark(spec.id());
+        List<Piece> pieces = history.export(archive, spec.id(), history.heldBy(spec));
+
+        assertThatThrownBy(() -> publishing(spec).accept(archive, pieces))
+                .isInstanceOf(BackupRejected.class)
+                .hasMessageContaining("deleted");
     }
 
     private static BiConsumer<Archive, List<Piece>> publishing(BackupSpec spec) {
