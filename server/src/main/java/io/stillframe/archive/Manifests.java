@@ -260,9 +260,7 @@ final class Manifests {
         if (destination.putIfAbsent(Layout.manifestOf(id), content, Layout.folderOf(id))) {
             return manifest;
         }
-        if (isShutOut(id)) {
-            throw new BackupRejected("another cluster took the collection over during the backup");
-        }
+        requireNotShutOut(id);
         return get(id);
     }
 
@@ -276,8 +274,10 @@ final class Manifests {
         }
     }
 
-    private boolean isShutOut(String id) {
-        return Arrays.equals(destination.readExpected(Layout.manifestOf(id), 0, SHUT_OUT.length + 1), SHUT_OUT);
+    void requireNotShutOut(String id) {
+        if (Arrays.equals(destination.readExpected(Layout.manifestOf(id), 0, SHUT_OUT.length + 1), SHUT_OUT)) {
+            throw new BackupRejected("another cluster took the collection over during the backup");
+        }
     }
 
     /** The restores that the cluster was in the middle of at a time that the backup covers, in key order. */

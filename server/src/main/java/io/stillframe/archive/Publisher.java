@@ -74,7 +74,7 @@ record Publisher(
         if (going.contains(spec.id()) || !eraser.isUntouched(manifest)) {
             intents.withdraw(intent);
             // A take-over bars a backup too, and is the better reason.
-            ownership.requireMayPublish(spec.clusterId());
+            manifests.requireNotShutOut(spec.id());
             throw new BackupRejected("the files of backup " + spec.id() + " were deleted as it was being completed");
         }
         Manifest published = manifests.publish(manifest);
