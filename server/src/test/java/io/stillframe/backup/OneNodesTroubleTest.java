@@ -180,6 +180,40 @@ class OneNodesTroubleTest extends ClusterFixture {
     }
 
     @Test
+    void scheduledBackupsGoOnWhileOneNodeHasNotMountedTheShare() {
+        MemoryDestination mountPoint = new MemoryDestination();
+        others.getFirst().destinations = _ -> mountPoint;
+        scheduleAFullEachMinute();
+        pass(150);
+
+        assertThat(archive.list()).hasSizeGreaterThan(1);
+        assertThat(cluster.call(new JobCalls.ListJobs()).jobs())
+                .filteredOn(job -> job.state() == JobState.COMPLETE)
+                .isNotEmpty()
+                .allSatisfy(this::assertExact);
+        assertThat(mountPoint.files()).isEmpty();
+    }
+
+    @Test
+    void butNotIntoADirectoryThatOnlyTheCoordinatorSees() {
+        others.forEach(node -> {
+            MemoryDestination itsOwn = new MemoryDestination();
+            node.destinations = _ -> itsOwn;
+        });
+        scheduleAFullEachMinute();
+        pass(150);
+
+        assertThat(archive.list()).isEmpty();
+        assertThat(cluster.call(new JobCalls.ListJobs()).jobs())
+                .anySatisfy(job -> assertThat(job.waitingFor()).contains("a directory that all nodes share"));
+    }
+
+    private void scheduleAFullEachMinute() {
+        cluster.call(new ScheduleCalls.CreateSchedule(
+                1, TestCluster.URI, null, "* * * * *", null, 0, false, false, Pace.USUAL, false));
+    }
+
+    @Test
     void alsoWhileItAloneCanOnlyRead() {
         cluster.completed(cluster.startFull());
         failCalls(coordinator, method -> method.startsWith("put"));

@@ -12,8 +12,13 @@ import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Proves that nodes see the same destination, by a mark that the coordinator left there. A directory that is not
@@ -21,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * starts, and each checks again before it writes.
  */
 public final class DestinationCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(DestinationCheck.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     record FindMark(Location location, String backupId) implements Call<MarkSearch> {}
@@ -42,12 +48,29 @@ public final class DestinationCheck {
     /** Fails if a live node finds something else at the location. */
     public static CompletableFuture<Void> askAll(
             Cluster cluster, MetaLeader leader, Location location, String backupId) {
-        FindMark call = new FindMark(location, backupId);
+        return ask(cluster, leader, new FindMark(location, backupId), _ -> 0);
+    }
+
+    /** Like {@link #askAll}, but a minority that lacks the share or the key file is left out, as in a running job. */
+    public static CompletableFuture<Void> askMost(
+            Cluster cluster, MetaLeader leader, Location location, String backupId) {
+        return ask(cluster, leader, new FindMark(location, backupId), nodes -> (nodes - 1) / 2);
+    }
+
+    private static CompletableFuture<Void> ask(
+            Cluster cluster, MetaLeader leader, FindMark call, IntUnaryOperator objectionsMax) {
         return Futures.all(leader.nodes().stream()
                         .filter(NodeStatus::live)
-                        .map(node -> ask(cluster, node.id(), call))
+                        .map(node -> objectionOf(cluster, node.id(), call))
                         .toList())
-                .thenAccept(_ -> {});
+                .thenAccept(answers -> {
+                    List<String> objections =
+                            answers.stream().flatMap(Optional::stream).toList();
+                    if (objections.size() > objectionsMax.applyAsInt(answers.size())) {
+                        throw new SetupException(objections.getFirst(), null);
+                    }
+                    objections.forEach(why -> LOG.warn("Backup {} goes on without {}", call.backupId(), why));
+                });
     }
 
     /**
@@ -90,14 +113,10 @@ public final class DestinationCheck {
         return !archive.isMarked(backupId);
     }
 
-    private static CompletableFuture<Void> ask(Cluster cluster, int node, FindMark call) {
+    private static CompletableFuture<Optional<String>> objectionOf(Cluster cluster, int node, FindMark call) {
         return cluster.call(node, call, TIMEOUT)
                 .exceptionally(_ -> new MarkSearch(null))
-                .thenAccept(search -> {
-                    if (search.objection() != null) {
-                        throw new SetupException("node " + node + ": " + search.objection(), null);
-                    }
-                });
+                .thenApply(search -> Optional.ofNullable(search.objection()).map(why -> "node " + node + ": " + why));
     }
 
     private static @Nullable String objection(Throwable failure) {

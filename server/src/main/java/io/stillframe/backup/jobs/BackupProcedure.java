@@ -97,13 +97,21 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                         schedules.doubt(schedule);
                     }
                 })
-                .thenCompose(start -> DestinationCheck.askAll(term.cluster(), term.leader(), location, job.name())
+                .thenCompose(start -> askNodes(job)
                         .thenCompose(_ -> {
                             run.waitFor("every range's leader to tell the time");
                             return term.cluster().nowForBackup();
                         })
                         .thenApply(now -> job.with(plan(job, start.after(), now).into(start.collectionId(), losesKeys))
                                 .in(Phase.WORKING)));
+    }
+
+    /** An operator who waits for the answer is told of any node that is set up wrongly. */
+    private CompletableFuture<Void> askNodes(Job job) {
+        Location location = job.order().collection();
+        return job.order().schedule() == Order.BY_OPERATOR
+                ? DestinationCheck.askAll(term.cluster(), term.leader(), location, job.name())
+                : DestinationCheck.askMost(term.cluster(), term.leader(), location, job.name());
     }
 
     /** A schedule takes a new full by itself. */
