@@ -51,6 +51,8 @@ final class WriteOperation<T> extends Operation<T> {
     /** From then on no attempt may land. It is set together with {@link #issuedAt}. */
     private long lastChanceNanos;
 
+    private long firstSentAt;
+
     /** The attempt in flight is expected to be applied, so later writes may be sent behind it. */
     private boolean promising;
 
@@ -128,6 +130,7 @@ final class WriteOperation<T> extends Operation<T> {
         if (issuedAt == NOT_ISSUED) {
             long lifeNanos = lifeNanos();
             lastChanceNanos = dispatcher.loop.nanoTime() + lifeNanos;
+            firstSentAt = connection.nodeTimeIn(0);
             long expiry = connection.nodeTimeIn(lifeNanos - lifeNanos / MARGIN_ONE_IN) - 1;
             issuedAt = Math.max(0, expiry - Limits.RETRY_WINDOW_NANOS);
         }
@@ -138,7 +141,8 @@ final class WriteOperation<T> extends Operation<T> {
             sequence = session.begin(lane);
         }
         long after = dispatcher.highestSeen();
-        return new Request.Attempt(lane.id, sequence, lane.settledBelow(), issuedAt, after, follows(), write);
+        return new Request.Attempt(
+                lane.id, sequence, lane.settledBelow(), issuedAt, after, follows(), write, firstSentAt);
     }
 
     private Session.@Nullable Lane followedLane() {

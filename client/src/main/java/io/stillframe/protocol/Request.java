@@ -63,10 +63,34 @@ public sealed interface Request {
      *     same in every attempt made while an earlier one is unanswered
      * @param after the write is stamped above this: the highest timestamp that the client has seen
      * @param follows the session's unanswered earlier writes to the same keys, which must be applied first
+     * @param firstSentAt when the client dated the write, by the cluster's clock. It is for metrics, and is not logged
      */
     record Attempt(
-            long session, long sequence, long settledBelow, long issuedAt, long after, long[] follows, Write write)
+            long session,
+            long sequence,
+            long settledBelow,
+            long issuedAt,
+            long after,
+            long[] follows,
+            Write write,
+            long firstSentAt)
             implements Request {
+        /** As a client of version 0.5.0 makes it, whose date is the time of sending. */
+        public Attempt(
+                long session,
+                long sequence,
+                long settledBelow,
+                long issuedAt,
+                long after,
+                long[] follows,
+                Write write) {
+            this(session, sequence, settledBelow, issuedAt, after, follows, write, issuedAt);
+        }
+
+        public Attempt withFirstSentAt(long time) {
+            return new Attempt(session, sequence, settledBelow, issuedAt, after, follows, write, time);
+        }
+
         @Override
         public Key routingKey() {
             return write.routingKey();

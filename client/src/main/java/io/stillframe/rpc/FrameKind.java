@@ -9,7 +9,7 @@ public enum FrameKind {
     HELLO,
     /** A reason, in place of a hello. The connection then closes. */
     REFUSAL,
-    /** An id and a data request. */
+    /** An id and a data request. A write may add when it was first sent, which version 0.5.0 ignores. */
     REQUEST,
     /** An id, the node's clock and a response. A call that fails is answered this way too. */
     RESPONSE,

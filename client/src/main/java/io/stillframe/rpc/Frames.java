@@ -36,8 +36,17 @@ public final class Frames {
     }
 
     public static byte[] request(long id, Request request) {
-        return Codec.writeRequest(FrameKind.REQUEST.start(HEADER_BYTES).writeVarint(id), request)
-                .toBytes();
+        ByteWriter out =
+                Codec.writeRequest(FrameKind.REQUEST.start(HEADER_BYTES).writeVarint(id), request);
+        return (request instanceof Request.Attempt attempt ? out.writeLong(attempt.firstSentAt()) : out).toBytes();
+    }
+
+    /** Reads what follows a request's id. */
+    public static Request readRequest(ByteReader in) {
+        Request request = Codec.readRequest(in);
+        return request instanceof Request.Attempt attempt && in.hasMore()
+                ? attempt.withFirstSentAt(in.readLong())
+                : request;
     }
 
     public static byte[] response(long id, long clock, Response response) {

@@ -85,7 +85,7 @@ final class FrontDoor {
     /** The client dates a write by the last answer that it had, so the arrival includes that answer's way to it. */
     private WriteTrace traced(Request.Attempt write, Consumer<Response> reply) {
         Executor networkLoop = LoopThread.currentLoop();
-        long arrivalNanos = Math.clamp(ranges.now() - write.issuedAt(), 0, Limits.RETRY_WINDOW_NANOS);
+        long arrivalNanos = Math.clamp(ranges.now() - write.firstSentAt(), 0, Limits.RETRY_WINDOW_NANOS);
         return new WriteTrace(loop::nanoTime, arrivalNanos, (trace, response) -> {
             reply.accept(response);
             if (response instanceof Response.Written) {

@@ -171,6 +171,19 @@ class ClientRetryTest extends ModelTestBase {
     }
 
     @Test
+    void aWriteTellsItsNodeWhenItWasFirstSent() {
+        long before = cluster.now();
+        onAttempt(1, reply -> simulator.after(300_000_000, () -> reply.accept(failure(ErrorCode.UNKNOWN))));
+
+        await(client.increment(KEY, 1));
+
+        assertThat(cluster.received.stream().filter(Request.Attempt.class::isInstance))
+                .hasSize(2)
+                .extracting(attempt -> ((Request.Attempt) attempt).firstSentAt())
+                .allSatisfy(time -> assertThat(time).isBetween(before - 10_000_000, before + 10_000_000));
+    }
+
+    @Test
     void aWriteCarriesTheHighestTimestampSeen() {
         long seen = cluster.put("other", "v");
         await(client.get(Key.of("other")));

@@ -148,7 +148,7 @@ final class ServerConnection implements Network.Receiver {
                 if (frame.length > Limits.ORDINARY_KEYS_MAX && Codec.isLargeRequest(in.copy())) {
                     onLargeRequest(id, in, cost);
                 } else {
-                    onRequest(id, Codec.readRequest(in), Runnable::run);
+                    onRequest(id, Frames.readRequest(in), Runnable::run);
                 }
             }
             case CALL -> onCall(in.readVarint(), in.readString(), in.readBytes(), in.readRest(), cost);
@@ -164,7 +164,7 @@ final class ServerConnection implements Network.Receiver {
         server.largeRequests.execute(() -> {
             backlogs.largeRequests.withdraw(cost);
             try {
-                onRequest(id, Codec.readRequest(in.limitLists(server.memory.requestKeysMax())), server.largeRequests);
+                onRequest(id, Frames.readRequest(in.limitLists(server.memory.requestKeysMax())), server.largeRequests);
             } catch (StillframeException e) {
                 if (e.code() == ErrorCode.TOOLARGE) {
                     respondOrClose(id, new Response.Failure(e.code(), server.memory.tooLarge()));
