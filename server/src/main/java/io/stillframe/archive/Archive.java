@@ -358,7 +358,7 @@ public final class Archive implements AutoCloseable {
     public Fingerprint fingerprint(Chain chain, Span span, Executor executor) {
         List<Fingerprint> parts = readSlices(chain, span, executor, keys -> {
             Fingerprint.Builder part = new Fingerprint.Builder();
-            keys.forEachRemaining(part::add);
+            keys.accept(part::add);
             return part.build();
         });
         return parts.stream().reduce(Fingerprint.EMPTY, Fingerprint::plus);
@@ -367,7 +367,7 @@ public final class Archive implements AutoCloseable {
     /** Gives the action every live key at the chain's time, in no order and from many threads at once. */
     public void forEachLiveKey(Chain chain, Executor executor, Consumer<Version> action) {
         readSlices(chain, Span.ALL, executor, keys -> {
-            keys.forEachRemaining(action);
+            keys.accept(action);
             return true;
         });
     }
@@ -478,11 +478,14 @@ public final class Archive implements AutoCloseable {
         destination.close();
     }
 
-    private <T> List<T> readSlices(Chain chain, Span span, Executor executor, Function<VersionSource, T> reader) {
+    /** The reader is given what passes a slice's live keys to an action. */
+    private <T> List<T> readSlices(
+            Chain chain, Span span, Executor executor, Function<Consumer<Consumer<Version>>, T> reader) {
+        LastingRead read = new LastingRead(this, chain);
         List<T> results = new ArrayList<>();
         Parallel<T> reads = new Parallel<>(executor, results::add);
-        for (RestoreSlice slice : Slicer.forReading(files, chain, span)) {
-            reads.submit(() -> reader.apply(liveKeys(chain, slice.span())));
+        for (RestoreSlice slice : read.withChain(used -> Slicer.forReading(files, used, span))) {
+            reads.submit(() -> reader.apply(action -> read.forEachLiveKey(slice.span(), action)));
         }
         reads.awaitAll();
         return results;

@@ -20,7 +20,9 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +90,28 @@ class FoldedRoundsTest {
 
         assertThat(History.drain(reader.liveKeys(reader.chain(chain, 150), Span.ALL)))
                 .isEqualTo(history.stateAt(150));
+    }
+
+    @Test
+    void aReadingOfAllKeysGoesOnWhereverAFoldMeetsIt() {
+        Chain chain = archive.chain(250L);
+        history.backUp(archive, History.incremental(100, 250));
+        Map<String, byte[]> unfolded = Map.copyOf(destination.files());
+        AtomicInteger left = new AtomicInteger(-1);
+        for (int call = 0; left.get() < 0; call++) {
+            destination.files().putAll(unfolded);
+            left.set(call);
+            destination.beforeEachCall((_, _) -> {
+                if (left.getAndDecrement() == 0) {
+                    History.fold(new Archive(destination.withoutFaults(), null), 250);
+                }
+            });
+            List<Version> read = new ArrayList<>();
+
+            new Archive(destination, null).forEachLiveKey(chain, Runnable::run, read::add);
+
+            assertThat(read).as("folded at call %d", call).isEqualTo(history.stateAt(250));
+        }
     }
 
     @Test
