@@ -177,7 +177,16 @@ final class WriteOperation<T> extends Operation<T> {
     @Override
     void onRefused(Response.Failure failure) {
         switch (failure.code()) {
-            case OUT_OF_ORDER, FUTURE -> retry();
+            case OUT_OF_ORDER -> retry();
+            case FUTURE -> {
+                // A timestamp that some node has already given out is not in the future: this node's clock will catch
+                // up.
+                if (isUnsettled() || write.latestSince() <= dispatcher.highestSeen()) {
+                    retry();
+                } else {
+                    fail(failure.code(), failure.message());
+                }
+            }
             case EXPIRED -> {
                 if (isUnsettled()) {
                     giveUp("its outcome is no longer on record");

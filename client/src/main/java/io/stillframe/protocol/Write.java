@@ -13,4 +13,15 @@ public record Write(List<Condition> conditions, List<Step> steps, boolean contin
     public Key routingKey() {
         return steps.isEmpty() ? conditions.getFirst().key() : steps.getFirst().key();
     }
+
+    /** The latest timestamp of its {@link Condition.UnchangedSince} conditions, or 0. */
+    public long latestSince() {
+        long latest = 0;
+        for (Condition condition : conditions) {
+            if (condition instanceof Condition.UnchangedSince since) {
+                latest = Math.max(latest, since.timestamp());
+            }
+        }
+        return latest;
+    }
 }

@@ -2,11 +2,14 @@ package io.stillframe.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Now;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Write;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -168,6 +171,15 @@ class ClientRetryTest extends ModelTestBase {
         onAttempt(1, reply -> reply.accept(failure(ErrorCode.UNKNOWN)));
 
         assertThat(await(client.increment(KEY, 1))).isEqualTo(1);
+    }
+
+    @Test
+    void aWriteWhoseConditionIsInTheFutureIsNotRetried() {
+        onAttempt(1, reply -> reply.accept(failure(ErrorCode.FUTURE)));
+        Condition ahead = new Condition.UnchangedSince(KEY, cluster.now() + 3600 * SECOND_NANOS);
+
+        assertThat(refusalOf(client.write(new Write(List.of(ahead), List.of(Step.delete(KEY)), false))))
+                .isEqualTo(ErrorCode.FUTURE);
     }
 
     @Test

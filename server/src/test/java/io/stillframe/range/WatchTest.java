@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
@@ -51,6 +52,31 @@ class WatchTest {
 
         assertThat(first).isNotDone();
         assertThat(settle(watched, first).applied()).isFalse();
+    }
+
+    @Test
+    void aWriteThatIsAheadInTheLogButStampedBeforeTheTimestampIsNoChange() {
+        leader.holdWriter();
+        cluster.send(leader, cluster.attempt(Step.put(GUARDED.key(), new byte[1])));
+        cluster.run(20);
+        Request watched = guardedSince(leader.ranges.now());
+        CompletableFuture<Response> first = cluster.send(leader, watched);
+        cluster.run(20);
+        leader.releaseWriter();
+
+        assertThat(settle(watched, first).applied()).isTrue();
+    }
+
+    @Test
+    void aTimestampInTheFutureIsRefused() {
+        Response outcome = cluster.ask(
+                guardedSince(leader.ranges.now() + Duration.ofHours(1).toNanos()));
+
+        assertThat(outcome)
+                .isInstanceOfSatisfying(
+                        Response.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.FUTURE));
+        assertThat(cluster.get("{t}n")).isEqualTo("before");
     }
 
     @Test
@@ -154,6 +180,11 @@ class WatchTest {
     private Request failing() {
         Write write = new Write(List.of(new Condition.HasVersion(GUARDED.key(), 0)), List.of(SET_LOCK), false);
         return new Request.Attempt(9, 1, 0, leader.ranges.now(), 0, new long[0], write);
+    }
+
+    private Request guardedSince(long timestamp) {
+        return with(
+                new Write(List.of(new Condition.UnchangedSince(GUARDED.key(), timestamp)), List.of(GUARDED), false), 0);
     }
 
     private Request watching() {

@@ -23,6 +23,7 @@ import io.stillframe.range.replica.Waiter;
 import io.stillframe.range.state.LogCommand;
 import io.stillframe.storage.Store;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +110,19 @@ public final class Requests {
             read(
                     new Request.Time(key),
                     found -> reply.accept(found instanceof Response.Done ? new Response.Redirect(route(key)) : found));
+            return;
+        }
+        long since = attempt.write().latestSince();
+        if (since > view.sealedAt()) {
+            // Writes up to that time are no change, so the look-up must show them. A read seals it, or refuses the
+            // future.
+            read(new Request.Get(List.of(key), since), found -> {
+                if (since <= replica.view().sealedAt() || found instanceof Response.Values) {
+                    readWatchedKeys(attempt, reply);
+                } else {
+                    reply.accept(found);
+                }
+            });
             return;
         }
         Watches watches = new Watches(attempt.write(), replica, view, inFlight);
