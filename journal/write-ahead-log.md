@@ -18,6 +18,7 @@ the oldest location still needed, which exposes a missing segment at the start o
   one second, and so does every start. Two gaps remain: damage to the last batch within that second, and the loss of the
   whole end of the log (its newest file, or all its last batches). Only the peers' record of this node's durable
   position can notice those.
+- **Damage to what was flushed long ago** is [got past by a checkpoint](bugs/damaged-logs-cost-whole-nodes.md).
 - **Recycled segments.** Zeroing a file again doubles the bytes written. A sequence number in each header is cheaper,
   but a user's value could imitate a header and make a tear look like damage. Each use of a file gets a random salt.
 - **After a crash** the log goes on in a new segment, so the remains of a torn batch never mix with new ones.

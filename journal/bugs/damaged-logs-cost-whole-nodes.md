@@ -1,14 +1,36 @@
-# Damage in the log costs the whole node
+# Damage in the log cost the whole node at once
 
-**Found by** reading, in 0.5.0. It is what remains of [two bad blocks](two-bad-blocks-stop-the-whole-cluster.md).
+**Found by** reading, in 0.5.0. It is what remained of [two bad blocks](two-bad-blocks-stop-the-whole-cluster.md).
 
-**How it shows.** Two of three nodes restart with a flipped bit in their logs, in entries of different ranges that were flushed
-long ago. Both set all their data aside, and every range stops. Putting a folder back does not help, since each start meets the
-damage again. Damage that RocksDB's own work meets costs the node too, but there the runbook can help.
+**How it showed.** Two of three nodes restarted with a flipped bit in their logs, in entries of different ranges that were flushed
+long ago. Both set all their data aside, and every range stopped. Putting a folder back did not help, since each start met the
+damage again.
 
-**Cause.** All ranges share one log, and a damaged record cannot be trusted to say whose entry or vote it held.
+**Cause.** All ranges share one log, and a damaged record cannot be trusted to say whose entry or vote it held. A node that skipped
+it could vote twice in a term, or deny an entry that it had acknowledged, in any range.
 
-**Not fixed.** No fix was tried. A node that skipped the record could vote twice in a term, or deny an entry that it had
-acknowledged, in any range. It would have to treat all its replicas as it treats an old disk's, and two such nodes would still be no majority.
+**Fix.** After a flush, the log gets a checkpoint: every range's vote, commit and flushed index, the witnesses, the node's note, and
+the location of the first entry that is not flushed. Recovery that meets unreadable bytes forgets all before them, and goes on. It
+succeeds only if a later checkpoint needs nothing before that place. No vote or unflushed entry is lost, so the node votes as
+before. Its disk is suspect, so it is rebuilt in its turn, once the cluster can spare it.
 
-**Tests.** `DamagedLogsTest`, as a known issue.
+**Rejected.**
+
+- Dropping flushed entries at once. A follower that restarts would need a copy of every range that was written meanwhile.
+- Finding the flipped bit from the checksum. Disks lose sectors, and in a batch of 1 MiB one such loss in 500 would pass for a bit.
+- Treating the node as an old disk. Two such nodes are no majority.
+
+**What remains.** These still cost the node at once:
+
+- Damage behind the first entry that the last checkpoint needs. That is the last minute or two, or more while a replica has stalled.
+  The bytes may have held any range's newest entry, which only the other damaged node shares. No vote of such a node is safe.
+- A missing file, a file's header or last batch, and a read that the disk refuses.
+- Damage that a running node meets as it reads old entries. There the runbook now helps.
+- Any damage until every node runs 0.6.0, since earlier releases take a checkpoint for damage.
+
+**Tests.** `DamagedLogsTest`, whose test of unflushed entries is a known issue; the two tests of checkpoints in `WalTest`; and the
+`checkpoints` scenario, which goes on through crashes with damaged files. It passed 20,000 seeds. Of seven planted bugs it caught five,
+and `WalTest` the other two. On real processes, two nodes with a wiped sector each served every key, and were rebuilt in turn.
+
+**Cost.** A new kind of record, of 52 bytes for each replica, at most every 10 s. A start also reads the unused end of each segment.
+After damage, the node's followers that lag behind the checkpoint need copies.

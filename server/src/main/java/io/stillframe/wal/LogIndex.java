@@ -119,6 +119,16 @@ final class LogIndex {
         return found;
     }
 
+    /** The lowest location of an entry above this index, or {@code Long.MAX_VALUE}. */
+    long firstLocationAbove(long floor) {
+        long first = Long.MAX_VALUE;
+        long last = Math.min(Math.max(floor, carriedThrough) + 1, lastIndex());
+        for (long index = floor + 1; index <= last; index++) {
+            first = Math.min(first, locations.get(index));
+        }
+        return first;
+    }
+
     void requireNoGaps() throws DamagedLogException {
         for (long index = state.baseIndex() + 1; index <= lastIndex(); index++) {
             if (locations.get(index) == Locations.UNKNOWN) {

@@ -3,6 +3,8 @@ package io.stillframe.wal;
 import io.stillframe.raft.Entry;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * One change, as it is stored: a length, a type, the fields and a checksum. A record has a checksum of its own because
@@ -18,6 +20,9 @@ sealed interface LogRecord {
     byte RESET = 4;
     byte WITNESS = 5;
     byte NOTE = 6;
+    byte CHECKPOINT = 7;
+
+    int STATE_BYTES = 6 * Long.BYTES + Integer.BYTES;
 
     /**
      * An entry of a range.
@@ -40,7 +45,17 @@ sealed interface LogRecord {
             long baseTerm,
             long lastTimestamp,
             boolean reset)
-            implements LogRecord {}
+            implements LogRecord {
+        State withBaseOf(State other) {
+            return new State(rangeId, term, votedFor, commit, other.baseIndex, other.baseTerm, lastTimestamp, reset);
+        }
+    }
+
+    /**
+     * Every range's state as it would be with all released entries dropped. Its batch also has the note and the
+     * witnesses, so nothing before {@code neededFrom} is needed. Recovery uses it only to get past damage.
+     */
+    record Checkpoint(long neededFrom, List<State> states) implements LogRecord {}
 
     /** How far a peer's log was seen to reach. */
     record Witness(int node, long position) implements LogRecord {}
@@ -52,7 +67,8 @@ sealed interface LogRecord {
         return FRAME_BYTES
                 + switch (this) {
                     case Stored stored -> 4 * Long.BYTES + 1 + stored.entry().payload().length;
-                    case State _ -> 6 * Long.BYTES + Integer.BYTES;
+                    case State _ -> STATE_BYTES;
+ case Checkpoint checkpoint -> Long.BYTES + checkpoint.states().size() * STATE_BYTES;
                     case Witness _ -> Integer.BYTES + Long.BYTES;
                     case Note note -> note.content().length;
                 };
@@ -67,16 +83,22 @@ sealed interface LogRecord {
                 out.putLong(entry.index()).putLong(entry.term()).putLong(entry.timestamp());
                 out.put((byte) entry.kind().ordinal()).put(entry.payload());
             }
-            case State state -> {
-                out.put(state.reset() ? RESET : STATE).putLong(state.rangeId());
-                out.putLong(state.term()).putInt(state.votedFor()).putLong(state.commit());
-                out.putLong(state.baseIndex()).putLong(state.baseTerm()).putLong(state.lastTimestamp());
+            case State state -> writeState(state, out.put(state.reset() ? RESET : STATE));
+            case Checkpoint(long neededFrom, List<State> states) -> {
+                out.put(CHECKPOINT).putLong(neededFrom);
+                states.forEach(state -> writeState(state, out));
             }
             case Witness(int node, long position) ->
                 out.put(WITNESS).putInt(node).putLong(position);
             case Note(byte[] content) -> out.put(NOTE).put(content);
         }
         out.putInt(Checksums.of(out, start, out.position() - start));
+    }
+
+    private static void writeState(State state, ByteBuffer out) {
+        out.putLong(state.rangeId());
+        out.putLong(state.term()).putInt(state.votedFor()).putLong(state.commit());
+        out.putLong(state.baseIndex()).putLong(state.baseTerm()).putLong(state.lastTimestamp());
     }
 
     /** Reads the record at the buffer's position, and moves past it. */
@@ -105,20 +127,26 @@ sealed interface LogRecord {
         byte type = in.get();
         return switch (type) {
             case APPENDED, CARRIED -> new Stored(in.getLong(), readEntry(in), type == CARRIED);
-            case STATE, RESET ->
-                new State(
-                        in.getLong(),
-                        in.getLong(),
-                        in.getInt(),
-                        in.getLong(),
-                        in.getLong(),
-                        in.getLong(),
-                        in.getLong(),
-                        type == RESET);
+            case STATE, RESET -> readState(in, type == RESET);
+            case CHECKPOINT -> readCheckpoint(in);
             case WITNESS -> new Witness(in.getInt(), in.getLong());
             case NOTE -> new Note(readRest(in));
             default -> throw new DamagedLogException("a record has the unknown type " + type);
         };
+    }
+
+    private static State readState(ByteBuffer in, boolean reset) {
+        return new State(
+                in.getLong(), in.getLong(), in.getInt(), in.getLong(), in.getLong(), in.getLong(), in.getLong(), reset);
+    }
+
+    private static Checkpoint readCheckpoint(ByteBuffer in) {
+        long neededFrom = in.getLong();
+        List<State> states = new ArrayList<>();
+        while (in.hasRemaining()) {
+            states.add(readState(in, false));
+        }
+        return new Checkpoint(neededFrom, states);
     }
 
     private static Entry readEntry(ByteBuffer in) throws DamagedLogException {

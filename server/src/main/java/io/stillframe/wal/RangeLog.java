@@ -145,8 +145,7 @@ final class RangeLog implements RaftLog {
             return;
         }
         long newBase = lastAffected <= released ? lastAffected : index.lastStoredBefore(location, released);
-        LogRecord.State record = state(term(), votedFor(), savedCommit(), newBase);
-        index.apply(record, commits.add(record));
+        restateWithBase(newBase);
         recent.dropThrough(newBase);
         for (long entryIndex = newBase + 1; entryIndex <= lastAffected; entryIndex++) {
             if (index.locationOf(entryIndex) < location) {
@@ -155,12 +154,30 @@ final class RangeLog implements RaftLog {
         }
     }
 
+    void restate() {
+        restateWithBase(baseIndex());
+    }
+
+    /** What its state would be with every released entry dropped. */
+    LogRecord.State stateWithoutReleased() {
+        return state(term(), votedFor(), savedCommit(), Math.max(released, baseIndex()));
+    }
+
+    long firstUnreleasedLocation() {
+        return index.firstLocationAbove(Math.max(released, baseIndex()));
+    }
+
     /** Stores an entry again at the end of the log, unless it was replaced while it was being read. */
     void carryForward(Entry entry, long oldLocation) {
         if (index.locationOf(entry.index()) == oldLocation) {
             LogRecord.Stored record = new LogRecord.Stored(rangeId, entry, true);
             index.apply(record, commits.add(record));
         }
+    }
+
+    private void restateWithBase(long base) {
+        LogRecord.State record = state(term(), votedFor(), savedCommit(), base);
+        index.apply(record, commits.add(record));
     }
 
     private LogRecord.State state(long term, int votedFor, long commit, long baseIndex) {

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,7 @@ final class Recovery {
     private static final int CHUNK_BYTES = 1 << 20;
 
     private final SegmentFiles files;
-    private final ObjLongConsumer<LogRecord> replay;
+    private final Replay replay;
     private final List<LogSegment> segments = new ArrayList<>();
     private final List<SegmentFile> unused = new ArrayList<>();
     private long lastSequence;
@@ -30,8 +30,7 @@ final class Recovery {
     /** What was found. The log goes on at {@code end}. */
     record Result(List<LogSegment> segments, long end, long changes, long keptFrom) {}
 
-    /** The consumer gets each record with its location. */
-    Recovery(SegmentFiles files, ObjLongConsumer<LogRecord> replay) {
+    Recovery(SegmentFiles files, Replay replay) {
         this.files = files;
         this.replay = replay;
     }
@@ -47,6 +46,7 @@ final class Recovery {
                 files.abandon(name);
             }
         }
+        replay.requireWhole();
         if (segments.isEmpty() && past != Wal.Past.MAYBE_NEW) {
             throw new DamagedLogException("its files are missing or empty");
         }
@@ -56,7 +56,6 @@ final class Recovery {
                         "a segment before " + segments.getFirst().source().name() + " is missing or unreadable");
             }
             LogSegment last = segments.getLast();
-            requireNoBatchAfter(last.source(), last.offsetOf(end));
             // If only the process died, the last batch can be read without being on disk. No earlier one can.
             files.writeAgain(last.source(), last.offsetOf(lastBatchStart), Math.toIntExact(end - lastBatchStart));
         }
@@ -81,21 +80,25 @@ final class Recovery {
     private void replaySegment(SegmentFile file) throws IOException {
         lastSequence = file.sequence();
         FileWindow window = new FileWindow(file.file(), CHUNK_BYTES);
-        Batch batch = readBatch(file, window, SegmentFile.HEADER_BYTES);
+        Batch batch = nextBatch(file, window, SegmentFile.HEADER_BYTES);
         if (batch == null) {
-            requireNoBatchAfter(file, SegmentFile.HEADER_BYTES);
             unused.add(file);
             return;
         }
+        LogSegment segment = new LogSegment(file, batch.header().location() - batch.skippedBytes());
         if (segments.isEmpty()) {
-            end = batch.header().location();
+            end = segment.start();
         }
-        LogSegment segment = new LogSegment(file, end);
         segments.add(segment);
-        for (; batch != null; batch = readBatch(file, window, segment.offsetOf(end))) {
-            if (batch.header().location() != end) {
-                throw new DamagedLogException("bytes " + end + " to "
-                        + batch.header().location() + ", before or in " + file.name() + ", are missing or unreadable");
+        for (; batch != null; batch = nextBatch(file, window, segment.offsetOf(end))) {
+            long location = batch.header().location();
+            if (location != end + batch.skippedBytes()) {
+                throw new DamagedLogException("bytes " + end + " to " + location + ", before or in " + file.name()
+                        + ", are missing or unreadable");
+            }
+            if (location > end) {
+                replay.skipTo(location, unreadable(file, segment.offsetOf(end)));
+                end = location;
             }
             replayBatch(batch);
         }
@@ -113,6 +116,25 @@ final class Recovery {
         keptFrom = batch.header().keptFrom();
     }
 
+    /** The first whole batch from this offset on, or null where the file's batches end. */
+    private static @Nullable Batch nextBatch(SegmentFile file, FileWindow window, long from) throws IOException {
+        long offset = from;
+        Batch batch = readBatch(file, window, offset);
+        while (batch == null) {
+            OptionalLong later = headerAfter(file, offset);
+            if (later.isEmpty() && offset == from) {
+                return null;
+            }
+            offset = later.orElseThrow(() -> new DamagedLogException(unreadable(file, from)));
+            batch = readBatch(file, window, offset);
+        }
+        return new Batch(batch.header(), batch.body(), offset - from);
+    }
+
+    private static String unreadable(SegmentFile file, long offset) {
+        return file.name() + " is unreadable at byte " + offset + ", and goes on after that";
+    }
+
     private static @Nullable Batch readBatch(SegmentFile file, FileWindow window, long offset) throws IOException {
         BatchHeader header = BatchHeader.decode(window.read(offset, BatchHeader.BYTES), file.salt());
         if (header == null) {
@@ -121,23 +143,24 @@ final class Recovery {
         ByteBuffer body = window.read(offset + BatchHeader.BYTES, header.bodyBytes());
         boolean whole =
                 body.limit() == header.bodyBytes() && Checksums.of(body, 0, body.limit()) == header.bodyChecksum();
-        return whole ? new Batch(header, body) : null;
+        return whole ? new Batch(header, body, 0) : null;
     }
 
     /** A later batch proves that the unreadable one at this offset was once whole and acknowledged. */
-    private static void requireNoBatchAfter(SegmentFile file, long badOffset) throws IOException {
+    private static OptionalLong headerAfter(SegmentFile file, long badOffset) throws IOException {
         for (long from = badOffset + 1; from < file.bytes(); from += CHUNK_BYTES) {
             int length = (int) Math.min(file.bytes() - from, CHUNK_BYTES + BatchHeader.BYTES);
             ByteBuffer chunk = file.file().read(from, length);
             for (int at = 0; at + BatchHeader.BYTES <= chunk.limit(); at++) {
                 if (chunk.getLong(at) == file.salt()
                         && BatchHeader.decode(chunk.slice(at, BatchHeader.BYTES), file.salt()) != null) {
-                    throw new DamagedLogException(
-                            file.name() + " is unreadable at byte " + badOffset + ", and goes on after that");
+                    return OptionalLong.of(from + at);
                 }
             }
         }
+        return OptionalLong.empty();
     }
 
-    private record Batch(BatchHeader header, ByteBuffer body) {}
+    /** {@code skippedBytes} are the unreadable ones just before it. */
+    private record Batch(BatchHeader header, ByteBuffer body, long skippedBytes) {}
 }

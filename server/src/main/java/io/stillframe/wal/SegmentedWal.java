@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recovers the log, and connects its parts.
@@ -24,8 +25,9 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     private static final int READ_BYTES_MAX = 1 << 20;
 
     private final Map<Long, RangeLog> logs = new HashMap<>();
-    private final Witnesses witnesses = new Witnesses();
-    private final NodeNote note = new NodeNote();
+    private final Witnesses witnesses;
+    private final NodeNote note;
+    private final @Nullable String skippedDamage;
     private final RecentEntries.Usage cacheUsage = new RecentEntries.Usage();
     private final long cacheBytesMax;
     private final long firstLocation;
@@ -33,20 +35,23 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     private final GroupCommit commits;
     private final OldEntries oldEntries;
     private final Cleaner cleaner;
+    private List<LogRecord.State> checkpointed = List.of();
 
     SegmentedWal(Environment environment, Loop loop, LogDirectory directory, WalOptions options, Past past)
             throws IOException {
         SegmentFiles files = new SegmentFiles(directory, environment.newRandom(), options);
-        Map<Long, LogIndex> indexes = new HashMap<>();
-        Recovery.Result recovered =
-                new Recovery(files, (record, location) -> replay(record, location, indexes)).run(past);
+        Replay replay = new Replay();
+        Recovery.Result recovered = new Recovery(files, replay).run(past);
         SyncedEnd syncedEnd = new SyncedEnd(directory);
         syncedEnd.requireReached(recovered.end());
-        for (LogIndex index : indexes.values()) {
+        for (LogIndex index : replay.indexes.values()) {
             index.requireNoGaps();
         }
         Recovery.Result found = withNewSegment(recovered, files.prepare(options.segmentBytesMin()));
 
+        witnesses = replay.witnesses;
+        note = replay.note;
+        skippedDamage = replay.skippedDamage();
         cacheBytesMax = options.cacheBytes();
         firstLocation = found.segments().getFirst().start();
         threads = new LogThreads(environment, loop, directory);
@@ -55,7 +60,11 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
         EntryReader reader = new EntryReader(threads, segments, Math.clamp(cacheBytesMax / 16, 1, READ_BYTES_MAX));
         oldEntries = new OldEntries(reader, commits, cacheBytesMax / 4);
         cleaner = new Cleaner(logs, witnesses, note, segments, commits, reader);
-        indexes.forEach((rangeId, index) -> logs.put(rangeId, newLog(index)));
+        replay.indexes.forEach((rangeId, index) -> logs.put(rangeId, newLog(index)));
+        if (skippedDamage != null) {
+            // The raised bases must outlive the damaged segment and its checkpoint.
+            logs.values().forEach(RangeLog::restate);
+        }
     }
 
     @Override
@@ -83,6 +92,25 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     @Override
     public void sync(Runnable whenDurable) {
         commits.sync(whenDurable);
+    }
+
+    @Override
+    public void checkpoint() {
+        List<RangeLog> written = logs.values().stream().filter(RangeLog::wasWritten).toList();
+        List<LogRecord.State> states = written.stream().map(RangeLog::stateWithoutReleased).toList();
+        if (!states.equals(checkpointed)) {
+            checkpointed = states;
+            long neededFrom = written.stream().mapToLong(RangeLog::firstUnreleasedLocation).reduce(commits.end(), Math::min);
+            witnesses.rewriteAll();
+            note.carryForward(commits);
+            commits.add(new LogRecord.Checkpoint(neededFrom, states));
+            commits.sync(() -> {});
+        }
+    }
+
+    @Override
+    public @Nullable String skippedDamage() {
+        return skippedDamage;
     }
 
     @Override
@@ -150,17 +178,6 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
 
     private RangeLog newLog(LogIndex index) {
         return new RangeLog(index, commits, new RecentEntries(cacheUsage), oldEntries);
-    }
-
-    private void replay(LogRecord record, long location, Map<Long, LogIndex> indexes) {
-        switch (record) {
-            case LogRecord.Stored stored ->
-                indexes.computeIfAbsent(stored.rangeId(), LogIndex::new).apply(stored, location);
-            case LogRecord.State state ->
-                indexes.computeIfAbsent(state.rangeId(), LogIndex::new).apply(state, location);
-            case LogRecord.Witness witness -> witnesses.replay(witness);
-            case LogRecord.Note saved -> note.replay(saved);
-        }
     }
 
     /**

@@ -5,6 +5,7 @@ import io.stillframe.raft.RaftLog;
 import io.stillframe.runtime.Loop;
 import java.io.IOException;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A node's write-ahead log. Only the range loop calls it, and callbacks run there. No method blocks. */
 public interface Wal extends AutoCloseable {
@@ -23,7 +24,7 @@ public interface Wal extends AutoCloseable {
      * Reads the log in a directory, or starts an empty one, and takes the directory over. This blocks, so call it off
      * the loop. From then on, an I/O error halts the environment.
      *
-     * @throws DamagedLogException if anything that was acknowledged as durable cannot be read
+     * @throws DamagedLogException if anything that was acknowledged as durable cannot be read, and may still be needed
      */
     static Wal open(Environment environment, Loop loop, LogDirectory directory, WalOptions options) throws IOException {
         return open(environment, loop, directory, options, Past.MAYBE_NEW);
@@ -57,6 +58,16 @@ public interface Wal extends AutoCloseable {
      * in order. Changes are written only when someone asks, and those made during one fsync share the next.
      */
     void sync(Runnable whenDurable);
+
+    /**
+     * Records that the entries released so far are not needed, and keeps them. Damage to them, or to anything else
+     * before the first unreleased entry, then costs only those entries. Releases before 0.6.0 cannot read the record.
+     */
+    void checkpoint();
+
+    /** The damage that opening the log got past by a checkpoint, if any. */
+    @Nullable
+    String skippedDamage();
 
     /** While set, the log also records its end elsewhere before each callback, so that its loss is always noticed. */
     void setOnlyCopy(boolean onlyCopy);

@@ -4,13 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.KnownIssue;
 import io.stillframe.protocol.Key;
-import io.stillframe.sim.SimFile;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A bit flips in the log entry of one range, long after the store has flushed it. */
+/** A bit flips in the log entry of one range, before or long after the store has flushed it. */
 class DamagedLogsTest {
     private final TestCluster cluster = TestCluster.of(3);
 
@@ -28,12 +27,32 @@ class DamagedLogsTest {
         writeThreeRanges();
         restartWithDamagedEntry(cluster.nodes.get(1), "value of k000");
         restartWithDamagedEntry(cluster.nodes.get(2), "value of k001");
+
+        assertEveryKeyIsRight();
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("in its log"));
+        cluster.awaitAllOn(1, 4, 5);
+        cluster.nodes.getFirst().kill();
+        assertEveryKeyIsRight();
+    }
+
+    @Test
+    void norDoTwoThatAreDamagedInEntriesWhichAreNotYetFlushed() {
+        writeThreeRanges();
+        cluster.nodes.forEach(node -> node.stall("flush", Duration.ofHours(1)));
+        List.of("k000", "k001").forEach(key -> cluster.put(key, "newer " + key));
+        cluster.runFor(Duration.ofSeconds(5));
+        restartWithDamagedEntry(cluster.nodes.get(1), "newer k000");
+        restartWithDamagedEntry(cluster.nodes.get(2), "newer k001");
         cluster.runFor(Duration.ofMinutes(2));
         var read = cluster.client().get(Key.of("k002"));
         cluster.runFor(Duration.ofMinutes(1));
 
         String reason = "a read of a range that the damage does not touch";
         KnownIssue.expectedToFail(reason, () -> assertThat(read).as(reason).isCompleted());
+    }
+
+    private void assertEveryKeyIsRight() {
+        List.of("k000", "k001", "k002").forEach(key -> assertThat(cluster.get(key)).isEqualTo("value of " + key));
     }
 
     private void writeThreeRanges() {
@@ -44,15 +63,7 @@ class DamagedLogsTest {
 
     private static void restartWithDamagedEntry(TestNode node, String value) {
         node.kill();
-        for (SimFile file : node.disk.log.files().values()) {
-            int at = StandardCharsets.ISO_8859_1
-                    .decode(file.read(0, file.size()))
-                    .toString()
-                    .indexOf(value);
-            if (at >= 0) {
-                file.flipBit(at, 0);
-            }
-        }
+        node.disk.log.files().values().forEach(file -> file.flipBitOf(value.getBytes(StandardCharsets.UTF_8)));
         node.start();
     }
 }

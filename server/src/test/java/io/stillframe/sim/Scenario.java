@@ -12,6 +12,8 @@ import java.util.Locale;
 public enum Scenario {
     /** One write-ahead log, against a model. */
     LOG,
+    /** The same with checkpoints, and with damage that it then lives with. */
+    CHECKPOINTS,
     /** One Raft group on the real log, over a network that loses, repeats and reorders messages. */
     RAFT,
     /** Whole nodes and clients, with backups and restores. */
@@ -43,7 +45,8 @@ public enum Scenario {
 
     private void play(Simulator simulator) {
         switch (this) {
-            case LOG -> new LogScenario(simulator).run();
+            case LOG -> new LogScenario(simulator, false).run();
+ case CHECKPOINTS -> new LogScenario(simulator, true).run();
             case RAFT -> new RaftScenario(simulator).run();
             case RECOVERY -> new RecoveryScenario(simulator).run();
             case CONTINUOUS -> new ContinuousScenario(simulator).run();

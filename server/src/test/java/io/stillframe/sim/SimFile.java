@@ -1,5 +1,7 @@
 package io.stillframe.sim;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +38,14 @@ public final class SimFile {
     /** Damages the file, as a failing disk does. */
     public void flipBit(int offset, int bit) {
         bytes[offset] ^= (byte) (1 << bit);
+    }
+
+    /** Damages the first place that holds these bytes, if there is one. */
+    public void flipBitOf(byte[] content) {
+        int at = ISO_8859_1.decode(read(0, size())).toString().indexOf(new String(content, ISO_8859_1));
+        if (at >= 0) {
+            flipBit(at, 0);
+        }
     }
 
     /** From now on, what a failed sync left out stays off the disk even if it is written and synced again. */

@@ -34,6 +34,11 @@ class SimulationTest {
     }
 
     @Test
+    void theLogGetsPastDamageOnlyIfNothingThatItNeedsIsLost() {
+        assertThat(eventsOf(Scenario.CHECKPOINTS, 300)).contains("damage got past", "damage to what was needed");
+    }
+
+    @Test
     void raftStaysSafeThroughFaultsAndMovesOnAfterThem() {
         assertThat(eventsOf(Scenario.RAFT, 300))
                 .contains("elections", "handovers", "membership changes", "copies installed", "entries replaced");

@@ -265,6 +265,63 @@ class WalTest {
     }
 
     @Test
+    void aCheckpointMakesDamageHarmlessOnlyBeforeTheFirstUnreleasedEntry() throws IOException {
+        open(folder.mount(), WalOptions.DEFAULT);
+        wal.log(1).saveVote(4, 2);
+        wal.saveNote(new byte[] {1, 2, 3});
+        wal.witness(9, 99);
+        append(1, 100);
+        append(2, 100);
+        long needed = SegmentFile.HEADER_BYTES + wal.writtenBytes();
+        append(1, 100);
+        wal.log(1).releaseThrough(1);
+        wal.log(2).releaseThrough(1);
+        wal.checkpoint();
+        append(2, 100);
+        long end = SegmentFile.HEADER_BYTES + wal.writtenBytes();
+        long position = wal.durablePosition();
+        simulator.runFor(PATIENCE);
+
+        reopen();
+        assertThat(wal.skippedDamage()).isNull();
+        assertThat(read(1, 1).payload()).as("an entry that a follower may yet need").isEqualTo(payload(1, 100));
+
+        for (int offset = SegmentFile.HEADER_BYTES; offset < end; offset++) {
+            SimFolder copy = folder.copy();
+            copy.files().firstEntry().getValue().flipBit(offset, offset % 8);
+            if (offset >= needed) {
+                assertThatThrownBy(() -> open(copy.mount(), SMALL)).isInstanceOf(DamagedLogException.class);
+                continue;
+            }
+            open(copy.mount(), WalOptions.DEFAULT);
+            assertThat(wal.skippedDamage()).contains("000000000001.log is unreadable");
+            assertThat(List.of(wal.log(1).term(), (long) wal.log(1).votedFor(), wal.witnessed(9), wal.durablePosition()))
+                    .containsExactly(4L, 2L, 99L, position);
+            assertThat(wal.note()).containsExactly(1, 2, 3);
+            assertThat(List.of(read(1, 2), read(2, 2))).allMatch(entry -> Arrays.equals(entry.payload(), payload(2, 100)));
+            process.kill();
+        }
+    }
+
+    /** No gap would show the loss of a range's last entry. */
+    @Test
+    void aCheckpointNeedsAnEntryThatLiesBeforeTheCarriedCopyOfAnEarlierOne() throws IOException {
+        open(folder.mount(), SMALL);
+        append(1, 200);
+        for (int i = 0; folder.files().containsKey(SegmentFile.name(1)); i++) {
+            append(i == 40 ? 1 : 2, i == 40 ? 200 : 100);
+            wal.log(2).releaseThrough(wal.log(2).lastIndex());
+        }
+        wal.checkpoint();
+        simulator.runFor(PATIENCE);
+        assertThat(wal.log(1).lastIndex()).isEqualTo(2);
+
+        folder.files().values().forEach(file -> file.flipBitOf(payload(2, 200)));
+
+        assertThatThrownBy(this::reopen).isInstanceOf(DamagedLogException.class);
+    }
+
+    @Test
     void damageFoundWhileReadingBackHaltsTheNode() throws IOException {
         open(folder.mount(), SMALL);
         append(1, 100);

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * Flushes the store, and then lets the log drop the entries whose effects are on disk.
@@ -30,6 +31,10 @@ public final class Flusher {
     private static final Knob UNFLUSHED_MAX =
             Knob.time("age of the last flush", Duration.ofMinutes(1), Duration.ofMillis(200));
 
+    /** A checkpoint holds 52 bytes for each replica, and reshaping flushes several times a second. */
+    private static final Knob CHECKPOINT_GAP =
+            Knob.time("gap between the log's checkpoints", Duration.ofSeconds(10), Duration.ofMillis(200));
+
     private record Mark(Replica replica, RangeState state, long appliedIndex) {}
 
     private final LocalNode node;
@@ -39,11 +44,13 @@ public final class Flusher {
     private final ReplicaScheduler scheduler;
     private final LogRoom room;
     private final LogHolds logHolds;
+    private final BooleanSupplier mayCheckpoint;
     private final Executor worker;
     private List<Runnable> waiting = new ArrayList<>();
     private boolean flushing;
     private long flushedBytes;
     private long flushedNanos;
+    private long checkpointNanos;
 
     public Flusher(
             LocalNode node,
@@ -52,7 +59,8 @@ public final class Flusher {
             Wal wal,
             ReplicaScheduler scheduler,
             LogRoom room,
-            LogHolds logHolds) {
+            LogHolds logHolds,
+ BooleanSupplier mayCheckpoint) {
         this.node = node;
         this.replicas = replicas;
         this.store = store;
@@ -60,8 +68,10 @@ public final class Flusher {
         this.scheduler = scheduler;
         this.room = room;
         this.logHolds = logHolds;
+        this.mayCheckpoint = mayCheckpoint;
         this.worker = node.environment().newBackgroundWorkers("flush", 1);
         this.flushedNanos = node.loop().nanoTime();
+        this.checkpointNanos = flushedNanos;
     }
 
     /** Runs the task once every batch that the writer has finished is on disk. Callers share a flush. */
@@ -106,5 +116,9 @@ public final class Flusher {
             }
         }
         tasks.forEach(Runnable::run);
+        if (mayCheckpoint.getAsBoolean() && node.loop().nanoTime() - checkpointNanos > node.valueOf(CHECKPOINT_GAP)) {
+            checkpointNanos = node.loop().nanoTime();
+            wal.checkpoint();
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.stillframe.range.host;
 
+import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.environment.Environment;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Route;
@@ -117,10 +118,15 @@ final class RangeParts implements Replica.Events {
 
         background = environment.newBackgroundWorkers("copy", COPY_THREADS);
         damage = new DamageWatch(environment);
+        String inTheLog = wal.skippedDamage();
+        if (inTheLog != null) {
+            // Nothing is lost, but the disk is suspect, so the node is rebuilt in its turn.
+            damage.noted(new DamagedStoreException("in its log, " + inTheLog, null));
+        }
         StoreWriter writer = new StoreWriter(node, config.writer(), stored);
         room = new LogRoom(wal);
         LogHolds logHolds = new LogHolds(node, liveness, room);
-        flusher = new Flusher(node, replicas, store, wal, scheduler, room, logHolds);
+        flusher = new Flusher(node, replicas, store, wal, scheduler, room, logHolds, config.runsV06());
         parcels = new Parcels(node, replicas, store, liveness, flusher);
 
         EarlyProbes earlyProbes = new EarlyProbes(loop);
@@ -151,7 +157,7 @@ final class RangeParts implements Replica.Events {
                 damage,
                 background,
                 config.isUpgraded(),
-                config.takesReceiptsApart(),
+                config.runsV06(),
                 leaseShedder);
         Starvation starvation = new Starvation(loop);
         copyReceiver =

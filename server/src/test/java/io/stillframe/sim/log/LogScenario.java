@@ -28,6 +28,8 @@ import java.util.random.RandomGenerator;
 /**
  * Makes random changes, crashes, and requires the recovered log to equal the model after some prefix of the changes
  * that includes every acknowledged one. Last, it damages a file: the log must then refuse to open, or be whole.
+ *
+ * <p>With checkpoints, it also damages a file before some lives, and goes on with any log that opens.
  */
 public final class LogScenario {
     private static final int LIVES = 8;
@@ -39,6 +41,7 @@ public final class LogScenario {
     private final SimFolder folder = new SimFolder();
     private final WalOptions options;
     private final int ranges;
+    private final boolean checkpoints;
 
     /** Every range's model after each change. */
     private final List<List<ModelLog>> history = new ArrayList<>();
@@ -53,12 +56,13 @@ public final class LogScenario {
     private Loop loop;
     private Wal wal;
 
-    public LogScenario(Simulator simulator) {
+    public LogScenario(Simulator simulator, boolean checkpoints) {
         this.simulator = simulator;
+        this.checkpoints = checkpoints;
         random = simulator.random();
         machine = simulator.newMachine("node");
         long segmentBytes = 512L << random.nextInt(4);
-        options = new WalOptions(segmentBytes * random.nextInt(1, 6), 256, segmentBytes, 64L << random.nextInt(10));
+        options = new WalOptions(segmentBytes * random.nextInt(1, checkpoints ? 60 : 6), 256, segmentBytes, 64L << random.nextInt(10));
         ranges = random.nextInt(1, 6);
         released = new long[ranges];
         releasedEver = new long[ranges];
@@ -68,6 +72,9 @@ public final class LogScenario {
     public void run() {
         for (int life = 0; life < LIVES; life++) {
             recoverThroughPowerCuts();
+            if (checkpoints && random.nextBoolean()) {
+ damageAndGoOn();
+}
             wal.setOnlyCopy(life % 3 == 1);
             folder.cutPowerAfter(random.nextInt(300));
             maybeFailSync(40);
@@ -154,6 +161,31 @@ public final class LogScenario {
         }
     }
 
+    /** A start has just closed the earlier segments, so no damage to them can pass for a torn write. */
+    private void damageAndGoOn() {
+        crash(false);
+        List<String> segments = folder.files().keySet().stream().filter(name -> name.endsWith(".log")).toList();
+        if (segments.size() > 1) {
+            SimFile file = folder.files().get(simulator.pick(segments.subList(0, segments.size() - 1)));
+            int offset = random.nextInt(file.size());
+            int length = Math.min(file.size() - offset, 1 << random.nextInt(10));
+            ByteBuffer sound = ByteBuffer.allocate(length).put(file.read(offset, length)).flip();
+            file.write(offset, ByteBuffer.wrap(random.nextBoolean() ? payload(length) : new byte[length]));
+            try {
+                open();
+                simulator.count(wal.skippedDamage() == null ? "damage that missed the data" : "damage got past");
+            } catch (DamagedLogException e) {
+                simulator.count("damage to what was needed");
+                file.write(offset, sound);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            file.sync();
+            crash(false);
+        }
+        recoverThroughPowerCuts();
+    }
+
     private void checkRecovered() {
         long position = wal.durablePosition();
         assertThat(position).as("the recovered position").isBetween(acknowledged, history.size() - 1L);
@@ -172,6 +204,10 @@ public final class LogScenario {
             boolean[] done = {false};
             checkEntries(range, released[range] + 1, () -> done[0] = true);
             simulator.await("entries to be read back", Duration.ofMinutes(1), () -> done[0]);
+            if (checkpoints) {
+                // What was released is never replaced, in a later life either.
+                released[range] = Math.clamp(releasedEver[range], released[range], wal.log(range).lastIndex());
+            }
         }
     }
 
@@ -222,6 +258,9 @@ public final class LogScenario {
     }
 
     private void act(int remaining) {
+        if (checkpoints && simulator.chance(0.02)) {
+ wal.checkpoint();
+}
         int range = random.nextInt(ranges);
         RaftLog log = wal.log(range);
         long unreleased = random.nextLong(released[range], log.lastIndex() + 1);
@@ -273,9 +312,9 @@ public final class LogScenario {
         }
     }
 
-    /** Range 0 is stuck: it never releases anything. */
+    /** Range 0 is stuck: it never releases anything, or with checkpoints only now and then. */
     private void release(int range, long index) {
-        if (range != 0) {
+        if (range != 0 || (checkpoints && simulator.chance(0.3))) {
             wal.log(range).releaseThrough(index);
             released[range] = index;
             releasedEver[range] = Math.max(releasedEver[range], index);
