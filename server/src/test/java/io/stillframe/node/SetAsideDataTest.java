@@ -87,6 +87,7 @@ class SetAsideDataTest {
 
         unfit.disk.use = SimDisk.ROOMY;
         unfit.start();
+        cluster.awaitServing();
         cluster.awaitAllOn(1, 2, 4);
     }
 
