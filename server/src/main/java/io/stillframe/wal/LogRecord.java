@@ -68,7 +68,8 @@ sealed interface LogRecord {
                 + switch (this) {
                     case Stored stored -> 4 * Long.BYTES + 1 + stored.entry().payload().length;
                     case State _ -> STATE_BYTES;
- case Checkpoint checkpoint -> Long.BYTES + checkpoint.states().size() * STATE_BYTES;
+                    case Checkpoint checkpoint ->
+                        Long.BYTES + checkpoint.states().size() * STATE_BYTES;
                     case Witness _ -> Integer.BYTES + Long.BYTES;
                     case Note note -> note.content().length;
                 };

@@ -68,7 +68,8 @@ final class Replay {
             floors.remove(state.rangeId());
         }
         LogRecord.State floor = floors.getOrDefault(state.rangeId(), state);
-        indexOf(state.rangeId()).apply(floor.baseIndex() > state.baseIndex() ? state.withBaseOf(floor) : state, location);
+        indexOf(state.rangeId())
+                .apply(floor.baseIndex() > state.baseIndex() ? state.withBaseOf(floor) : state, location);
     }
 
     private void accept(LogRecord.Checkpoint checkpoint, long location) {

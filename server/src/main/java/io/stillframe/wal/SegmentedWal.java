@@ -96,11 +96,15 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
 
     @Override
     public void checkpoint() {
-        List<RangeLog> written = logs.values().stream().filter(RangeLog::wasWritten).toList();
-        List<LogRecord.State> states = written.stream().map(RangeLog::stateWithoutReleased).toList();
+        List<RangeLog> written =
+                logs.values().stream().filter(RangeLog::wasWritten).toList();
+        List<LogRecord.State> states =
+                written.stream().map(RangeLog::stateWithoutReleased).toList();
         if (!states.equals(checkpointed)) {
             checkpointed = states;
-            long neededFrom = written.stream().mapToLong(RangeLog::firstUnreleasedLocation).reduce(commits.end(), Math::min);
+            long neededFrom = written.stream()
+                    .mapToLong(RangeLog::firstUnreleasedLocation)
+                    .reduce(commits.end(), Math::min);
             witnesses.rewriteAll();
             note.carryForward(commits);
             commits.add(new LogRecord.Checkpoint(neededFrom, states));

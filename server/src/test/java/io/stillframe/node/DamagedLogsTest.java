@@ -52,7 +52,8 @@ class DamagedLogsTest {
     }
 
     private void assertEveryKeyIsRight() {
-        List.of("k000", "k001", "k002").forEach(key -> assertThat(cluster.get(key)).isEqualTo("value of " + key));
+        List.of("k000", "k001", "k002")
+                .forEach(key -> assertThat(cluster.get(key)).isEqualTo("value of " + key));
     }
 
     private void writeThreeRanges() {

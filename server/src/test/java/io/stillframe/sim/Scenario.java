@@ -46,7 +46,7 @@ public enum Scenario {
     private void play(Simulator simulator) {
         switch (this) {
             case LOG -> new LogScenario(simulator, false).run();
- case CHECKPOINTS -> new LogScenario(simulator, true).run();
+            case CHECKPOINTS -> new LogScenario(simulator, true).run();
             case RAFT -> new RaftScenario(simulator).run();
             case RECOVERY -> new RecoveryScenario(simulator).run();
             case CONTINUOUS -> new ContinuousScenario(simulator).run();

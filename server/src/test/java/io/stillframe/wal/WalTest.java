@@ -284,7 +284,9 @@ class WalTest {
 
         reopen();
         assertThat(wal.skippedDamage()).isNull();
-        assertThat(read(1, 1).payload()).as("an entry that a follower may yet need").isEqualTo(payload(1, 100));
+        assertThat(read(1, 1).payload())
+                .as("an entry that a follower may yet need")
+                .isEqualTo(payload(1, 100));
 
         for (int offset = SegmentFile.HEADER_BYTES; offset < end; offset++) {
             SimFolder copy = folder.copy();
@@ -295,10 +297,12 @@ class WalTest {
             }
             open(copy.mount(), WalOptions.DEFAULT);
             assertThat(wal.skippedDamage()).contains("000000000001.log is unreadable");
-            assertThat(List.of(wal.log(1).term(), (long) wal.log(1).votedFor(), wal.witnessed(9), wal.durablePosition()))
+            assertThat(List.of(
+                            wal.log(1).term(), (long) wal.log(1).votedFor(), wal.witnessed(9), wal.durablePosition()))
                     .containsExactly(4L, 2L, 99L, position);
             assertThat(wal.note()).containsExactly(1, 2, 3);
-            assertThat(List.of(read(1, 2), read(2, 2))).allMatch(entry -> Arrays.equals(entry.payload(), payload(2, 100)));
+            assertThat(List.of(read(1, 2), read(2, 2)))
+                    .allMatch(entry -> Arrays.equals(entry.payload(), payload(2, 100)));
             process.kill();
         }
     }

@@ -60,7 +60,7 @@ public final class Flusher {
             ReplicaScheduler scheduler,
             LogRoom room,
             LogHolds logHolds,
- BooleanSupplier mayCheckpoint) {
+            BooleanSupplier mayCheckpoint) {
         this.node = node;
         this.replicas = replicas;
         this.store = store;

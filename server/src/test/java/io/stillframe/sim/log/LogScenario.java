@@ -62,7 +62,8 @@ public final class LogScenario {
         random = simulator.random();
         machine = simulator.newMachine("node");
         long segmentBytes = 512L << random.nextInt(4);
-        options = new WalOptions(segmentBytes * random.nextInt(1, checkpoints ? 60 : 6), 256, segmentBytes, 64L << random.nextInt(10));
+        options = new WalOptions(
+                segmentBytes * random.nextInt(1, checkpoints ? 60 : 6), 256, segmentBytes, 64L << random.nextInt(10));
         ranges = random.nextInt(1, 6);
         released = new long[ranges];
         releasedEver = new long[ranges];
@@ -73,8 +74,8 @@ public final class LogScenario {
         for (int life = 0; life < LIVES; life++) {
             recoverThroughPowerCuts();
             if (checkpoints && random.nextBoolean()) {
- damageAndGoOn();
-}
+                damageAndGoOn();
+            }
             wal.setOnlyCopy(life % 3 == 1);
             folder.cutPowerAfter(random.nextInt(300));
             maybeFailSync(40);
@@ -164,12 +165,15 @@ public final class LogScenario {
     /** A start has just closed the earlier segments, so no damage to them can pass for a torn write. */
     private void damageAndGoOn() {
         crash(false);
-        List<String> segments = folder.files().keySet().stream().filter(name -> name.endsWith(".log")).toList();
+        List<String> segments = folder.files().keySet().stream()
+                .filter(name -> name.endsWith(".log"))
+                .toList();
         if (segments.size() > 1) {
             SimFile file = folder.files().get(simulator.pick(segments.subList(0, segments.size() - 1)));
             int offset = random.nextInt(file.size());
             int length = Math.min(file.size() - offset, 1 << random.nextInt(10));
-            ByteBuffer sound = ByteBuffer.allocate(length).put(file.read(offset, length)).flip();
+            ByteBuffer sound =
+                    ByteBuffer.allocate(length).put(file.read(offset, length)).flip();
             file.write(offset, ByteBuffer.wrap(random.nextBoolean() ? payload(length) : new byte[length]));
             try {
                 open();
@@ -206,7 +210,8 @@ public final class LogScenario {
             simulator.await("entries to be read back", Duration.ofMinutes(1), () -> done[0]);
             if (checkpoints) {
                 // What was released is never replaced, in a later life either.
-                released[range] = Math.clamp(releasedEver[range], released[range], wal.log(range).lastIndex());
+                released[range] = Math.clamp(
+                        releasedEver[range], released[range], wal.log(range).lastIndex());
             }
         }
     }
@@ -259,8 +264,8 @@ public final class LogScenario {
 
     private void act(int remaining) {
         if (checkpoints && simulator.chance(0.02)) {
- wal.checkpoint();
-}
+            wal.checkpoint();
+        }
         int range = random.nextInt(ranges);
         RaftLog log = wal.log(range);
         long unreleased = random.nextLong(released[range], log.lastIndex() + 1);
