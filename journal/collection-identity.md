@@ -42,7 +42,8 @@ A job checked the identity once for each assignment, which can last hours. Its p
 | Refuse `change-key` while a plain job runs | A continuous schedule always has one |
 | Each plain file asks the collection, before and after its upload | Chosen. Three small requests a file, for plain collections only, where an assignment made two |
 
-No check can stop an upload that has begun, so the second one deletes it. It holds only what was read before the change.
+No check can stop an upload that has begun, so the second one deletes it. It holds only what was read before the change. In a
+directory the change [stops it too](bugs/plain-round-stays-in-an-encrypted-collection.md#an-upload-that-had-begun).
 
 ## What pruning trusts
 

@@ -17,7 +17,19 @@ the time between the two kinds of backup.
 
 **Cost.** A read or a few for each unfinished backup, in each pass.
 
-**Left.** An upload that had begun can still land (`aFileWhoseWriterDiesNeverLands`, expected to fail). It holds only what was
-read before the key, and goes with the plain backups. Deleting it sooner would rest on a plain manifest's looking absent. No check
-can stop it: on S3 a write's condition names only its own object. One way is untried. Each upload could announce its name and be
-conditional, and `change-key` fill the announced names. That costs two more requests for each plain file, and the fillers must stay.
+## An upload that had begun
+
+It could land after the key, and stayed if its node died before its last check.
+
+**Fix, for directories.** A plain upload makes its draft in `data/`, checks the key, and only then writes. `change-key` sets the
+key, and then deletes those drafts, so their renames fail. They lie beside the backups' folders, which can hold millions of files.
+It costs one more listing for each plain file, and one for each sweep. The tests in `PlainAfterEncryptionTest` that use a directory show it.
+
+**Left, on S3** (`inAnObjectStoreAFileWhoseWriterDiesNeverLands`, expected to fail). The file holds only what was read before the
+key, and goes with the plain backups. Deleting it sooner would rest on a plain manifest's looking absent. A write's condition names
+only its own object, which leaves two ways. SeaweedFS 4.18 turned a half-sent upload away in both.
+
+| Way | Why it failed |
+|---|---|
+| Each upload announces its name and uses `If-None-Match`, and `change-key` fills those names with empty files | Built. It stopped the upload, until the failed job's sweep deleted the filler: then the file landed. Nothing says when a late upload has given up. So every filler would have to stay for good, in a folder that shows as an unfinished backup, and so would the announcement of every upload that ever failed |
+| Each upload replaces an empty file with `If-Match`, and `change-key` deletes those | Not built. The format promises that files never change. A copy that skips the names it has would keep the empty file, and lose the backup |

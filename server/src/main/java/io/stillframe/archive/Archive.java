@@ -87,7 +87,7 @@ public final class Archive implements AutoCloseable {
     }
 
     public Ownership ownership() {
-        return new Ownership(identities, keys, manifests);
+        return new Ownership(destination, identities, keys, manifests);
     }
 
     /** False where no backup or schedule has ever been started, as under the mount point of a share that is not mounted. */

@@ -1,6 +1,7 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.EncryptionKey;
@@ -28,11 +29,13 @@ import org.jspecify.annotations.Nullable;
  * identities gets the one that its backups imply. journal/collection-identity.md has the options that lost.
  */
 public final class Ownership {
+    private final Destination destination;
     private final Identities identities;
     private final Keyring keys;
     private final Manifests manifests;
 
-    Ownership(Identities identities, Keyring keys, Manifests manifests) {
+    Ownership(Destination destination, Identities identities, Keyring keys, Manifests manifests) {
+        this.destination = destination;
         this.identities = identities;
         this.keys = keys;
         this.manifests = manifests;
@@ -97,7 +100,7 @@ public final class Ownership {
 
     /** Afterwards the new key alone opens every encrypted backup. It may be repeated. Returns the collection's id. */
     public String changeKey(String clusterId, EncryptionKey next, @Nullable String nextFile, RandomGenerator random) {
-        return change(clusterId, random, identity -> {
+        String id = change(clusterId, random, identity -> {
             requireOwner(identity, clusterId);
             EncryptionKey old = keys.given();
             boolean changed = next.id().equals(identity.keyId());
@@ -114,6 +117,9 @@ public final class Ownership {
             earlier.remove(next.id());
             return identity.withKeys(next, nextFile, earlier.values());
         });
+        // Only plain uploads can be stopped. One that begins later sees the key.
+        destination.stopUploads(_ -> true);
+        return id;
     }
 
     boolean hasKey() {

@@ -3,6 +3,7 @@ package io.stillframe.archive.destination;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,17 @@ public interface Destination extends AutoCloseable {
     default void putInExistingFolder(String name, List<byte[]> parts, UploadLimits limits) {
         put(name, parts);
     }
+
+    /**
+     * The same for a backup's data, but {@link #stopUploads} can end it. The check runs once that is so, before the first
+     * byte. An object store has no way to end an upload, and leaves the check out.
+     */
+    default void putInExistingFolder(String name, List<byte[]> parts, UploadLimits limits, Runnable check) {
+        putInExistingFolder(name, parts, limits);
+    }
+
+    /** Makes such uploads for these backups fail if they have passed their check, and deletes what they have written. */
+    default void stopUploads(Predicate<String> ofBackup) {}
 
     /** Stores a file unless the name is taken, and says whether it did. Of racing calls, at most one succeeds. */
     boolean putIfAbsent(String name, byte[] content);

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,13 +55,32 @@ public final class DirectoryDestination implements Destination {
 
     @Override
     public void putInExistingFolder(String name, List<byte[]> parts, UploadLimits limits) {
-        Path target = root.resolve(name);
-        try (Draft draft = new Draft(target)) {
-            draft.write(parts, limits.bytesPerSecond());
-            Files.move(draft.path, target, StandardCopyOption.ATOMIC_MOVE);
-            syncFoldersAbove(target);
-        } catch (IOException e) {
-            throw failure("write", name, e);
+        putThrough(new Draft(root.resolve(name)), name, parts, limits, () -> {});
+    }
+
+    /** Its draft lies beside the backup's folder, so that one short listing finds all of them. */
+    @Override
+    public void putInExistingFolder(String name, List<byte[]> parts, UploadLimits limits, Runnable check) {
+        String backup = Layout.backupOf(name);
+        Path beside = root.resolve(Layout.folderOf(backup) + "." + root.resolve(name).getFileName());
+        requireFolder(Layout.folderOf(backup));
+        putThrough(new Draft(beside), name, parts, limits, check);
+    }
+
+    /** A draft that is gone cannot be renamed. One whose backup's folder is gone is of no use either. */
+    @Override
+    public void stopUploads(Predicate<String> ofBackup) {
+        for (String name : list(Layout.DATA)) {
+            String backup = name.split("\\.", 2)[0];
+            if (name.endsWith(Layout.DRAFT_SUFFIX)
+                    && Layout.isId(backup)
+                    && (ofBackup.test(backup) || Files.notExists(root.resolve(Layout.folderOf(backup))))) {
+                try {
+                    Files.deleteIfExists(root.resolve(Layout.DATA).resolve(name));
+                } catch (IOException e) {
+                    throw failure("delete", Layout.DATA + "/" + name, e);
+                }
+            }
         }
     }
 
@@ -76,7 +96,7 @@ public final class DirectoryDestination implements Destination {
         createFolderOf(name);
         Path target = root.resolve(name);
         try (Draft draft = new Draft(target)) {
-            draft.write(List.of(content), Long.MAX_VALUE);
+            draft.write(List.of(content), Long.MAX_VALUE, () -> {});
             // Again, now that the draft is on one file system or the other. The link fails unless it is on this one.
             requireFolder(requiredFolder);
             boolean created = link(target, draft.path);
@@ -171,6 +191,17 @@ public final class DirectoryDestination implements Destination {
         names.stream().map(name -> parent(root.resolve(name))).distinct().forEach(this::settleDeletes);
     }
 
+    private void putThrough(Draft draft, String name, List<byte[]> parts, UploadLimits limits, Runnable check) {
+        Path target = root.resolve(name);
+        try (draft) {
+            draft.write(parts, limits.bytesPerSecond(), check);
+            Files.move(draft.path, target, StandardCopyOption.ATOMIC_MOVE);
+            syncFoldersAbove(target);
+        } catch (IOException e) {
+            throw failure("write", name, e);
+        }
+    }
+
     private void requireCollection() {
         if (!Files.isDirectory(root.resolve(Layout.MANIFESTS))) {
             requireFolder(Layout.DATA);
@@ -257,7 +288,7 @@ public final class DirectoryDestination implements Destination {
         };
     }
 
-    /** A file under a temporary name beside its target. Closing removes that name. */
+    /** A file under a temporary name beside the given path. Closing removes that name. */
     private static final class Draft implements AutoCloseable {
         private final Path path;
 
@@ -266,8 +297,9 @@ public final class DirectoryDestination implements Destination {
             path = target.resolveSibling("%s.%016x%s".formatted(target.getFileName(), unique, Layout.DRAFT_SUFFIX));
         }
 
-        void write(List<byte[]> parts, long bytesPerSecond) throws IOException {
+        void write(List<byte[]> parts, long bytesPerSecond, Runnable onceCreated) throws IOException {
             try (FileChannel file = FileChannel.open(path, CREATE_NEW, WRITE)) {
+                onceCreated.run();
                 new PacedWriter(file, bytesPerSecond).write(parts);
                 file.force(true);
                 if (file.size() >= PageCache.WORTH_DROPPING_BYTES) {

@@ -9,7 +9,7 @@ import java.util.List;
  *
  * <p>A job without a key can run for hours, and its nodes may be out of reach when the key is set. So each plain file
  * asks the collection itself: before its upload, which then never starts, and after it, in case the change came in
- * between. See journal/collection-identity.md.
+ * between. In a directory the change also stops the upload, should its node not live to ask. See journal/collection-identity.md.
  */
 record FileStorer(Destination destination, boolean plain) {
     /** Throws {@link BackupRejected} if the file may not be stored. */
@@ -21,8 +21,9 @@ record FileStorer(Destination destination, boolean plain) {
         Identities identities = new Identities(destination);
         Identities.Generation before = identities.newest();
         withdrawIfEncrypted(name, before);
-        destination.putInExistingFolder(name, parts, limits);
-        withdrawIfEncrypted(name, identities.newestSince(before));
+        Runnable checkAgain = () -> withdrawIfEncrypted(name, identities.newestSince(before));
+        destination.putInExistingFolder(name, parts, limits, checkAgain);
+        checkAgain.run();
     }
 
     /** Also before an upload, since an earlier try that seemed to fail may have stored the file. */
