@@ -175,6 +175,24 @@ class ScheduleHoldTest extends ClusterFixture {
     }
 
     @Test
+    void aScheduledFullGetsPastANewerManifestThatCannotBeRead() {
+        cluster.completed(cluster.startFull());
+        pass(2);
+        String lost = cluster.completed(cluster.startIncremental()).id() + ".manifest";
+        pass(2);
+        cluster.call(new CreateSchedule(1, URI, null, "*/20 * * * * *", OFTEN, 0));
+        destination.beforeEachCall((operation, name) -> {
+            if (operation == Operation.READ && name.endsWith(lost)) {
+                throw MemoryDestination.outage();
+            }
+        });
+
+        pass(90);
+
+        assertThat(archive.chain(null).asOf()).isGreaterThan(secondsAgo(12));
+    }
+
+    @Test
     void aCollectionThatLostItsIdentityIsStillItsOwn() {
         begin(false);
 

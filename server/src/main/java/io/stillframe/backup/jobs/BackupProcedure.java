@@ -45,6 +45,8 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
 
     private static final Duration DELETION_CHECK_PERIOD = Duration.ofSeconds(5);
 
+    private static final Duration MANIFESTS_PATIENCE = Duration.ofSeconds(30);
+
     private static final String DELETED =
             "it was deleted from the collection before its job had ended. Run the backup again";
 
@@ -79,6 +81,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         Claim claim = new Claim(term, location.takeOver());
         long oldest = times.firstUsable(term.leader().gcThreshold());
         boolean leavesNoGap = schedules.takesIncrementals(schedule);
+        boolean heldUp = run.outage().hasLasted(MANIFESTS_PATIENCE);
         // A node of version 0.4.0 can miss the end of a range as it exports.
         boolean losesKeys = term.release() < Release.V0_5;
         return term.archives()
@@ -87,7 +90,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                         if (job.kind() == JobKind.INCREMENTAL && schedule == Order.BY_OPERATOR && !losesKeys) {
                             requireSoundFull(archive, oldest);
                         }
-                        return markAndFindStart(archive, job, oldest, leavesNoGap, claim);
+                        return markAndFindStart(archive, job, oldest, leavesNoGap, heldUp, claim);
                     } catch (ArchiveException failure) {
                         throw ofSchedule == null ? failure : waitIfKeyChanged(archive, location, failure);
                     }
@@ -173,23 +176,31 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     }
 
     /** Runs on a worker. */
-    private Start markAndFindStart(Archive archive, Job job, long oldestRetained, boolean leavesNoGap, Claim claim) {
+    private Start markAndFindStart(Archive archive, Job job, long oldestRetained, boolean leavesNoGap, boolean heldUp, Claim claim) {
         DestinationCheck.requireCollection(archive, job.order().collection());
         long start = job.kind() == JobKind.INCREMENTAL
                 ? parent(archive, job, oldestRetained).asOf()
-                : startOfFull(archive, oldestRetained, leavesNoGap);
+                : startOfFull(archive, oldestRetained, leavesNoGap, heldUp);
         String collectionId = claim.makeOn(archive);
         archive.mark(job.name());
         return new Start(collectionId, start);
     }
 
     /** No encrypted incremental can follow a plain one, so a schedule's first encrypted full holds the time between. */
-    private long startOfFull(Archive archive, long oldestRetained, boolean leavesNoGap) {
+    private long startOfFull(Archive archive, long oldestRetained, boolean leavesNoGap, boolean heldUp) {
         if (!leavesNoGap) {
             return 0;
         }
-        Cover cover = archive.cover(term.cluster().clusterId(), oldestRetained);
-        return cover.followable() ? 0 : cover.unsavedAfter();
+        try {
+            Cover cover = archive.cover(term.cluster().clusterId(), oldestRetained);
+            return cover.followable() ? 0 : cover.unsavedAfter();
+        } catch (ArchiveException failure) {
+            if (!heldUp || Trouble.of(failure).fatal()) {
+                throw failure;
+            }
+            // Only a full gets past a manifest that cannot be read. It moves no hold, so a later job can fill the gap.
+            return 0;
+        }
     }
 
     private Manifest parent(Archive archive, Job job, long oldestRetained) {
