@@ -18,9 +18,10 @@ Without such a manifest, a restore of all keys refuses a moment that has no key 
 
 **Cost.** That also refuses such a moment of a cluster that really was empty, unless [its full says so](really-empty-moment-is-refused.md). Finding no key can read the whole full.
 
-**Left.** An empty backup stays listed if its cluster adds no backup with 0.6.0 in those 14 days
-(`anEmptyOneIsNotListedThoughItsClusterAddsNoOther`, expected to fail). No reader can mend that: its files are those of a cluster
-that was empty, and only the recovered cluster knew better.
+**Left.** If its cluster adds no backup with 0.6.0 in those 14 days, such a moment is listed as restorable, and then refused
+(`norAreTheFirstMomentsOfOneWithHistory`, expected to fail). A plain full without any version is the exception: its manifest shows
+all that a restore asks. A listing has only manifests and no key, so it cannot see when the keys of a full with history begin, nor
+whether an encrypted one vouches for its past.
 
 **Test.** `DisasterTest.aMomentBeforeTheRecoveryIsNeitherBackedUpNorFingerprinted` and
 `theHistoryOfARecoveredClusterStartsWithItsRecovery`; `EarlierRecoveryTest`.

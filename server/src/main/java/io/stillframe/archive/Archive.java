@@ -329,8 +329,7 @@ public final class Archive implements AutoCloseable {
     /** See {@link Configuration#soundPast}. */
     public boolean hasSoundPast(Chain chain) {
         Manifest full = chain.backups().getFirst();
-        Configuration saved = Configuration.in(full, keys.keyOf(full));
-        return saved != null && saved.soundPast();
+        return Configuration.hasSoundPast(full, keys.keyOf(full));
     }
 
     /** As they were at the chain's full backup. */

@@ -1,6 +1,8 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.RestoreNote;
@@ -289,13 +291,30 @@ final class RestorableTimes {
         for (Manifest backup : backupsOf(clusterId)) {
             for (RestoreNote restore : backup.restoresRunning()) {
                 if (restore.leavesNoState()) {
-                    windows = windows.stream()
-                            .flatMap(window -> window.without(restore.first(), restore.last()))
-                            .toList();
+                    windows = without(windows, restore.first(), restore.last());
                 }
+            }
+            if (isEmptyPast(backup)) {
+                windows = without(windows, backup.firstRestorable(), backup.asOf());
             }
         }
         return windows;
+    }
+
+    /**
+     * Restores refuse these, since releases before 0.6.0 saved the time before a recovery in this way. Of an encrypted one,
+     * only its key can tell.
+     */
+    private static boolean isEmptyPast(Manifest backup) {
+        return backup.startsChain()
+                && backup.versions() == 0
+                && !backup.encrypted()
+                && Layout.startedAfter(backup.id(), backup.asOf())
+                && !Configuration.hasSoundPast(backup, null);
+    }
+
+    private static List<Window> without(List<Window> windows, long first, long last) {
+        return windows.stream().flatMap(window -> window.without(first, last)).toList();
     }
 
     private String coverage() {

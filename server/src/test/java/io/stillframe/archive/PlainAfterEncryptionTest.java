@@ -152,12 +152,16 @@ class PlainAfterEncryptionTest {
 
     private static List<String> dataFilesIn(Path folder) throws IOException {
         try (Stream<Path> paths = Files.walk(folder.resolve("data"))) {
-            return paths.filter(Files::isRegularFile).map(path -> path.getFileName().toString()).toList();
+            return paths.filter(Files::isRegularFile)
+                    .map(path -> path.getFileName().toString())
+                    .toList();
         }
     }
 
     private void startEncrypting(Path folder) {
-        new Archive(new DirectoryDestination(folder), null).ownership().changeKey(History.CLUSTER, History.KEY, null, random);
+        new Archive(new DirectoryDestination(folder), null)
+                .ownership()
+                .changeKey(History.CLUSTER, History.KEY, null, random);
     }
 
     private void uploadAcrossTheFirstKeyAndDie() {

@@ -16,6 +16,8 @@ import io.stillframe.backup.api.Pace;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.MetaTable;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +94,7 @@ class EarlierRecoveryTest extends ClusterFixture {
         fresh.load(3, 10);
         fresh.completed(
                 fresh.call(new JobCalls.CreateBackup(1, URI, null, false, empty, false, false, Pace.USUAL, false)));
+        assertThat(archive.contents().restorable()).singleElement().matches(period -> period.from() == empty);
         TestCluster next = fresh.replace(new Admin.InitForRestore());
 
         next.completed(next.call(new JobCalls.RestoreCluster(1, URI, null, NEWEST, null, false)));
@@ -103,9 +106,20 @@ class EarlierRecoveryTest extends ClusterFixture {
     void anEmptyOneIsNotListedThoughItsClusterAddsNoOther() {
         addEmptyBackup();
 
+        assertThat(archive.contents().restorable()).isEmpty();
+    }
+
+    @Test
+    void norAreTheFirstMomentsOfOneWithHistory() {
+        long later = before + 1000;
+        History.backUpExactly(
+                archive,
+                new BackupSpec(EMPTY, recoveredId, Kind.FULL_WITH_HISTORY, before, later, List.of()),
+                List.of(new Version(Key.of("restored"), later, new byte[1])));
+
         KnownIssue.expectedToFail(
-                "Expecting empty",
-                () -> assertThat(archive.contents().restorable()).isEmpty());
+                "Expecting no elements",
+                () -> assertThat(archive.contents().restorable()).noneMatch(period -> period.from() == before));
     }
 
     private void addEmptyBackup() {

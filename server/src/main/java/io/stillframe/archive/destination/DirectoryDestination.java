@@ -62,7 +62,8 @@ public final class DirectoryDestination implements Destination {
     @Override
     public void putInExistingFolder(String name, List<byte[]> parts, UploadLimits limits, Runnable check) {
         String backup = Layout.backupOf(name);
-        Path beside = root.resolve(Layout.folderOf(backup) + "." + root.resolve(name).getFileName());
+        Path beside =
+                root.resolve(Layout.folderOf(backup) + "." + root.resolve(name).getFileName());
         requireFolder(Layout.folderOf(backup));
         putThrough(new Draft(beside), name, parts, limits, check);
     }

@@ -68,6 +68,11 @@ public record Configuration(
         return saved != null && saved.ranges == null;
     }
 
+    public static boolean hasSoundPast(Manifest full, @Nullable EncryptionKey key) {
+        Configuration saved = in(full, key);
+        return saved != null && saved.soundPast;
+    }
+
     /** Null for a backup that has none, such as one of version 0.3.0. */
     public static @Nullable Configuration in(Manifest backup, @Nullable EncryptionKey key) {
         Key stored = backup.configuration();

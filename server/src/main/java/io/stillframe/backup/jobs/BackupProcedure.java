@@ -176,7 +176,8 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     }
 
     /** Runs on a worker. */
-    private Start markAndFindStart(Archive archive, Job job, long oldestRetained, boolean leavesNoGap, boolean heldUp, Claim claim) {
+    private Start markAndFindStart(
+            Archive archive, Job job, long oldestRetained, boolean leavesNoGap, boolean heldUp, Claim claim) {
         DestinationCheck.requireCollection(archive, job.order().collection());
         long start = job.kind() == JobKind.INCREMENTAL
                 ? parent(archive, job, oldestRetained).asOf()
