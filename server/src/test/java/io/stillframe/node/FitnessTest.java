@@ -12,9 +12,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A replica counts only if it could serve: for the status, for repairs, and for the operator's commands. */
 class FitnessTest {
@@ -343,6 +345,43 @@ class FitnessTest {
 
         cluster.awaitAllOn(1, 2, 3, 4, 5);
         cluster.result(merge);
+    }
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, 30);
+    }
+
+    /** The seeds vary the order in which reports, elections and the question meet as it wakes. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void nodesThatRebootedWhileTheMetadataLeaderWasSuspendedDoNotCountOnAnOldWord(long seed) {
+        cluster = new TestCluster(seed);
+        IntStream.range(0, 3).forEach(_ -> cluster.add("").start());
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.call(new Admin.Init());
+        cluster.set("placement.balance", "off");
+        cluster.put("k", "v");
+        TestNode leader = cluster.withId(cluster.status().metaLeader());
+        cluster.call(new Admin.MoveLease(Key.of("k"), leader.id() % 3 + 1));
+        cluster.runFor(Duration.ofSeconds(5));
+
+        leader.suspend(Duration.ofSeconds(3));
+        cluster.nodes.stream().filter(node -> node != leader).forEach(node -> {
+            node.cutPower();
+            node.start();
+        });
+        for (int asked = 0; !callsItWhole(leader); asked++) {
+            assertThat(asked).as("statuses that were not whole").isLessThan(1000);
+            cluster.runFor(Duration.ofMillis(10));
+        }
+        leader.kill();
+
+        assertThat(cluster.get("k")).isEqualTo("v");
+    }
+
+    private boolean callsItWhole(TestNode node) {
+        return cluster.result(cluster.send(node, new Admin.GetStatus())
+                .handle((status, _) -> status != null && status.underReplicatedRanges() == 0));
     }
 
     private TestCluster whole(int size) {

@@ -98,7 +98,7 @@ public final class Agent implements Cluster, AutoCloseable {
             return;
         }
         LOG.info("Leading the metadata group in term {}", lease.term());
-        Leader started = new Leader(this, jobs, lease, config.founding());
+        Leader started = new Leader(this, jobs, lease, config.founding(), ranges::now);
         LeaderCalls calls = new LeaderCalls(this, started, config.founding(), ranges, config.caller());
         calls.register();
         started.addWarnings(timekeeper::warnings);

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,10 +38,16 @@ final class Fitness {
 
     private static final Duration OUT_OF_STEP = Duration.ofSeconds(5);
 
+    /** This long without a review, the leader was frozen or had no lease, and may have missed much. */
+    private static final long ABSENCE_NANOS = REVIEW_PERIOD.multipliedBy(2).toNanos();
+
+    /** By now every live node has reported anew, even one whose clock lags. */
+    private static final long RETURN_NANOS = Duration.ofSeconds(5).toNanos();
+
     /** Stands for what a node of release 0.5.0 does not send. */
     private static final Internal.Condition UNSTATED = new Internal.Condition(0, 0, false, List.of(), Set.of(), false);
 
-    private record Word(Route route, List<Integer> lagging, OptionalLong withdrawnNanos) {
+    private record Word(Route route, List<Integer> lagging, long givenNanos, OptionalLong withdrawnNanos) {
         boolean vouchesFor(int node) {
             return route.range().voters().contains(node) && !lagging.contains(node);
         }
@@ -49,15 +56,24 @@ final class Fitness {
     private final Cluster cluster;
     private final Directory directory;
     private final Members members;
+    private final LongSupplier clock;
     private final Map<Long, Word> words = new HashMap<>();
     private final Map<Integer, Internal.Condition> conditions = new HashMap<>();
+    private final Map<Integer, Long> restartedNanos = new HashMap<>();
+    private final Map<Integer, Long> reportedAt = new HashMap<>();
     private final Map<Integer, Long> outOfStepSinceNanos = new HashMap<>();
     private final Map<Key, Long> gapsSinceNanos = new HashMap<>();
+    private long reviewedAt;
+    private long returnedAt;
+    private long returnedNanos;
 
-    Fitness(Cluster cluster, Directory directory, Members members) {
+    /** The clock gives cluster time, which unlike the loop's goes on while the machine is suspended. */
+    Fitness(Cluster cluster, Directory directory, Members members, LongSupplier clock) {
         this.cluster = cluster;
         this.directory = directory;
         this.members = members;
+        this.clock = clock;
+        reviewedAt = clock.getAsLong();
     }
 
     void hear(Internal.Report report) {
@@ -65,11 +81,13 @@ final class Fitness {
         Internal.Condition condition = Objects.requireNonNullElse(report.condition(), UNSTATED);
         Internal.Condition before = conditions.get(node);
         if (before != null && before.run() != condition.run()) {
+            restartedNanos.put(node, nowNanos());
             directory.holdings(node).rangeIds().forEach(rangeId -> withdraw(rangeId, node));
         } else if (before != null && before.number() > condition.number()) {
             return;
         }
         conditions.put(node, condition);
+        reportedAt.put(node, report.clock());
         condition.unled().forEach(rangeId -> withdraw(rangeId, node));
         for (Internal.RangeReport range : report.changed()) {
             RangeFigures figures = range.figures();
@@ -77,7 +95,8 @@ final class Fitness {
             Word known = words.get(range.route().range().id());
             if (lagging != null
                     && (known == null || known.route().term() <= range.route().term())) {
-                words.put(range.route().range().id(), new Word(range.route(), lagging, OptionalLong.empty()));
+                words.put(
+                        range.route().range().id(), new Word(range.route(), lagging, nowNanos(), OptionalLong.empty()));
             }
         }
     }
@@ -85,15 +104,30 @@ final class Fitness {
     /** The voters that count, or null if no leaseholder answers for the range. */
     private @Nullable List<Integer> countedIfKnown(DirectoryEntry range) {
         Word word = freshWord(range.id());
-        return word == null
+        return word == null || !isCurrent(word.route().leader())
                 ? null
                 : range.voters().stream()
-                        .filter(voter -> word.vouchesFor(voter) && isFit(voter))
+                        .filter(voter -> word.vouchesFor(voter) && isFit(voter) && !hasOutlived(voter, word))
                         .filter(voter -> !conditions
                                 .getOrDefault(voter, UNSTATED)
                                 .damaged()
                                 .contains(range.id()))
                         .toList();
+    }
+
+    /** A word that was withdrawn is not kept up to date, so it says nothing of a later run of the node. */
+    private boolean hasOutlived(int node, Word word) {
+        Long restarted = restartedNanos.get(node);
+        return word.withdrawnNanos().isPresent() && restarted != null && restarted - word.givenNanos() > 0;
+    }
+
+    /** Whether the node has written a report since this leader was last absent. One that waited for it is not enough. */
+    private boolean isCurrent(int node) {
+        return !wasAbsent() && reportedAt.getOrDefault(node, 0L) >= returnedAt;
+    }
+
+    private boolean wasAbsent() {
+        return clock.getAsLong() - reviewedAt > ABSENCE_NANOS;
     }
 
     List<Integer> counted(DirectoryEntry range) {
@@ -125,6 +159,7 @@ final class Fitness {
     boolean isFit(int node) {
         Internal.Condition condition = conditions.get(node);
         return condition != null
+                && isCurrent(node)
                 && !condition.halting()
                 && members.isLive(node)
                 && !members.figures(node).disk().full()
@@ -163,6 +198,13 @@ final class Fitness {
 
     /** Call it every {@link #REVIEW_PERIOD}. */
     void review() {
+        if (wasAbsent()) {
+            returnedAt = clock.getAsLong();
+            returnedNanos = nowNanos();
+        } else if (nowNanos() - returnedNanos > RETURN_NANOS) {
+            returnedAt = 0;
+        }
+        reviewedAt = clock.getAsLong();
         words.keySet().removeIf(rangeId -> directory.get(rangeId) == null);
         List<Key> gaps = directory.gaps();
         gapsSinceNanos.keySet().retainAll(new HashSet<>(gaps));
@@ -212,7 +254,7 @@ final class Fitness {
         if (word != null
                 && word.route().leader() == leader
                 && word.withdrawnNanos().isEmpty()) {
-            words.put(rangeId, new Word(word.route(), word.lagging(), OptionalLong.of(nowNanos())));
+            words.put(rangeId, new Word(word.route(), word.lagging(), word.givenNanos(), OptionalLong.of(nowNanos())));
         }
     }
 

@@ -58,7 +58,7 @@ public final class Leader {
     final NodeCommands nodeCommands;
     final RangeCommands rangeCommands;
 
-    public Leader(Cluster cluster, JobHost jobCluster, MetaLease lease, Founding founding) {
+    public Leader(Cluster cluster, JobHost jobCluster, MetaLease lease, Founding founding, LongSupplier clock) {
         this.lease = lease;
         this.founding = founding;
         loop = cluster.loop();
@@ -75,7 +75,7 @@ public final class Leader {
             catalog.found(founding, first);
             first.commit();
         }
-        fitness = new Fitness(cluster, catalog.directory(), members);
+        fitness = new Fitness(cluster, catalog.directory(), members, clock);
         repeat(Fitness.REVIEW_PERIOD, fitness::review);
         repeat(Fitness.REVIEW_PERIOD, () -> members.noteDeaths(settings.get(Setting.DEAD_AFTER)));
         Operations operations = new Operations(cluster, catalog, members, fitness, () -> !ended.isDone());
