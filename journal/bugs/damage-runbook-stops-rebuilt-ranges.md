@@ -12,5 +12,7 @@ the runbook names the node that set its data aside last. Nothing stops an operat
 
 **Tests.** `LatentDamageTest.readsThatMeetDamageOnTwoNodesCostNeitherItsOtherRanges`. The runbook itself has no test. By hand,
 on real nodes that were made to set their data aside in turn, it brought all 16 ranges back. Done on the other node, it stopped all.
+The tester's script now ends early, since it waits for a node to exit at a bad block. Without that wait, both nodes kept their
+ids and every key was right.
 
 **Cost.** None that is known.
