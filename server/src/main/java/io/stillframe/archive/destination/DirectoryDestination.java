@@ -41,6 +41,8 @@ public final class DirectoryDestination implements Destination {
     /** The JDK keeps a native buffer as large as each thread's largest read. */
     private static final int READ_BYTES_MAX = 1 << 20;
 
+    private static final String GROUP = "unix:gid";
+
     private final Path root;
 
     public DirectoryDestination(Path root) {
@@ -50,7 +52,13 @@ public final class DirectoryDestination implements Destination {
     @Override
     public void put(String name, List<byte[]> parts) {
         createFolderOf(name);
-        putInExistingFolder(name, parts, UploadLimits.patient(0));
+        Draft draft = new Draft(root.resolve(name));
+        putThrough(draft, name, parts, UploadLimits.patient(0), () -> {
+            if (name.startsWith(Layout.HOLDS + "/")) {
+                shareWithOwner(parent(draft.path));
+                shareWithOwner(draft.path);
+            }
+        });
     }
 
     @Override
@@ -200,6 +208,15 @@ public final class DirectoryDestination implements Destination {
             syncFoldersAbove(target);
         } catch (IOException e) {
             throw failure("write", name, e);
+        }
+    }
+
+    /** A reader may run as another user, whose own group the collection's owner is not in. */
+    private void shareWithOwner(Path path) {
+        try {
+            Files.setAttribute(path, GROUP, Files.getAttribute(root.resolve(Layout.MANIFESTS), GROUP));
+        } catch (IOException | UnsupportedOperationException notAllowed) {
+            // It is not this user's, or access is arranged in another way. The owner warns if it cannot read a hold.
         }
     }
 

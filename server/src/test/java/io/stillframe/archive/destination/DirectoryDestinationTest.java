@@ -3,7 +3,9 @@ package io.stillframe.archive.destination;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.junit.jupiter.api.Assumptions.abort;
 
+import com.sun.security.auth.module.UnixSystem;
 import io.stillframe.archive.Archive;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -17,6 +19,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +31,21 @@ class DirectoryDestinationTest extends DestinationContract {
     @Override
     Destination destination() {
         return Destinations.open(folder.resolve("new collection").toString());
+    }
+
+    @Test
+    void aHoldGetsTheGroupOfTheManifestsSoThatTheirOwnerCanReadIt() throws IOException {
+        UnixSystem user = new UnixSystem();
+        LongStream groups = user.getUid() == 0 ? LongStream.of(62001) : LongStream.of(user.getGroups());
+        int group = (int)
+                groups.filter(id -> id != user.getGid()).findFirst().orElseGet(() -> abort("needs a second group"));
+        Files.setAttribute(Files.createDirectory(folder.resolve("manifests")), "unix:gid", group);
+
+        new DirectoryDestination(folder).put("holds/standby.hold", List.of(new byte[1]));
+
+        assertThat(Files.getAttribute(folder.resolve("holds"), "unix:gid")).isEqualTo(group);
+        assertThat(Files.getAttribute(folder.resolve("holds/standby.hold"), "unix:gid"))
+                .isEqualTo(group);
     }
 
     @Test
