@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.KnownIssue;
 import io.stillframe.protocol.Key;
+import io.stillframe.range.Ranges;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How cluster time follows the wall clocks, and when it does not. */
 class WallClockTest {
@@ -159,6 +162,31 @@ class WallClockTest {
         KnownIssue.expectedToFail(
                 "the error of cluster time",
                 () -> assertThat(error).as("the error of cluster time").isLessThan(Duration.ofSeconds(1)));
+    }
+
+    /** The attempt that heard all three is held up, and a second one, without a majority of right clocks, runs beside it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+    void aNodeThatFailsAsTimeIsBeingStartedLeavesNoLagBehind(int secondsLater) {
+        TestCluster cluster = TestCluster.of(3);
+        TestNode failing = cluster.nodes.getFirst();
+        cluster.runFor(Duration.ofSeconds(secondsLater));
+        switchOff(cluster);
+        setWallErrors(cluster.nodes.subList(2, 3), JUMP.negated());
+        cluster.nodes.forEach(TestNode::start);
+        cluster.simulator.await("a draft", Duration.ofSeconds(10), () -> {
+            Ranges ranges = failing.node.ranges();
+            return ranges != null && !ranges.timelines().standing().memberOf().isEmpty();
+        });
+        failing.cutPower();
+        cluster.nodes.forEach(node -> cluster.simulator.network().block(node.machine, failing.machine));
+        cluster.runFor(Duration.ofSeconds(8));
+
+        cluster.simulator.network().heal();
+        failing.start();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(offBy(cluster, failing)).isLessThan(Duration.ofSeconds(2));
     }
 
     @Test

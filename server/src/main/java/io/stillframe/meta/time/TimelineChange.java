@@ -100,7 +100,9 @@ final class TimelineChange {
     private CompletableFuture<Void> replace(TimeSurvey before) {
         List<Charter> old = before.binding();
         long count = old.isEmpty() ? 0 : old.getLast().id() >> RANDOM_ID_BITS;
-        long id = ((count + 1) << RANDOM_ID_BITS) + random.nextLong(1, 1L << RANDOM_ID_BITS);
+        // Of two at once the higher id stays. If that were a provisional one, the other would make its time final.
+        long half = 1L << (RANDOM_ID_BITS - 1);
+        long id = ((count + 1) << RANDOM_ID_BITS) + (before.settlesTime() ? half : 0) + random.nextLong(1, half);
         Charter charter = new Charter(id, before.chooseMembers());
         giveWayToRivals(charter, before);
         return setMembersClocks(charter, before)
