@@ -9,12 +9,12 @@
 **Fix.** When a call to a collection fails or lasts, the leader reads the identity of each collection in use. If it misses one, the
 other voters try too. It hands the lead to one that sees them all as well, and one better, three times in a row (`Succession`).
 So an outage of the store moves nothing, and the lead cannot go round in a circle. At first the comparison only read, so a leader
-that alone could not write kept the lead. After a failed call, each node now also writes and deletes `identity/probe-NODE` in the
+that alone could not write kept the lead. After a failed call, or 30 s of calls without a break, each node now also writes and deletes `identity/probe-NODE` in the
 collections that its cluster owns.
 
 **Tests.** In `OneNodesTroubleTest`: `aBackupCompletesWhileTheCoordinatorAloneCannotReachTheDestination`,
-`alsoWhileItAloneCanOnlyRead`, and the `roundsGoOn` and `theLeadStays` tests.
+`alsoWhileItAloneCanOnlyRead`, `alsoIfItsWritesHangAndSoNeverFail`, and the `roundsGoOn` and `theLeadStays` tests.
 
-**Cost.** A small read of each collection every 3 s, while calls are under way or failing, and an empty file while they fail. The new term repeats a few seconds of each job.
+**Cost.** A small read of each collection every 3 s, while calls are under way or failing, and an empty file while they fail or last. The new term repeats a few seconds of each job.
 
-**Left.** A leader keeps the lead if its every heir lacks another collection, or if its writes hang without failing while its reads work.
+**Left.** A leader keeps the lead if its every heir lacks another collection.

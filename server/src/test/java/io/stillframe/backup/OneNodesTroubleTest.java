@@ -238,6 +238,18 @@ class OneNodesTroubleTest extends ClusterFixture {
     }
 
     @Test
+    void alsoIfItsWritesHangAndSoNeverFail() {
+        cluster.completed(cluster.startFull());
+        coordinator.hang("backup-coordinator");
+        failCalls(coordinator, method -> method.startsWith("put"));
+
+        JobInfo job = cluster.startIncremental();
+        pass(120);
+
+        assertThat(cluster.show(job)).matches(shown -> shown.state() == JobState.COMPLETE);
+    }
+
+    @Test
     void theLeadStaysWhileNoNodeCanWrite() {
         cluster.completed(cluster.startFull());
         cluster.nodes.forEach(node -> failCalls(node, method -> method.startsWith("put")));

@@ -31,6 +31,8 @@ public final class Succession {
     private static final Duration PERIOD = Duration.ofSeconds(3);
     private static final Duration LOOK_TIMEOUT = Duration.ofSeconds(5);
 
+    private static final Duration HUNG_AFTER = Duration.ofSeconds(30);
+
     /** A new term costs every job its last few seconds of work, which a short outage is not worth. */
     private static final int COMPARISONS = 3;
 
@@ -92,11 +94,9 @@ public final class Succession {
             return;
         }
         List<Location> locations = inUse.get().distinct().toList();
-        boolean failing = locations.stream().map(Location::uri).anyMatch(failed::contains);
-        boolean inDoubt = failing
-                || locations.stream()
-                        .map(Location::uri)
-                        .anyMatch(term.archives().threads()::isAwaited);
+        boolean failing =
+                locations.stream().map(Location::uri).anyMatch(failed::contains) || isAwaited(locations, HUNG_AFTER);
+        boolean inDoubt = failing || isAwaited(locations, Duration.ZERO);
         failed.clear();
         // Calls are under way most of the time, which is not worth a write.
         List<LookAtCollection> looks = locations.stream()
@@ -110,6 +110,10 @@ public final class Succession {
                     .thenCompose(this::handOverToOneOf)
                     .whenComplete((_, _) -> reviewing = false);
         }
+    }
+
+    private boolean isAwaited(List<Location> locations, Duration time) {
+        return locations.stream().anyMatch(location -> term.archives().threads().isAwaited(location.uri(), time));
     }
 
     private CompletableFuture<Void> handOverToOneOf(List<Integer> heirs) {

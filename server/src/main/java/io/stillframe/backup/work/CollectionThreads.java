@@ -2,6 +2,7 @@ package io.stillframe.backup.work;
 
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.runtime.Loop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ public final class CollectionThreads {
     private static final class Pool {
         private final Executor threads;
         private int calls;
+        private long busySinceNanos;
 
         Pool(Executor threads) {
             this.threads = threads;
@@ -55,9 +57,10 @@ public final class CollectionThreads {
         failureListener = listener;
     }
 
-    /** Whether some call to the collection has not returned. */
-    public boolean isAwaited(String uri) {
-        return inUse.containsKey(uri);
+    /** Whether calls to the collection have been under way for this long without a break. */
+    public boolean isAwaited(String uri, Duration time) {
+        Pool pool = inUse.get(uri);
+        return pool != null && loop.nanoTime() - pool.busySinceNanos >= time.toNanos();
     }
 
     /** Completes on the loop. */
@@ -75,7 +78,9 @@ public final class CollectionThreads {
     /** For letting go of what an earlier call made, which bounds how often it happens. */
     <T> CompletableFuture<T> callRegardless(String uri, Callable<T> task) {
         Pool pool = inUse.computeIfAbsent(uri, _ -> idle.isEmpty() ? new Pool(newThreads.get()) : idle.pop());
-        pool.calls++;
+        if (pool.calls++ == 0) {
+            pool.busySinceNanos = loop.nanoTime();
+        }
         CompletableFuture<T> result = new CompletableFuture<>();
         pool.threads.execute(() -> {
             Runnable answer = Blocking.outcomeOf(task, result);
