@@ -8,8 +8,10 @@ tenants' writes failed until the job was cancelled.
 
 **Cause.** Two nodes with room were enough, dead or alive, and in a cluster of any size.
 
-**Fix.** For a rollback, a node that is down has no room. The nodes that lack room must be too few to be any range's majority.
+**Fix.** For a rollback, a node that is down has no room. The nodes that lack room must be too few to be any range's majority, or all be down.
 
-**Tests.** `RestoreResourcesTest.aReplacementDoesNotCountOnTheDiskOfANodeThatIsDown` and `twoRoomyDisksOfFiveAreNoMajorityOfEveryRange`.
+**A wrong first form.** It refused every rollback while two of four nodes were down, however much room the others had. Seed 700492 of `continuous` showed that.
+
+**Tests.** `RestoreSpaceTest`, `RestoreResourcesTest.aReplacementDoesNotCountOnTheDiskOfANodeThatIsDown` and `twoRoomyDisksOfFiveAreNoMajorityOfEveryRange`.
 
 **Cost.** Beside one tight disk, a rollback is refused while another node restarts. The check is made once: a node that dies later is not foreseen.

@@ -61,11 +61,13 @@ record RestoreSpace(List<NodeStatus> nodes, int replicas, boolean majoritiesSuff
         }
     }
 
-    private boolean holds(long bytes) {
-        long lacking = nodes.stream()
+    boolean holds(long bytes) {
+        List<NodeStatus> lacking = nodes.stream()
                 .filter(node -> roomOn(node) < bytes && (node.live() || node.replicas() > 0))
-                .count();
-        return roomFor(bytes) >= bytes * replicas || (majoritiesSuffice && 2 * lacking < replicas);
+                .toList();
+        boolean fillsNoDisk = lacking.stream().noneMatch(NodeStatus::live);
+        return roomFor(bytes) >= bytes * replicas
+                || (majoritiesSuffice && (fillsNoDisk || 2 * lacking.size() < replicas));
     }
 
     /** No node holds two replicas of a range, so one large disk does not make up for the small ones. */

@@ -3,7 +3,6 @@ package io.stillframe.sim.cluster;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
-import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.sim.Simulator;
@@ -87,18 +86,7 @@ final class Jobs {
         }
     }
 
-    /** A rollback counts on no node that is down, and is refused if those could be a range's majority. */
-    private boolean areSeveralNodesDown() {
-        return terminal.call(new Admin.GetStatus()).nodes().stream()
-                        .filter(node -> !node.live() && node.replicas() > 0)
-                        .count()
-                > 1;
-    }
-
     private String excuseIn(String error) {
-        if (!calm && error.contains("cannot fit") && areSeveralNodesDown()) {
-            return "no room without the nodes that are down";
-        }
         return EXCUSES.stream()
                 .filter(excuse -> !calm && error.contains(excuse))
                 .findFirst()
