@@ -47,19 +47,25 @@ class HungMemoryTest extends ClusterFixture {
 
     @Test
     void aHungRestoreLeavesRoomForAnother() {
-        assertThat(restoreBesideHungOnes(1)).matches(job -> job.state() == JobState.COMPLETE);
+        assertThat(restoreBesideHungOnes(TestCluster.URI)).matches(job -> job.state() == JobState.COMPLETE);
     }
 
     @Test
     void twoHungRestoresLeaveRoomForAnother() {
-        JobInfo healthy = restoreBesideHungOnes(2);
+        assertThat(restoreBesideHungOnes(TestCluster.URI, TestCluster.URI))
+                .matches(job -> job.state() == JobState.COMPLETE);
+    }
+
+    @Test
+    void alsoIfTheyReadTwoCollections() {
+        JobInfo healthy = restoreBesideHungOnes(TestCluster.URI, "/second");
 
         KnownIssue.expectedToFail(
                 "memory that other restores hold",
                 () -> assertThat(healthy).matches(job -> job.state() == JobState.COMPLETE));
     }
 
-    private JobInfo restoreBesideHungOnes(int count) {
+    private JobInfo restoreBesideHungOnes(String... uris) {
         cluster.splitEvery(400, 2);
         cluster.load(400, 20_000);
         cluster.completed(cluster.startFull());
@@ -71,8 +77,9 @@ class HungMemoryTest extends ClusterFixture {
         }
         target.splitEvery(400, 2);
         target.set("restore.rate", "1KiB");
-        for (int tenant = 0; tenant < count; tenant++) {
-            target.startRestore(JobCalls.NEWEST, "key/00" + tenant);
+        for (int tenant = 0; tenant < uris.length; tenant++) {
+            target.call(new JobCalls.StartRestore(
+                    target.newRequestId(), uris[tenant], null, JobCalls.NEWEST, Key.of("key/00" + tenant)));
         }
         pass(10);
         target.nodes.forEach(node -> node.hang(TestNode.DESTINATION_THREADS));

@@ -2,6 +2,8 @@ package io.stillframe.backup.restore;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.backup.work.Archives;
@@ -42,8 +44,8 @@ public final class Loader {
     /** A lane also holds a block and a part of the catalog of each backup in its chain. */
     private static final long LANE_BYTES_PER_BACKUP = 160 << 10;
 
-    /** So that a restore whose collection hangs leaves room for another. */
-    private static final double JOB_SHARE_OF_MEMORY = 0.75;
+    /** So that the restores of a collection that hangs leave room for another's. */
+    private static final double SHARE_OF_MEMORY = 0.75;
 
     /** Makes the feeds of one chain. */
     private interface ChainFeeds {
@@ -60,6 +62,10 @@ public final class Loader {
 
     /** Beside the restores' budget and not in it, since a read of a hung collection never gives its memory back. */
     private final MemoryBudget forUndoing;
+
+    /** A collection's share lasts as long as a worker or a hung lane has it. */
+    private final Cache<String, MemoryBudget> sharesByUri =
+            Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
     private final Throttle throttle;
 
@@ -159,7 +165,10 @@ public final class Loader {
                                 : 0),
                 throttle,
                 assignment,
-                plan(memory, work.chain().size(), ready),
+                plan(
+                        sharesByUri.get(work.location().uri(), _ -> shareOf(memory)),
+                        work.chain().size(),
+                        ready),
                 () -> archives.close(work.location(), opened));
     }
 
@@ -178,12 +187,16 @@ public final class Loader {
                 new Stalls(loop, () -> 0),
                 new Throttle(Flow.unlimited()),
                 assignment,
-                plan(forUndoing, 0, completedFuture(feeds)),
+                plan(shareOf(forUndoing), 0, completedFuture(feeds)),
                 () -> {});
     }
 
-    private static LoadWorker.Plan plan(MemoryBudget from, int backups, CompletableFuture<Function<Span, Feed>> feeds) {
-        MemoryBudget ofJob = from.branch("one restore", (long) (from.limitBytes() * JOB_SHARE_OF_MEMORY));
-        return new LoadWorker.Plan(LANES_MAX, ofJob, LANE_BYTES + backups * LANE_BYTES_PER_BACKUP, feeds);
+    private static LoadWorker.Plan plan(
+            MemoryBudget share, int backups, CompletableFuture<Function<Span, Feed>> feeds) {
+        return new LoadWorker.Plan(LANES_MAX, share, LANE_BYTES + backups * LANE_BYTES_PER_BACKUP, feeds);
+    }
+
+    private static MemoryBudget shareOf(MemoryBudget all) {
+        return all.branch("a share of the restores", (long) (all.limitBytes() * SHARE_OF_MEMORY));
     }
 }
