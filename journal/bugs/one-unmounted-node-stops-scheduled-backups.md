@@ -10,6 +10,9 @@ every 10 s. They went on once that node was killed.
 **Fix.** A scheduled backup begins if only a minority objects. Each node still looks for the job's mark before it writes, and gives its
 share of the work up if it finds none. A backup by hand is still refused, since its operator is there to be told.
 
-**Tests.** `OneNodesTroubleTest.scheduledBackupsGoOnWhileOneNodeHasNotMountedTheShare` and `butNotIntoADirectoryThatOnlyTheCoordinatorSees`.
+**What that broke.** A node with another key was passed over too, but then failed the job at its first export. The second tester of the fixes to backups
+found it. Another key now counts as a node's setup, like a missing one, so the node gives its share up.
+
+**Tests.** `OneNodesTroubleTest.scheduledBackupsGoOnWhileOneNodeHasNotMountedTheShare`, `alsoWhileOneNodeHasAnotherKey` and `butNotIntoADirectoryThatOnlyTheCoordinatorSees`.
 
 **Cost.** Such a node is named in the metadata leader's log, and no longer by `status`.

@@ -194,6 +194,25 @@ class OneNodesTroubleTest extends ClusterFixture {
         assertThat(mountPoint.files()).isEmpty();
     }
 
+    /** To a node with another key, the mark of each backup is not the one that it would write. */
+    @Test
+    void alsoWhileOneNodeHasAnotherKey() {
+        Destination otherMarks = (Destination) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Destination.class},
+                (_, method, arguments) -> method.getName().equals("read")
+                                && arguments[0].toString().endsWith("/started")
+                        ? new byte[] {1}
+                        : method.invoke(destination, arguments));
+        others.getFirst().destinations = _ -> otherMarks;
+        scheduleAFullEachMinute();
+        pass(150);
+
+        assertThat(cluster.call(new JobCalls.ListJobs()).jobs())
+                .noneMatch(job -> job.state() == JobState.FAILED)
+                .anyMatch(job -> job.state() == JobState.COMPLETE);
+    }
+
     @Test
     void butNotIntoADirectoryThatOnlyTheCoordinatorSees() {
         others.forEach(node -> {

@@ -193,6 +193,8 @@ public final class DirectoryDestination implements Destination {
                     requireCollection();
                     Files.deleteIfExists(root.resolve(name));
                 }
+            } catch (DirectoryNotEmptyException e) {
+                deleteStrayFolder(name, e);
             } catch (IOException e) {
                 throw failure("delete", name, e);
             }
@@ -217,6 +219,21 @@ public final class DirectoryDestination implements Destination {
             Files.setAttribute(path, GROUP, Files.getAttribute(root.resolve(Layout.MANIFESTS), GROUP));
         } catch (IOException | UnsupportedOperationException notAllowed) {
             // It is not this user's, or access is arranged in another way. The owner warns if it cannot read a hold.
+        }
+    }
+
+    /** File servers keep folders of their own beside files, such as {@code .AppleDouble}. Only a backup's are deleted. */
+    private void deleteStrayFolder(String name, DirectoryNotEmptyException refusal) {
+        Path stray = root.resolve(name);
+        if (!root.resolve(Layout.DATA).equals(parent(stray).getParent())) {
+            throw failure("delete", name, refusal);
+        }
+        try {
+            Folders.deleteTree(stray);
+        } catch (IOException e) {
+            throw failure("delete", name, e);
+        } catch (UncheckedIOException e) {
+            throw failure("delete", name, Objects.requireNonNull(e.getCause()));
         }
     }
 
@@ -249,7 +266,8 @@ public final class DirectoryDestination implements Destination {
     private void settleDeletes(Path folder) {
         try {
             Folders.sync(folder);
-            if (!Files.isSymbolicLink(folder)) {
+            // An operator may have opened the folder of holds to a standby's user.
+            if (!Files.isSymbolicLink(folder) && !folder.equals(root.resolve(Layout.HOLDS))) {
                 Files.delete(folder);
             }
         } catch (DirectoryNotEmptyException | NoSuchFileException e) {

@@ -62,6 +62,28 @@ class DirectoryDestinationTest extends DestinationContract {
         }
     }
 
+    @Test
+    void aFileServersOwnFolderGoesWithTheBackupThatItLiesIn() throws IOException {
+        Destination collection = new DirectoryDestination(folder);
+        collection.put("data/one/.AppleDouble/.Parent", List.of());
+        collection.put("data/other/file", List.of());
+
+        collection.delete(List.of("data/one/.AppleDouble"));
+
+        assertThat(collection.list(Layout.DATA)).containsExactly("other");
+        assertThatThrownBy(() -> collection.delete(List.of("data/other"))).isInstanceOf(ArchiveException.class);
+    }
+
+    @Test
+    void theFolderOfHoldsStaysWithTheRightsThatItWasGiven() {
+        Destination collection = new DirectoryDestination(folder);
+        collection.put(Layout.HOLDS + "/reader.hold", List.of());
+
+        collection.delete(List.of(Layout.HOLDS + "/reader.hold"));
+
+        assertThat(folder.resolve(Layout.HOLDS)).isEmptyDirectory();
+    }
+
     /** Opening a named pipe hangs until it has a writer, as a read of a hung share does. */
     @Test
     void readsThatHangHoldUpNoOtherCollections() throws Exception {
