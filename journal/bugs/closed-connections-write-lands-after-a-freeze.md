@@ -7,17 +7,17 @@ another node. When the first node thawed, `old` overwrote that.
 
 **Cause.** The command and the close waited in the kernel. The node counted the write's timeout from when it noticed the close.
 
-**Fix.** Before it starts a write, the node asks the kernel whether the connection has ended, and when (`TCP_INFO`). It asks at most ten
-times a second for each connection.
+**Fix.** Each of the gateway's loops notices when it has stood still for a second or more (`LoopStalls`). For its next two seconds of running,
+a write's timeout, and a close, count from the start of that stall.
 
-**An option that lost.** Dating all input from the start of a stall would refuse the writes of clients that still wait, and miss
-connections that the kernel accepted meanwhile.
+**A fix that failed.** The first asked the kernel whether the connection had ended, and when (`TCP_INFO`). The second tester of the fixes to clients
+sent 900 KB. The frozen node's socket took only a part, so the close waited in the client's kernel, and came as new after the thaw.
 
-**Tests.** `ClosingTest.theTimeoutRunsFromACloseThatAFrozenNodeNoticesLate`.
+**Tests.** `ClosingTest.theTimeoutRunsFromACloseThatAFrozenNodeNoticesLate` and `soItDoesIfTheFrozenNodesSocketTookOnlyAPartOfTheWrite`, and `LoopStallsTest`.
 
-**Still open: no fix is possible.** The network or a proxy may hold the command and the close, and so may a machine that is frozen with its kernel. A Redis
+**Still open: no fix is possible.** The network or a proxy may hold the command and the close. A client whose frozen machine took nothing at all may send them again a minute after the thaw. A Redis
 command carries no time. So the node gets the very bytes that a client would send now, and that client's write must be applied. Closing
 connections that miss keep-alive probes for 10 s would cover a cut, but no proxy. It would also break every idle connection in a short
 outage, which makes [some libraries repeat commands](graceful-stop-leaves-applied-commands-unanswered.md). `ClosingTest` has this as a known issue.
 
-**Cost.** One system call for each write on a connection that writes less than ten times a second. The NIO transport, off Linux, cannot ask.
+**Cost.** After a freeze of about 20 s or more, a node refuses its Redis clients' writes with `UNAVAILABLE` for two seconds, also those of clients that still wait.

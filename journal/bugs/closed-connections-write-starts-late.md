@@ -17,7 +17,7 @@ was there at the first.
 
 **Tests.** `EndedWriteTest.aWriteExpiresOneTimeoutAfterItsCallerMayHaveLeft`, `PresenceTest` and `ClosingTest`.
 
-**What remains.** A write can land for one timeout after [the close has reached the node's machine](closed-connections-write-lands-after-a-freeze.md). Nothing can recall what a leader has,
+**What remains.** A write can land for one timeout after [the close, unless the network holds that up](closed-connections-write-lands-after-a-freeze.md). Nothing can recall what a leader has,
 and a client that has closed cannot be made to wait.
 
 **Cost.** In a half-closed pipeline, the writes behind a command that takes 20 s get `UNAVAILABLE`.

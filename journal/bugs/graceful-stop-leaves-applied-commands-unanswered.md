@@ -11,6 +11,8 @@ sending half. A full close with input unread would send a reset, at which a clie
 
 **Tests.** `ClosingTest.aNodeThatStopsAnswersAllThatItHasStartedAndStartsNoMore`.
 
-**Left.** A crash or a cut still leaves commands unanswered, and any new connection has lost its `WATCH`.
+**Left.** A crash or a cut still leaves commands unanswered, and any new connection has lost its `WATCH`. The process ends 200 ms after its last reply. The second
+tester of the fixes to clients showed that a client which is busy for longer sends first, gets a reset, and drops the replies. Waiting for every client to close
+would make each stop wait out its limit for idle pools, and only move the limit.
 
 **Cost.** A stopping node's Redis port closes 200 ms earlier. A stop takes up to 3 s longer if a command hangs.

@@ -1,7 +1,5 @@
 package io.stillframe.net;
 
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoEventLoopGroup;
@@ -12,7 +10,6 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -21,12 +18,10 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.stillframe.runtime.LoopThread;
-import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Netty's loops and channels: epoll where it is available, and NIO elsewhere. */
 public final class Transport {
@@ -34,8 +29,6 @@ public final class Transport {
 
     /** Netty's default lets a busy task queue keep timers and sockets waiting for a second, as long as a lease. */
     private static final long TASK_QUANTUM_MILLIS = 1;
-
-    private static final int TCP_ESTABLISHED = 1;
 
     private Transport() {}
 
@@ -57,22 +50,6 @@ public final class Transport {
 
     static SocketChannel newChannel() {
         return EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
-    }
-
-    /**
-     * Any thread. If the peer has stopped sending for good, how long ago the kernel last heard from it. The kernel knows
-     * that before all input is read, and while this process is frozen. Null if the peer has not, or without epoll.
-     */
-    public static @Nullable Duration sincePeerEnded(Channel channel) {
-        if (!(channel instanceof EpollSocketChannel socket)) {
-            return null;
-        }
-        try {
-            EpollTcpInfo info = socket.tcpInfo();
-            return info.state() == TCP_ESTABLISHED ? null : Duration.ofMillis(info.lastAckRecv());
-        } catch (ChannelException justClosed) {
-            return null;
-        }
     }
 
     public static ServerChannel newServerChannel() {

@@ -21,10 +21,12 @@ final class Doorman extends ChannelInboundHandlerAdapter {
 
     private final GatewayState gateway;
     private final Backend backend;
+    private final LoopStalls stalls;
 
-    Doorman(GatewayState gateway, Backend backend) {
+    Doorman(GatewayState gateway, Backend backend, LoopStalls stalls) {
         this.gateway = gateway;
         this.backend = backend;
+        this.stalls = stalls;
     }
 
     @Override
@@ -72,7 +74,8 @@ final class Doorman extends ChannelInboundHandlerAdapter {
         String peer = NetUtil.toSocketAddressString(
                 (InetSocketAddress) context.channel().remoteAddress());
         RedisSession session = new RedisSession(gateway, role, peer);
-        context.pipeline().replace(this, "redis", new RedisConnection(context.channel(), gateway, session, backend));
+        context.pipeline()
+                .replace(this, "redis", new RedisConnection(context.channel(), gateway, session, backend, stalls));
     }
 
     private static void refuse(ChannelHandlerContext context, String error) {

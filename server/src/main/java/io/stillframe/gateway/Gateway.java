@@ -29,6 +29,7 @@ public final class Gateway implements AutoCloseable {
 
     private final GatewayState state;
     private final Map<Loop, Backend> backends = new ConcurrentHashMap<>();
+    private final Map<Loop, LoopStalls> stalls = new ConcurrentHashMap<>();
     private final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
     private final Channel listener;
     private volatile boolean finishing;
@@ -40,14 +41,19 @@ public final class Gateway implements AutoCloseable {
             GatewayLimits limits,
             Function<Loop, Backend> newBackend) {
         state = new GatewayState(limits);
-        loops.all().forEach(loop -> backends.put(loop, newBackend.apply(loop)));
+        for (Loop loop : loops.all()) {
+            backends.put(loop, newBackend.apply(loop));
+            LoopStalls ofLoop = new LoopStalls(loop::nanoTime);
+            stalls.put(loop, ofLoop);
+            loop.execute(() -> loop.repeat(LoopStalls.TICK, ofLoop::tick));
+        }
         ServerBootstrap bootstrap = loops.bootstrap()
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        accept(channel, tls, Objects.requireNonNull(backends.get(loops.of(channel))));
+                        accept(channel, tls, loops.of(channel));
                     }
                 });
         listener = Ports.listen(bootstrap, address, "the Redis protocol");
@@ -120,7 +126,7 @@ public final class Gateway implements AutoCloseable {
         backends.clear();
     }
 
-    private void accept(Channel channel, @Nullable Tls tls, Backend backend) {
+    private void accept(Channel channel, @Nullable Tls tls, Loop loop) {
         channels.add(channel);
         if (finishing) {
             channel.close();
@@ -129,6 +135,8 @@ public final class Gateway implements AutoCloseable {
         if (tls != null) {
             channel.pipeline().addLast(tls.newServerHandler(channel.alloc(), ClientAuth.REQUIRE));
         }
-        channel.pipeline().addLast(new Doorman(state, backend));
+        channel.pipeline()
+                .addLast(new Doorman(
+                        state, Objects.requireNonNull(backends.get(loop)), Objects.requireNonNull(stalls.get(loop))));
     }
 }

@@ -1,11 +1,7 @@
 package io.stillframe.gateway;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.time.Duration;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * For how long a connection's client may have been gone. Once its input has ended, it has either closed the connection or
@@ -15,12 +11,8 @@ final class Presence {
     /** Longer than a reset takes to come back. */
     private static final long ECHO_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /** Asking the kernel is a system call, which a busy connection cannot make for each write. */
-    private static final long ASK_GAP_NANOS = Duration.ofMillis(100).toNanos();
-
     private final LongSupplier clock;
-    private final Supplier<@Nullable Duration> sinceEnded;
-    private volatile long askedNanos;
+    private final LongSupplier waitedNanos;
     private volatile boolean inputEnded;
     private volatile long seenNanos;
 
@@ -34,36 +26,21 @@ final class Presence {
 
     private long waitingSinceNanos;
 
-    /** {@code sinceEnded} gives the kernel's word on when the input ended, which a frozen node is late to notice. */
-    Presence(LongSupplier clock, Supplier<@Nullable Duration> sinceEnded) {
+    /** {@code waitedNanos} says how long what is read now may have waited for this node. */
+    Presence(LongSupplier clock, LongSupplier waitedNanos) {
         this.clock = clock;
-        this.sinceEnded = sinceEnded;
-        askedNanos = clock.getAsLong() - ASK_GAP_NANOS;
+        this.waitedNanos = waitedNanos;
     }
 
     /** Any thread may ask. */
     long goneNanos() {
-        long nowNanos = clock.getAsLong();
-        if (!inputEnded && nowNanos - askedNanos >= ASK_GAP_NANOS) {
-            askedNanos = nowNanos;
-            Duration ago = sinceEnded.get();
-            if (ago != null) {
-                endInput(ago);
-            }
-        }
-        return inputEnded ? clock.getAsLong() - seenNanos : 0;
+        return inputEnded ? clock.getAsLong() - seenNanos : waitedNanos.getAsLong();
     }
 
     void onInputEnded() {
-        endInput(requireNonNullElse(sinceEnded.get(), Duration.ZERO));
-    }
-
-    private synchronized void endInput(Duration ago) {
-        if (!inputEnded) {
-            waitingSinceNanos = clock.getAsLong();
-            seenNanos = waitingSinceNanos - ago.toNanos();
-            inputEnded = true;
-        }
+        waitingSinceNanos = clock.getAsLong();
+        seenNanos = waitingSinceNanos - waitedNanos.getAsLong();
+        inputEnded = true;
     }
 
     void onSending() {

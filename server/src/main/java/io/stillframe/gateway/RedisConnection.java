@@ -8,7 +8,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
-import io.stillframe.net.Transport;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -52,9 +51,9 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     private int checksWithTransaction;
 
     /** Serves a connection that is open, and whose peer's role is known. */
-    RedisConnection(Channel channel, GatewayState gateway, RedisSession session, Backend backend) {
+    RedisConnection(Channel channel, GatewayState gateway, RedisSession session, Backend backend, LoopStalls stalls) {
         this.channel = channel;
-        presence = new Presence(System::nanoTime, () -> Transport.sincePeerEnded(channel));
+        presence = new Presence(System::nanoTime, stalls::waitedNanos);
         memory = session.memory();
         this.session = session;
         scheduler =

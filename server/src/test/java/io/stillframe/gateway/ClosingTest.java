@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Timeout;
 /** What becomes of a connection's commands when its client closes it or its sending half, or its node stops. */
 @Timeout(120)
 class ClosingTest {
-    private static final Duration DELAY = Duration.ofSeconds(1);
+    private static final Duration DELAY = Duration.ofSeconds(2);
 
     private final NodeMemory memory = new NodeMemory(1L << 30);
     private final GatewayLimits limits = new GatewayLimits(10, memory, Duration.ofMinutes(1));
@@ -130,6 +130,24 @@ class ClosingTest {
             }
             Thread.sleep(DELAY);
             frozen.thaw.complete(null);
+
+            assertThat(frozen.goneAtWrite.join()).isGreaterThan(DELAY.dividedBy(2));
+        }
+    }
+
+    /** The rest of a large write, and the close behind it, wait in the client's kernel until the node reads again. */
+    @Test
+    void soItDoesIfTheFrozenNodesSocketTookOnlyAPartOfTheWrite() throws Exception {
+        FreezingBackend frozen = new FreezingBackend();
+        try (TestGateway server = new TestGateway(frozen, limits, null);
+                RawClient client = server.connect()) {
+            client.send("GET a\r\n");
+            frozen.froze.join();
+            client.send("SET a ");
+            Thread.sleep(DELAY);
+            frozen.thaw.complete(null);
+            client.reply();
+            client.send("1\r\n");
 
             assertThat(frozen.goneAtWrite.join()).isGreaterThan(DELAY.dividedBy(2));
         }

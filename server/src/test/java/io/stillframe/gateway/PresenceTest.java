@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class PresenceTest {
     private Duration now = Duration.ZERO;
-    private final Presence presence = new Presence(() -> now.toNanos(), () -> null);
+    private final Presence presence = new Presence(() -> now.toNanos(), () -> 0);
 
     @Test
     void anIdleClientIsThereUntilItsInputEnds() {
