@@ -7,9 +7,9 @@ restore failed for a missing file and lost its work.
 
 **Cause.** An absence counted wherever some collection could be seen. Only backups knew the id of theirs.
 
-**Fix.** A restore's plan keeps the id too. Each node compares it before it opens the chain and after a refusal (`Strays`), and waits
-if it differs.
+**Fix.** A restore's plan keeps the id too. If reading is refused, and the id differed just before or after that, the node waits (`Strays`). At first
+it waited on the id alone. The second tester of the fixes to backups showed that a lost identity, written again, then stopped a restore whose files were all there.
 
-**Test.** `ScheduleHoldTest.soDoesARestore`.
+**Tests.** `ScheduleHoldTest.soDoesARestore` and `aRestoreGoesOnOnceItsCollectionsLostIdentityIsWrittenAgain`.
 
 **Cost.** Two small reads for each assignment. A restore whose collection was replaced on purpose waits until it is cancelled.

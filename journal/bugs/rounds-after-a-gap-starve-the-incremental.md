@@ -9,8 +9,9 @@ could be restored.
 starts at once. Rounds go first at the rate limit, so once they took longer than their period they left the incremental almost
 nothing, until their backlog reached five minutes.
 
-**Fix.** After meeting a gap, rounds of that width pause while an incremental of their schedule runs, until their start has moved.
+**Fix.** After meeting a gap, rounds of that width pause while an incremental of their schedule runs, until their start has moved or a later full has
+completed. At first a full did not count. The second tester of the fixes to backups then saw no rounds behind a slow incremental, though a full had mended the gap.
 
-**Test.** `ContinuousTest.roundsThatHaveNothingToFollowLeaveTheRateToTheIncrementalThatMendsThat`.
+**Tests.** `ContinuousTest.roundsGoOnOnceAFullHasMendedTheirGapBeforeASlowIncremental` and `roundsThatHaveNothingToFollowLeaveTheRateToTheIncrementalThatMendsThat`.
 
 **Cost.** None known.

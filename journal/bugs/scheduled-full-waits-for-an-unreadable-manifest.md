@@ -7,8 +7,11 @@
 **Cause.** Such a manifest is left out only once there is a later full. But a schedule's full first reads all manifests, to see
 whether it must hold the history since the plain backups.
 
-**Fix.** After 30 s it goes on without history. The schedule's hold stays, so a later job saves that.
+**Fix.** After 30 s it goes on, with the history that its schedule holds.
 
-**Test.** `ScheduleHoldTest.aScheduledFullGetsPastANewerManifestThatCannotBeRead`.
+**A fix that failed.** The first went on without history, and left that to a later job. The second tester of the fixes to backups showed that the next
+incremental followed the full instead, so the held time was lost.
 
-**Cost.** If this meets a collection's first encrypted full, the schedule takes a second one.
+**Tests.** `ScheduleHoldTest.aScheduledFullGetsPastANewerManifestThatCannotBeRead` and `aFullThatGetsPastAnUnreadableManifestSavesTheHistoryThatWasHeld`.
+
+**Cost.** That full is larger by the held history.

@@ -223,15 +223,40 @@ class ContinuousTest extends ClusterFixture {
     }
 
     @Test
-    void roundsThatHaveNothingToFollowLeaveTheRateToTheIncrementalThatMendsThat() {
-        long first = begin(null);
+    void roundsGoOnOnceAFullHasMendedTheirGapBeforeASlowIncremental() {
+        Pace slow = new Pace(1 << 10, 0);
+        cluster.call(new ScheduleCalls.CreateSchedule(
+                1, TestCluster.URI, null, "0 0 29 2 *", null, 0, false, true, slow, false));
+        pass(30);
+        cluster.load(200, 10_000);
+        pass(10);
         cluster.call(new ScheduleCalls.PauseSchedule(1));
         pass(3);
+        deleteRounds();
+        cluster.call(new ScheduleCalls.ResumeSchedule(1, false));
+        pass(15);
+
+        cluster.completed(cluster.startFull());
+        pass(30);
+
+        assertThat(cluster.call(new JobCalls.ListJobs()).jobs()).anyMatch(job -> job.state() == JobState.RUNNING);
+        assertRestorable(now() - PROMISE_NANOS);
+    }
+
+    private void deleteRounds() {
         Set<String> rounds = archive.list().stream()
                 .map(Manifest::id)
                 .filter(RoundId::isRound)
                 .collect(Collectors.toSet());
         archive.delete(rounds, 0, Runnable::run);
+    }
+
+    @Test
+    void roundsThatHaveNothingToFollowLeaveTheRateToTheIncrementalThatMendsThat() {
+        long first = begin(null);
+        cluster.call(new ScheduleCalls.PauseSchedule(1));
+        pass(3);
+        deleteRounds();
         cluster.load(200, 10_000);
         cluster.set("export.rate", "64KiB");
         long resumed = now();

@@ -175,6 +175,47 @@ class ScheduleHoldTest extends ClusterFixture {
     }
 
     @Test
+    void aFullThatGetsPastAnUnreadableManifestSavesTheHistoryThatWasHeld() {
+        cluster.set("history.retention", "5s");
+        cluster.call(new CreateSchedule(1, URI, null, "0 */2 * * * *", OFTEN, 0));
+        String lost = awaitJob(job -> job.kind() == JobKind.INCREMENTAL && job.state() == JobState.COMPLETE)
+                        .id()
+                + ".manifest";
+        destination.beforeEachCall((operation, name) -> {
+            if (operation == Operation.READ && name.endsWith(lost)) {
+                throw MemoryDestination.outage();
+            }
+        });
+        pass(200);
+        assertThat(jobs())
+                .filteredOn(job -> job.kind() == JobKind.FULL && job.state() == JobState.COMPLETE)
+                .hasSizeGreaterThan(1);
+        endOutage();
+        pass(30);
+
+        long recent = secondsAgo(12);
+        assertThat(archive.contents().restorable()).first().matches(period -> period.to() > recent);
+    }
+
+    @Test
+    void aRestoreGoesOnOnceItsCollectionsLostIdentityIsWrittenAgain() {
+        cluster.load(400, 20_000);
+        cluster.completed(cluster.startFull());
+        TestCluster target = anotherCluster("b", 3);
+        target.set("restore.rate", "100KiB");
+        JobInfo job = target.until(target.startRestore(JobCalls.NEWEST, ""), shown -> shown.doneBytes() > 0);
+        target.call(new JobCalls.PauseJob(job.job()));
+        pass(5);
+
+        destination.files().keySet().removeIf(name -> name.startsWith("identity/"));
+        cluster.completed(cluster.startFull());
+        target.set("restore.rate", "unlimited");
+        target.call(new JobCalls.ResumeJob(job.job()));
+
+        assertThat(target.completed(job).versions()).isEqualTo(400);
+    }
+
+    @Test
     void aScheduledFullGetsPastANewerManifestThatCannotBeRead() {
         cluster.completed(cluster.startFull());
         pass(2);

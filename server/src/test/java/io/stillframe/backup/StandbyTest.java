@@ -17,12 +17,16 @@ import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.state.FenceToken;
 import io.stillframe.runtime.Futures;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class StandbyTest extends ClusterFixture {
     private static final int KEYS = 300;
@@ -127,14 +131,7 @@ class StandbyTest extends ClusterFixture {
     @Test
     void aDamagedIncrementalStopsItWithAWarningUntilTheNextFull() {
         standby.call(new JobCalls.PauseJob(job.job()));
-        JobInfo damaged = changeAndBackUp(0);
-        destination
-                .files()
-                .keySet()
-                .remove(destination.files().keySet().stream()
-                        .filter(name -> name.contains(damaged.id()) && name.endsWith(".data"))
-                        .findFirst()
-                        .orElseThrow());
+        loseAFileOf(changeAndBackUp(0));
         standby.call(new JobCalls.ResumeJob(job.job()));
         standby.until(
                 Admin.GetStatus::new, status -> status.warnings().toString().contains("is missing"));
@@ -145,6 +142,43 @@ class StandbyTest extends ClusterFixture {
         awaitReached(next);
         assertThat(standby.status().warnings()).isEmpty();
         assertPromotesTo(next, false);
+    }
+
+    @Test
+    void itTakesNoFirstKeyWhileAllBackupsArePlain(@TempDir Path folder) throws IOException {
+        standby.call(new JobCalls.PauseJob(job.job()));
+        loseAFileOf(changeAndBackUp(0));
+        JobInfo next = cluster.completed(cluster.startFull());
+        Path key = Files.writeString(folder.resolve("key"), "a".repeat(64));
+        cluster.call(new ScheduleCalls.ChangeKey(TestCluster.URI, null, key.toString()));
+
+        standby.call(new JobCalls.ResumeJob(job.job()));
+
+        assertPromotesTo(next, false);
+    }
+
+    @Test
+    void aReadingThatTakesTooLongKeepsTheManifestsThatItHasRead() {
+        standby.nodes.forEach(node -> node.hang("backup-coordinator"));
+        standby.until(
+                Admin.GetStatus::new, status -> status.warnings().toString().contains("did not finish"));
+        List<String> read = new ArrayList<>();
+        destination.beforeEachCall((operation, name) -> read.add(name));
+        standby.nodes.forEach(TestNode::release);
+        pass(5);
+
+        assertThat(standby.status().warnings()).isEmpty();
+        assertThat(read).isNotEmpty().noneMatch(name -> name.endsWith(full.id() + ".manifest"));
+    }
+
+    private void loseAFileOf(JobInfo backup) {
+        destination
+                .files()
+                .keySet()
+                .remove(destination.files().keySet().stream()
+                        .filter(name -> name.contains(backup.id()) && name.endsWith(".data"))
+                        .findFirst()
+                        .orElseThrow());
     }
 
     @Test

@@ -58,8 +58,8 @@ public final class ContinuousBackup implements AutoCloseable {
         /** The collection cannot restore the newest round, which an incremental or a full backup must mend. */
         void onGap();
 
-        /** Whether one of the schedule's incrementals is at work. */
-        boolean hasIncrementalRunning();
+        /** Whether one of the schedule's incrementals is at work, and no full has completed since this time. */
+        boolean awaitsIncremental(long gapAt);
 
         /** Rounds have begun to fail, or fail in a new way. The collection's key may have changed. */
         void onTrouble();
@@ -84,7 +84,7 @@ public final class ContinuousBackup implements AutoCloseable {
 
         /** A round after a gap is in vain, and would take the rate from the incremental that can mend it. */
         private boolean awaitsMending() {
-            return metGap && host.hasIncrementalRunning();
+            return metGap && host.awaitsIncremental(startedFrom);
         }
 
         private void onGap(RoundExport round) {

@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
@@ -81,7 +82,9 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         Claim claim = new Claim(term, location.takeOver());
         long oldest = times.firstUsable(term.leader().gcThreshold());
         boolean leavesNoGap = schedules.takesIncrementals(schedule);
-        boolean heldUp = run.outage().hasLasted(MANIFESTS_PATIENCE);
+        OptionalLong startUnread = run.outage().hasLasted(MANIFESTS_PATIENCE)
+                ? OptionalLong.of(schedules.heldFrom(schedule))
+                : OptionalLong.empty();
         // A node of version 0.4.0 can miss the end of a range as it exports.
         boolean losesKeys = term.release() < Release.V0_5;
         return term.archives()
@@ -90,7 +93,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                         if (job.kind() == JobKind.INCREMENTAL && schedule == Order.BY_OPERATOR && !losesKeys) {
                             requireSoundFull(archive, oldest);
                         }
-                        return markAndFindStart(archive, job, oldest, leavesNoGap, heldUp, claim);
+                        return markAndFindStart(archive, job, oldest, leavesNoGap, startUnread, claim);
                     } catch (ArchiveException failure) {
                         throw ofSchedule == null ? failure : waitIfKeyChanged(archive, location, failure);
                     }
@@ -177,18 +180,18 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
 
     /** Runs on a worker. */
     private Start markAndFindStart(
-            Archive archive, Job job, long oldestRetained, boolean leavesNoGap, boolean heldUp, Claim claim) {
+            Archive archive, Job job, long oldestRetained, boolean leavesNoGap, OptionalLong startUnread, Claim claim) {
         DestinationCheck.requireCollection(archive, job.order().collection());
         long start = job.kind() == JobKind.INCREMENTAL
                 ? parent(archive, job, oldestRetained).asOf()
-                : startOfFull(archive, oldestRetained, leavesNoGap, heldUp);
+                : startOfFull(archive, oldestRetained, leavesNoGap, startUnread);
         String collectionId = claim.makeOn(archive);
         archive.mark(job.name());
         return new Start(collectionId, start);
     }
 
     /** No encrypted incremental can follow a plain one, so a schedule's first encrypted full holds the time between. */
-    private long startOfFull(Archive archive, long oldestRetained, boolean leavesNoGap, boolean heldUp) {
+    private long startOfFull(Archive archive, long oldestRetained, boolean leavesNoGap, OptionalLong startUnread) {
         if (!leavesNoGap) {
             return 0;
         }
@@ -196,11 +199,11 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
             Cover cover = archive.cover(term.cluster().clusterId(), oldestRetained);
             return cover.followable() ? 0 : cover.unsavedAfter();
         } catch (ArchiveException failure) {
-            if (!heldUp || Trouble.of(failure).fatal()) {
+            if (startUnread.isEmpty() || Trouble.of(failure).fatal()) {
                 throw failure;
             }
-            // Only a full gets past a manifest that cannot be read. It moves no hold, so a later job can fill the gap.
-            return 0;
+            // Only a full gets past a manifest that cannot be read. Later backups follow it, so it saves what is held.
+            return startUnread.getAsLong();
         }
     }
 

@@ -12,6 +12,9 @@ public interface SavedSchedules {
     /** Whether there is such a schedule, and it is meant to cover every moment. */
     boolean takesIncrementals(long schedule);
 
+    /** The oldest history that its next backups need, or 0. */
+    long heldFrom(long schedule);
+
     /** Where and with which key it writes now. Null if there is no such schedule. */
     @Nullable
     Location locationOf(long schedule);

@@ -3,7 +3,9 @@ package io.stillframe.backup.jobs;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.stillframe.archive.Archive;
 import io.stillframe.archive.KeyChange;
+import io.stillframe.archive.format.Manifest;
 import io.stillframe.backup.jobs.Following.Promotion;
 import io.stillframe.backup.jobs.Following.Round;
 import io.stillframe.backup.jobs.Following.Way;
@@ -85,12 +87,20 @@ final class Standby {
         if (!trouble.fatal()) {
             return completedFuture(stopped);
         }
-        CompletableFuture<Optional<KeyChange>> asked = term.archives()
-                .call(job.order().collection(), archive -> archive.ownership().keyChange());
+        CompletableFuture<Optional<KeyChange>> asked =
+                term.archives().call(job.order().collection(), archive -> usefulKeyChange(archive, job));
         return Futures.withTimeout(term.cluster().loop(), asked, POLL_TIMEOUT, "reading the collection")
                 .thenApply(change ->
                         change.map(found -> afterKeyChange(job, found)).orElse(stopped))
                 .exceptionally(_ -> stopped);
+    }
+
+    /** Runs on a worker. A first key closes the plain backups, so it is of use only once there is an encrypted one. */
+    private static Optional<KeyChange> usefulKeyChange(Archive archive, Job job) {
+        return archive.ownership()
+                .keyChange()
+                .filter(_ -> job.order().collection().keyFile() != null
+                        || archive.latestContents().backups().stream().anyMatch(Manifest::encrypted));
     }
 
     private Job afterKeyChange(Job job, KeyChange change) {
@@ -174,7 +184,10 @@ final class Standby {
                 .call(archive -> NextRound.find(archive, job.plan()));
         Futures.withTimeout(loop, asked, POLL_TIMEOUT, "reading the collection").whenComplete((found, failure) -> {
             if (failure != null) {
-                close(job);
+                // A reading that is only slow leaves its manifests to the next one.
+                if (asked.isDone()) {
+                    close(job);
+                }
                 next.completeExceptionally(failure);
             } else if (found.isPresent()) {
                 Futures.attempt(() -> begin(job, run, found.get())).whenComplete(Futures.into(next));

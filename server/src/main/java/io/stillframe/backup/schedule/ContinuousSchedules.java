@@ -2,10 +2,12 @@ package io.stillframe.backup.schedule;
 
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.backup.api.JobKind;
+import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.continuous.ContinuousBackup;
 import io.stillframe.backup.continuous.Reach;
 import io.stillframe.backup.jobs.Coordinator;
 import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.work.Location;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -185,9 +187,11 @@ final class ContinuousSchedules {
                     }
 
                     @Override
-                    public boolean hasIncrementalRunning() {
+                    public boolean awaitsIncremental(long gapAt) {
                         return coordinator.unfinishedOf(id).stream()
-                                .anyMatch(job -> job.kind() == JobKind.INCREMENTAL && !job.paused());
+                                .anyMatch(job -> job.kind() == JobKind.INCREMENTAL
+                                        && !job.paused()
+                                        && !hasFullSince(job.order().collection(), gapAt));
                     }
 
                     @Override
@@ -195,5 +199,13 @@ final class ContinuousSchedules {
                         store.doubt(id);
                     }
                 });
+    }
+
+    private boolean hasFullSince(Location collection, long time) {
+        return coordinator.all().stream()
+                .anyMatch(job -> job.kind() == JobKind.FULL
+                        && job.state() == JobState.COMPLETE
+                        && job.plan().asOf() >= time
+                        && job.order().collection().isSameCollection(collection));
     }
 }

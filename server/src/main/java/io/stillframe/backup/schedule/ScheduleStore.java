@@ -63,6 +63,12 @@ final class ScheduleStore implements SavedSchedules {
     }
 
     @Override
+    public long heldFrom(long id) {
+        Schedule schedule = find(id);
+        return schedule == null ? 0 : schedule.heldFrom();
+    }
+
+    @Override
     public @Nullable Location locationOf(long id) {
         Schedule schedule = find(id);
         return schedule == null ? null : schedule.location();

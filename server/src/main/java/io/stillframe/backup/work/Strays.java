@@ -22,12 +22,15 @@ public final class Strays {
         }
     }
 
-    /** It looks before the reading too, since the share may be back just after a refusal. */
+    /** A collection that has the files will do, whatever its id. The share may be back just after a refusal. */
     public static <T> T readUnlessStray(Archive archive, Location location, Supplier<T> reading) {
-        requireNone(archive, location);
+        boolean wasThere = isThere(archive, location);
         try {
             return reading.get();
         } catch (ArchiveException refusal) {
+            if (wasThere) {
+                throw waitFor(location);
+            }
             requireNone(archive, location);
             throw refusal;
         }
@@ -35,10 +38,18 @@ public final class Strays {
 
     /** The failure is not final. */
     public static void requireNone(Archive archive, Location location) {
-        String found = location.id() == null ? null : idOf(archive);
-        if (found != null && !found.equals(location.id())) {
-            throw new SetupException(
-                    "there is another collection at " + location.uri() + " now. Check that its share is mounted", null);
+        if (isThere(archive, location)) {
+            throw waitFor(location);
         }
+    }
+
+    private static boolean isThere(Archive archive, Location location) {
+        String found = location.id() == null ? null : idOf(archive);
+        return found != null && !found.equals(location.id());
+    }
+
+    private static SetupException waitFor(Location location) {
+        return new SetupException(
+                "there is another collection at " + location.uri() + " now. Check that its share is mounted", null);
     }
 }
