@@ -4,6 +4,7 @@ import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -18,6 +19,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import io.stillframe.sim.SimDisk;
 import io.stillframe.storage.Store;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -88,6 +90,31 @@ class RestoreResourcesTest extends ClusterFixture {
         leaveRoom(five.nodes.subList(0, 3), KEYS * VALUE_BYTES / 10);
 
         assertThatThrownBy(() -> five.startReplace(NEWEST, "key/")).hasMessageContaining("cannot fit");
+    }
+
+    @Test
+    void aReplacementIsRefusedIfItWouldFillMostDisksThoughOthersHaveRoomToSpare() {
+        TestCluster five = anotherCluster("c", 5);
+        leaveRoom(five.nodes.subList(0, 3), KEYS * VALUE_BYTES / 2);
+
+        KnownIssue.expectedToFail(
+                "Expecting code to raise a throwable",
+                () -> assertThatThrownBy(() -> five.startReplace(NEWEST, "key/")));
+    }
+
+    @Test
+    void itHoldsItsBackupBeforeItReadsAnyOfIt() {
+        List<Boolean> heldAtEachReading = new ArrayList<>();
+        destination.beforeEachCall((_, name) -> {
+            if (name.endsWith(".catalog")) {
+                heldAtEachReading.add(destination.files().keySet().stream().anyMatch(file -> file.endsWith(".hold")));
+            }
+        });
+        target.completed(target.startRestore(NEWEST, "key/"));
+
+        String reason = "whether there was a hold at the first reading";
+        boolean held = heldAtEachReading.getFirst();
+        KnownIssue.expectedToFail(reason, () -> assertThat(held).as(reason).isTrue());
     }
 
     @Test
