@@ -106,6 +106,9 @@ final class SimConnection implements Connection {
             return;
         }
         for (int i = 0; i < frames && !outgoing.isEmpty(); i++) {
+            if (simulator.network().isTooLarge(host(), outgoing.element())) {
+                return;
+            }
             target.deliver(outgoing.remove());
         }
         if (closed && outgoing.isEmpty()) {

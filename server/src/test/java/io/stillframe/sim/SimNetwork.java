@@ -25,6 +25,7 @@ public final class SimNetwork {
     private final Set<SimConnection> open = new LinkedHashSet<>();
     private final Map<Link, Long> extraDelayNanos = new HashMap<>();
     private final Set<String> deaf = new LinkedHashSet<>();
+    private final Map<String, Integer> frameBytesMax = new HashMap<>();
     private long delayNanosMax = 1_000_000;
 
     private record Link(String from, String to) {}
@@ -54,6 +55,15 @@ public final class SimNetwork {
         blocked.add(new Link(from.name(), to.name()));
     }
 
+    /** As with a wrong MTU, a larger frame from the machine never arrives, and holds up the rest of its connection. */
+    public void limitFramesFrom(SimMachine machine, int bytesMax) {
+        frameBytesMax.put(machine.name(), bytesMax);
+    }
+
+    boolean isTooLarge(String from, byte[] frame) {
+        return !frameBytesMax.isEmpty() && frame.length > frameBytesMax.getOrDefault(from, Integer.MAX_VALUE);
+    }
+
     /** Keeps everybody from calling the machine, while its own calls go out and are answered. */
     public void refuseCallsTo(SimMachine machine) {
         deaf.add(machine.name());
@@ -63,6 +73,7 @@ public final class SimNetwork {
     public void heal() {
         deaf.clear();
         blocked.clear();
+        frameBytesMax.clear();
         List.copyOf(open).forEach(SimConnection::resume);
     }
 

@@ -1,0 +1,16 @@
+# One cut link keeps a dead node's replica from being rebuilt
+
+**Found by** the tester of old leads. It is open.
+
+**How it showed.** On five nodes a follower died, and the link between the leaseholder and the spare node that placement picked was
+cut. With `replication.dead-after` at 10 s, the range had the same learner 150 s later, and the other spare node stayed unused.
+
+**Cause.** `Operations` gives a move an hour, and asks only whether the metadata leader hears the learner. Only the leaseholder sends
+copies. By reading, `Repairs.worthKeeping` would pick the same learner again after that hour.
+
+**A fix that failed.** Nodes reported the peers that they had not heard for 6 s, and `Operations` then moved the lease to another
+voter. In the simulator, with the leaseholder cut from both spare nodes, the lease moved, but the learner was still no voter 40 s later.
+Nor was the metadata group repaired, whose leader reached both. So there is a second cause, which was not traced, and the change was dropped.
+It was not tried with only one link cut.
+
+**Test.** `BadLinksTest.aReplicaIsRebuiltWhileTheLeaseholderCannotReachOneOfTwoSpareNodes` is expected to fail.

@@ -1,0 +1,83 @@
+package io.stillframe.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.stillframe.KnownIssue;
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.meta.Admin;
+import io.stillframe.sim.Simulator;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One range on five simulated nodes, whose leaseholder has trouble with its links. */
+class BadLinksTest {
+    private final Simulator simulator = new Simulator(Long.getLong("sim.seed", 1));
+    private final TestCluster cluster = new TestCluster(simulator, "a", 5, new MemoryDestination());
+    private TestNode holder;
+    private TestNode follower;
+    private List<TestNode> spares;
+
+    @BeforeEach
+    void load() {
+        cluster.set("placement.balance", "off");
+        cluster.set("replication.dead-after", "10s");
+        cluster.load(100, 100);
+        pass(20);
+        List<Integer> voters = range().replicas();
+        TestNode coordinator = cluster.coordinator();
+        List<TestNode> others = cluster.nodes.stream()
+                .filter(node -> node != coordinator && voters.contains(node.id()))
+                .toList();
+        holder = others.getFirst();
+        follower = others.getLast();
+        spares = cluster.nodes.stream()
+                .filter(node -> !voters.contains(node.id()))
+                .toList();
+        cluster.call(new Admin.MoveLease(TestCluster.key(0), holder.id()));
+    }
+
+    @Test
+    void aReplicaIsRebuiltWhileTheLeaseholderCannotReachOneOfTwoSpareNodes() {
+        int dead = follower.id();
+        // Which of them placement will pick is not known yet.
+        spares.forEach(spare -> cut(holder, spare));
+        follower.cutPower();
+        cluster.until(
+                Admin.ListRanges::new,
+                list -> !list.ranges().getFirst().learners().isEmpty());
+        int learner = range().learners().getFirst();
+        simulator.network().heal();
+        spares.stream().filter(spare -> spare.id() == learner).forEach(spare -> cut(holder, spare));
+        pass(150);
+
+        List<Integer> voters = range().replicas();
+        KnownIssue.expectedToFail("not to contain", () -> assertThat(voters).doesNotContain(dead));
+    }
+
+    @Test
+    void aRangeTakesWritesWhileItsLeaseholderLosesLargePackets() {
+        simulator.network().limitFramesFrom(holder.process().machine(), 1500);
+        cluster.write(List.of(TestCluster.key(0)), 10);
+
+        KnownIssue.expectedToFail(
+                "did not answer",
+                () -> assertThatCode(() -> cluster.write(List.of(TestCluster.key(0)), 3000))
+                        .doesNotThrowAnyException());
+    }
+
+    private Admin.RangeInfo range() {
+        return cluster.call(new Admin.ListRanges()).ranges().getFirst();
+    }
+
+    private void pass(int seconds) {
+        simulator.runFor(Duration.ofSeconds(seconds));
+    }
+
+    private void cut(TestNode one, TestNode other) {
+        simulator.network().block(one.process().machine(), other.process().machine());
+        simulator.network().block(other.process().machine(), one.process().machine());
+    }
+}
