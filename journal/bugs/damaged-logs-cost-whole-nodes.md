@@ -24,8 +24,7 @@ before. Its disk is suspect, so it is rebuilt in its turn, once the cluster can 
 
 - Damage behind the first entry that the last checkpoint needs. That is the last minute or two, or more while a replica has stalled.
   The bytes may have held any range's newest entry, which only the other damaged node shares. No vote of such a node is safe.
-- A missing file, a file's header or last batch, and a read that the disk refuses.
-- Damage that a running node meets as it reads old entries. There the runbook now helps.
+- A missing file, a file's header, a file with no readable batch, and a read that the disk refuses.
 - Any damage until every node runs 0.6.0, since earlier releases take a checkpoint for damage.
 
 **Tests.** `DamagedLogsTest`, whose test of unflushed entries is a known issue; the two tests of checkpoints in `WalTest`; and the

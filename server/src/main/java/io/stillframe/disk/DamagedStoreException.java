@@ -9,7 +9,7 @@ public final class DamagedStoreException extends RuntimeException {
     private final boolean confined;
 
     public DamagedStoreException(String what, @Nullable Throwable cause) {
-        this("The store is damaged: " + what + ". Start the node on an empty directory to rebuild it.", cause, false);
+        this("The store is damaged: " + what + ".", cause, false);
     }
 
     private DamagedStoreException(String message, @Nullable Throwable cause, boolean confined) {

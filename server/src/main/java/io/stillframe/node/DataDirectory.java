@@ -14,6 +14,7 @@ import io.stillframe.range.olddisk.DiskOwnership;
 import io.stillframe.runtime.Loop;
 import io.stillframe.storage.Store;
 import io.stillframe.storage.Stores;
+import io.stillframe.wal.DamagedLogException;
 import io.stillframe.wal.LogDirectory;
 import io.stillframe.wal.Wal;
 import io.stillframe.wal.WalOptions;
@@ -35,6 +36,7 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
     private static final String STORE = "store";
     private static final String LOG = "log";
     private static final String DAMAGED = "damaged";
+    private static final String DAMAGED_LOG = "damaged-log";
     private static final String FAILED_READ = "failed-read";
 
     private static final int DISK_PER_LOG_MIN = 4;
@@ -141,7 +143,7 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
 
     @Override
     public Wal openLog(Environment environment, Loop rangeLoop, Wal.Past past) throws IOException {
-        return Wal.open(
+        Wal log = Wal.open(
                 environment,
                 rangeLoop,
                 LogDirectory.at(data.resolve(LOG)),
@@ -152,6 +154,27 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
                                 .budget(NodeMemory.Share.LOG)
                                 .limitBytes()),
                 past);
+        try {
+            requireNotedDamageSkipped(log);
+            return log;
+        } catch (IOException failure) {
+            log.close();
+            throw failure;
+        }
+    }
+
+    /** If the last run met damage and recovery has seen none, recovery may have taken it for a torn write. */
+    private void requireNotedDamageSkipped(Wal log) throws IOException {
+        String met = readNote(DAMAGED_LOG);
+        if (met == null) {
+            return;
+        }
+        if (log.skippedDamage() == null) {
+            note(DAMAGED, met);
+            Files.delete(data.resolve(DAMAGED_LOG));
+            throw new DamagedLogException("the last run could not read it, and this start cannot tell where");
+        }
+        Files.delete(data.resolve(DAMAGED_LOG));
     }
 
     @Override
@@ -164,7 +187,8 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
     void noteFailure(Throwable failure) throws IOException {
         Path unread = FailedReadException.fileBehind(failure);
         if (Damage.explains(failure)) {
-            note(DAMAGED, String.valueOf(failure.getMessage()));
+            // A start reads the whole log, and may get past its damage.
+            note(failure instanceof DamagedLogException ? DAMAGED_LOG : DAMAGED, String.valueOf(failure.getMessage()));
         } else if (unread != null && unread.startsWith(data)) {
             note(FAILED_READ, data.relativize(unread).toString());
         }

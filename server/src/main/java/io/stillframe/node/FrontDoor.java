@@ -69,6 +69,11 @@ final class FrontDoor {
         return disk;
     }
 
+    /** Any thread. */
+    boolean hasFullDisk(int node) {
+        return node == nodeId ? disk.full() : fullPeers.contains(node);
+    }
+
     void setDisk(DiskUse use) {
         disk = use;
     }
@@ -123,9 +128,7 @@ final class FrontDoor {
             return null;
         }
         List<Integer> voters = route.range().voters();
-        List<Integer> full = voters.stream()
-                .filter(voter -> voter == nodeId ? disk.full() : fullPeers.contains(voter))
-                .toList();
+        List<Integer> full = voters.stream().filter(this::hasFullDisk).toList();
         boolean hopeless = 2 * full.size() >= voters.size();
         if (!hopeless && !disk.full()) {
             return null;

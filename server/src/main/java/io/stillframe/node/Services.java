@@ -113,6 +113,7 @@ final class Services implements AgentConfig.Host {
         cutLinks = new CutLinks(agent, replicas.ranges()::absences);
         fullPeers = new FullPeers(agent, ranges);
         frontDoor = new FrontDoor(identity.nodeId(), ranges, fullPeers, loop, governor, onWrite);
+        ranges.watchFullDisks(frontDoor::hasFullDisk);
         server.onPeerFrame(replicas::receive).onRequest(frontDoor::serve);
         agent.reportWarnings(() -> hasOldDisk() ? List.of(OLD_DISK) : List.of());
         dateLastDoubt(loop);

@@ -11,6 +11,7 @@ import io.stillframe.range.peer.PeerFrame;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,9 @@ public interface Ranges {
 
     /** Says how much more the disk can store. A full one takes no copies, and in the end no entries. */
     void setDiskSpace(long spareBytes, boolean full);
+
+    /** Says how to tell whether a node, this one included, has a full disk. Any thread may ask the predicate. */
+    void watchFullDisks(IntPredicate isFull);
 
     /** Any thread. Whether the log or the store has been stuck for so long that this node gives its leases up. */
     boolean diskHangs();

@@ -7,7 +7,6 @@ public final class DamagedLogException extends IOException {
     private static final long serialVersionUID = 1;
 
     public DamagedLogException(String evidence) {
-        super("The write-ahead log is damaged: " + evidence
-                + ". Check the disk, then give the node an empty data directory, so that it rejoins as a new node.");
+        super("The write-ahead log is damaged: " + evidence + ". Check the disk.");
     }
 }

@@ -88,6 +88,8 @@ final class Recovery {
         LogSegment segment = new LogSegment(file, batch.header().location() - batch.skippedBytes());
         if (segments.isEmpty()) {
             end = segment.start();
+        } else {
+            skipUnreadableEnd(segments.getLast(), segment);
         }
         segments.add(segment);
         for (; batch != null; batch = nextBatch(file, window, segment.offsetOf(end))) {
@@ -101,6 +103,14 @@ final class Recovery {
                 end = location;
             }
             replayBatch(batch);
+        }
+    }
+
+    /** No header follows a file's last batch, so only the next file shows that it was once whole. */
+    private void skipUnreadableEnd(LogSegment before, LogSegment next) {
+        if (next.start() > end && next.source().sequence() == before.source().sequence() + 1) {
+            replay.skipTo(next.start(), unreadable(before.source(), before.offsetOf(end)));
+            end = next.start();
         }
     }
 
@@ -132,7 +142,7 @@ final class Recovery {
     }
 
     private static String unreadable(SegmentFile file, long offset) {
-        return file.name() + " is unreadable at byte " + offset + ", and goes on after that";
+        return file.name() + " is unreadable at byte " + offset + ", and the log goes on after that";
     }
 
     private static @Nullable Batch readBatch(SegmentFile file, FileWindow window, long offset) throws IOException {

@@ -3,6 +3,7 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.KnownIssue;
+import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -49,6 +50,26 @@ class DamagedLogsTest {
 
         String reason = "a read of a range that the damage does not touch";
         KnownIssue.expectedToFail(reason, () -> assertThat(read).as(reason).isCompleted());
+    }
+
+    @Test
+    void theOnlyNodeIsNotToldToDiscardItsData() {
+        TestCluster alone = new TestCluster();
+        TestNode node = alone.add("");
+        node.join = List.of(node.address);
+        node.start();
+        alone.runFor(Duration.ofSeconds(1));
+        alone.call(new Admin.Init());
+        alone.awaitServing();
+        alone.put("key", "a flushed value");
+        alone.runFor(Duration.ofMinutes(2));
+        restartWithDamagedEntry(node, "a flushed value");
+        alone.runFor(Duration.ofSeconds(30));
+
+        assertThat(alone.status().warnings())
+                .anyMatch(warning -> warning.contains("in its log"))
+                .noneMatch(warning -> warning.contains("empty"));
+        assertThat(alone.get("key")).isEqualTo("a flushed value");
     }
 
     private void assertEveryKeyIsRight() {

@@ -318,6 +318,22 @@ class LatentDamageTest {
         awaitMended(1);
     }
 
+    @Test
+    void aLeaderThatMeetsDamageInAReadGivesItsLeaseToNoFullDisk() throws IOException {
+        writeAndStopComparing();
+        saved.restartWithFullDisk(2);
+        cluster.runFor(Duration.ofSeconds(10));
+        cluster.nodes.get(2).kill();
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(leaderNumber()).isEqualTo(1);
+        damageValue(1, DAMAGED_KEYS.getFirst());
+
+        cluster.client().get(Key.of("key" + DAMAGED_KEYS.getFirst()));
+        awaitWarning("node 1 has 1 damaged replicas");
+
+        assertBothHalvesTakeWrites();
+    }
+
     /** One of the two moments is long before the lease moves. */
     @ParameterizedTest
     @ValueSource(ints = {0, 250})

@@ -8,9 +8,11 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
+import io.stillframe.sim.SimDisk;
 import io.stillframe.storage.SavedFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -105,6 +107,18 @@ final class SavedCluster implements AutoCloseable {
         directory.closeStore();
         directory.setAside();
         node.startOn(directory);
+    }
+
+    void restartWithFullDisk(int number) {
+        TestNode node = cluster.nodes.get(number - 1);
+        DataDirectory directory = directories.get(number - 1);
+        node.kill();
+        directory.closeStore();
+        node.startOn((NodeDisk) Proxy.newProxyInstance(
+                NodeDisk.class.getClassLoader(),
+                new Class<?>[] {NodeDisk.class},
+                (_, method, arguments) ->
+                        method.getName().equals("use") ? SimDisk.FULL : method.invoke(directory, arguments)));
     }
 
     /** Flips a bit of the value, which must lie in the store's largest file. */

@@ -307,6 +307,40 @@ class WalTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void damageInAFilesLastBatchIsHarmlessOnlyIfACheckpointCoversIt(boolean released) throws IOException {
+        open(folder.mount(), SMALL);
+        wal.log(1).saveVote(4, 2);
+        append(1, 100);
+        long batchStart = SegmentFile.HEADER_BYTES + wal.writtenBytes();
+        append(2, 100);
+        long batchEnd = SegmentFile.HEADER_BYTES + wal.writtenBytes();
+        // A start goes on in a new file.
+        reopen();
+        append(1, 100);
+        wal.log(1).releaseThrough(1);
+        wal.log(2).releaseThrough(released ? 1 : 0);
+        wal.checkpoint();
+        simulator.runFor(PATIENCE);
+        process.kill();
+
+        for (int offset = (int) batchStart; offset < batchEnd; offset++) {
+            SimFolder copy = folder.copy();
+            copy.files().firstEntry().getValue().flipBit(offset, offset % 8);
+            if (!released) {
+                assertThatThrownBy(() -> open(copy.mount(), SMALL)).isInstanceOf(DamagedLogException.class);
+                continue;
+            }
+            open(copy.mount(), SMALL);
+            assertThat(wal.skippedDamage()).contains("000000000001.log is unreadable at byte " + batchStart);
+            assertThat(wal.log(1).votedFor()).isEqualTo(2);
+            assertThat(wal.log(2).lastIndex()).isEqualTo(1);
+            assertThat(read(1, 2).payload()).isEqualTo(payload(2, 100));
+            process.kill();
+        }
+    }
+
     /** No gap would show the loss of a range's last entry. */
     @Test
     void aCheckpointNeedsAnEntryThatLiesBeforeTheCarriedCopyOfAnEarlierOne() throws IOException {

@@ -50,6 +50,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** {@link Ranges} on one node's {@link RangeParts}. It also runs the few timers that all of its replicas share. */
@@ -304,6 +305,11 @@ public final class RangeHost implements Ranges, AutoCloseable {
     @Override
     public void setDiskSpace(long spareBytes, boolean full) {
         parts.room.setDiskSpace(spareBytes, full);
+    }
+
+    @Override
+    public void watchFullDisks(IntPredicate isFull) {
+        node.loop().execute(() -> parts.leaseShedder.watchFullDisks(isFull));
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /** Gives this node's leases away for as long as it refuses them. */
@@ -31,6 +32,7 @@ public final class LeaseShedder {
     private final Liveness liveness;
     private final NodeHealth health;
     private final List<CompletableFuture<Void>> waiting = new ArrayList<>();
+    private IntPredicate hasFullDisk = _ -> false;
 
     public LeaseShedder(LocalNode node, ReplicaTable replicas, Liveness liveness, NodeHealth health) {
         this.node = node;
@@ -44,6 +46,10 @@ public final class LeaseShedder {
         waiting.add(done);
         node.loop().schedule(PATIENCE, () -> done.complete(null));
         tick();
+    }
+
+    public void watchFullDisks(IntPredicate isFull) {
+        hasFullDisk = isFull;
     }
 
     public void tick() {
@@ -74,10 +80,14 @@ public final class LeaseShedder {
                 replica, leadership, voter -> !liveness.refusesLeases(voter) && voter != replica.raft.imposedBy());
     }
 
-    /** For a leader that cannot serve. An heir that refuses leases is better than none. */
+    /**
+     * For a leader that cannot serve. An heir that refuses leases is better than none. But a full one takes no writes,
+     * so it is passed over while this leader does.
+     */
     public void abdicate(Replica replica, Leadership leadership) {
         if (!handOverTo(replica, leadership, voter -> !liveness.refusesLeases(voter))) {
-            handOverTo(replica, leadership, _ -> true);
+            boolean takesWrites = !replica.isStalled() && !hasFullDisk.test(node.id());
+            handOverTo(replica, leadership, voter -> !takesWrites || !hasFullDisk.test(voter));
         }
     }
 

@@ -1,0 +1,109 @@
+package io.stillframe.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.raft.Entry;
+import io.stillframe.sim.SimProcess;
+import io.stillframe.sim.Simulator;
+import io.stillframe.wal.DamagedLogException;
+import io.stillframe.wal.Wal;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A running node has met damage in its log, and halted. */
+class NotedLogDamageTest {
+    private static final String VALUE = "an old value";
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    private final Simulator simulator = new Simulator(1);
+    private Path root;
+    private DataDirectory directory;
+    private SimProcess process;
+
+    @BeforeEach
+    void open(@TempDir Path temporary) throws IOException {
+        root = temporary;
+        directory = DataDirectory.open(root, root, 128 << 20);
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        directory.close();
+    }
+
+    @Test
+    void theRestartGetsPastWhatACheckpointCovers() throws IOException {
+        haltOnDamage(true);
+
+        assertThat(directory.notedDamage()).isNull();
+        Wal log = start();
+        assertThat(log.skippedDamage()).contains("unreadable");
+        assertThat(log.log(1).votedFor()).isEqualTo(2);
+        assertThat(log.log(1).lastIndex()).isEqualTo(1);
+    }
+
+    @Test
+    void itDoesNotGetPastAnUnflushedEntry() throws IOException {
+        haltOnDamage(false);
+
+        assertThatThrownBy(this::start).isInstanceOf(DamagedLogException.class);
+    }
+
+    @Test
+    void itDoesNotTrustALogInWhichItFindsNoDamage() throws IOException {
+        haltOnDamage(true);
+        flipBit();
+
+        assertThatThrownBy(this::start).isInstanceOf(DamagedLogException.class);
+        assertThat(directory.notedDamage()).isNotNull();
+
+        Files.delete(root.resolve("data/damaged"));
+        assertThat(start().skippedDamage()).as("after the runbook").isNull();
+    }
+
+    private void haltOnDamage(boolean flushed) throws IOException {
+        Wal log = start();
+        log.log(1).saveVote(1, 2);
+        log.log(1).append(new Entry(1, 1, 1, Entry.Kind.DATA, VALUE.getBytes(StandardCharsets.UTF_8)));
+        log.sync(() -> {});
+        simulator.runFor(PATIENCE);
+        log.log(1).evictThrough(1);
+        log.log(1).releaseThrough(flushed ? 1 : 0);
+        log.checkpoint();
+        simulator.runFor(PATIENCE);
+        flipBit();
+
+        List<Throwable> causes = new ArrayList<>();
+        process.onHalt(causes::add);
+        log.log(1).entries(1, 1, 1000, () -> {});
+        simulator.await("a halt", PATIENCE, () -> !causes.isEmpty());
+        directory.noteFailure(causes.getFirst());
+    }
+
+    private Wal start() throws IOException {
+        process = simulator.newMachine("node").start();
+        return directory.openLog(process, process.newLoop("range"), Wal.Past.MAYBE_NEW);
+    }
+
+    private void flipBit() throws IOException {
+        Path segment = root.resolve("data/log/000000000001.log");
+        int at = Files.readString(segment, StandardCharsets.ISO_8859_1).indexOf(VALUE.substring(1)) - 1;
+        try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
+            file.seek(at);
+            int old = file.read();
+            file.seek(at);
+            file.write(old ^ 1);
+        }
+    }
+}
