@@ -229,6 +229,24 @@ class OldDiskTest {
     }
 
     @Test
+    void aSplitDoesNotWaitForADeadVoterAfterAChangeOfMetadataLeader() {
+        TestCluster five = TestCluster.of(5);
+        five.set("replication.factor", "5");
+        five.awaitAllOn(1, 2, 3, 4, 5);
+        TestNode leader = five.withId(five.status().metaLeader());
+        List<TestNode> others =
+                five.nodes.stream().filter(node -> node != leader).toList();
+        others.getLast().kill();
+        five.runFor(Duration.ofSeconds(10));
+        five.result(leader.node.handOver());
+
+        long startNanos = five.simulator.nowNanos();
+        five.result(five.send(others.getFirst(), new Admin.SplitRanges(List.of(Key.of("k")))));
+
+        assertThat(Duration.ofNanos(five.simulator.nowNanos() - startNanos)).isLessThan(Duration.ofSeconds(2));
+    }
+
+    @Test
     void statusDoesNotNameANodeThatWasPutBackByItsSuccessorsId() {
         second.cutPower();
         SimDisk former = second.disk;

@@ -166,10 +166,16 @@ final class Fitness {
                 && !isOutOfStep(node);
     }
 
-    /** Whether a node that would seem to count may be unable to help elect the first leader of a range that is made now. */
-    boolean mayDoubtNewRanges(int node) {
-        Internal.Condition condition = conditions.get(node);
-        return members.isLive(node) && !isOutOfStep(node) && (condition == null || condition.doubtsNewRanges());
+    /**
+     * Whether a voter that would seem to count may be unable to help elect the first leader of a range that is split off
+     * now. Every node is live when a term begins, so one that has yet to report is judged by the leaseholder's word.
+     */
+    boolean mayDoubtNewRanges(DirectoryEntry range, int voter) {
+        Internal.Condition condition = conditions.get(voter);
+        Word word = freshWord(range.id());
+        return members.isLive(voter)
+                && !isOutOfStep(voter)
+                && (condition == null ? word == null || word.vouchesFor(voter) : condition.doubtsNewRanges());
     }
 
     /** Whether the node reports, and yet has for some seconds been of no use to any of its ranges. */

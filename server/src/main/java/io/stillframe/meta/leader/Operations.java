@@ -139,7 +139,7 @@ final class Operations {
         if (state.span().start().equals(key) && (state.range().pinned() || !pinned)) {
             return done();
         }
-        if (state.voters().stream().anyMatch(fitness::mayDoubtNewRanges)) {
+        if (state.voters().stream().anyMatch(voter -> fitness.mayDoubtNewRanges(state, voter))) {
             return notYet("a node of range " + state.id() + " has only just started, or has yet to report");
         }
         return catalog.newRangeId()
