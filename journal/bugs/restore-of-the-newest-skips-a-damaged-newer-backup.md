@@ -13,6 +13,11 @@ That one's start says nothing of its time. Deleting an unreadable backup under a
 **Tests.** `RestorableTest.aFullOfAnEarlierMomentDoesNotHideADamagedNewerBackup`, and
 `UnreadableManifestTest.aFullOfAnEarlierMomentDoesNotStandInForItWithARestore`.
 
-**Left.** A job takes its time once it has prepared. If it waits before that, and a later job takes an earlier time, its id still
-makes it look older (`norDoesOneThatOvertookItsJob`, expected to fail). Only the manifest held that time, so no reader can tell it
-from a backup that is older. Asking for `--as-of` beside every damaged manifest would stop recoveries for an old one again.
+**A job that was overtaken.** A job takes its time once it has prepared. If it waited before that, and a later job took an earlier time, its id
+still made it look older. Only the manifest held its time. Now the catalog's name does too (`CatalogNames`), and a restore of the newest state or a
+promotion looks there. Readers take that name from the manifest, and 0.5.0 restored such a backup. The test is `norDoesOneThatOvertookItsJob`.
+
+**Cost.** Such a restore lists the folder of each damaged backup that looks older, once. If that listing fails, so does the choice, unless `--as-of` is given.
+
+**Left.** A backup that 0.5.0 or earlier completed has no such name (`evenIfAnEarlierReleaseWroteTheDamagedOne`, expected to fail), nor has one that lost its
+catalog too. Asking for `--as-of` beside every damaged manifest would stop recoveries for an old one again. `backup delete` of an unreadable backup still goes by the ids.

@@ -40,6 +40,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -63,6 +64,7 @@ public final class Archive implements AutoCloseable {
     private final DataFiles files;
     private final Holds holds;
     private final Intents intents;
+    private final CatalogNames catalogNames;
     private final SharedReads sharedReads = new SharedReads();
 
     /** With a key, new backups are encrypted. Listing needs none. */
@@ -74,6 +76,7 @@ public final class Archive implements AutoCloseable {
         files = new DataFiles(destination, keys);
         holds = new Holds(destination);
         intents = new Intents(destination);
+        this.catalogNames = new CatalogNames(destination);
     }
 
     public static Archive open(String uri, @Nullable Path keyFile) {
@@ -257,7 +260,12 @@ public final class Archive implements AutoCloseable {
      * could, one must be named.
      */
     public Chain chain(@Nullable Long asOf, @Nullable String clusterId) {
-        return readable(contents().chain(asOf, clusterId, keys));
+        return readable(contents().chain(asOf, clusterId, keys, catalogNames));
+    }
+
+    /** See {@link Contents#doubtAboutNewest}. */
+    public Optional<String> doubtAboutNewest(Contents contents, String clusterId, long reached) {
+        return contents.doubtAboutNewest(clusterId, reached, catalogNames);
     }
 
     /**

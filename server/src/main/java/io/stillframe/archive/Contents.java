@@ -40,7 +40,7 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
     }
 
     /** Why one who has the cluster's state at this time, and finds no later backup of it, may still lack saved writes. */
-    public Optional<String> doubtAboutNewest(String clusterId, long reached) {
+    Optional<String> doubtAboutNewest(String clusterId, long reached, CatalogNames catalogs) {
         if (newestAsOf(clusterId) < reached) {
             return Optional.of("the collection no longer has the backups up to " + RestorableTimes.describe(reached)
                     + ". Check that its share is mounted");
@@ -50,11 +50,11 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
             return Optional.of(
                     "cluster " + newest.clusterId() + " has taken the collection over, and has later backups");
         }
-        return damagedAfter(newest).map(id -> MAY_BE_DAMAGED + damaged.get(id));
+        return damagedAfter(newest, catalogs).map(id -> MAY_BE_DAMAGED + damaged.get(id));
     }
 
     /** The backups that give the state at a time or, given none, the newest state; of any cluster, given none. */
-    Chain chain(@Nullable Long asOf, @Nullable String clusterId, Keyring keys) {
+    Chain chain(@Nullable Long asOf, @Nullable String clusterId, Keyring keys, CatalogNames catalogs) {
         RestorableTimes timeline = new RestorableTimes(backups);
         Chain chain;
         try {
@@ -64,7 +64,7 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
             throw damaged.isEmpty() ? refusal : besides(refusal.getMessage() + ". ", damaged.lastKey());
         }
         if (asOf == null) {
-            damagedAfter(chain.backups().getLast()).ifPresent(id -> {
+            damagedAfter(chain.backups().getLast(), catalogs).ifPresent(id -> {
                 throw besides(MAY_BE_DAMAGED + "Choose a time with --as-of. ", id);
             });
         }
@@ -87,9 +87,11 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
                         .collect(Collectors.toCollection(TreeSet::new)));
     }
 
-    /** A damaged manifest that may be newer than the backup. */
-    private Optional<String> damagedAfter(Manifest backup) {
-        return damaged.keySet().stream().filter(id -> !backup.isLaterThan(id)).findFirst();
+    /** A damaged manifest that may be newer than the backup. A job that was started earlier may have waited for its time. */
+    private Optional<String> damagedAfter(Manifest backup, CatalogNames catalogs) {
+        return damaged.keySet().stream()
+                .filter(id -> !backup.isLaterThan(id) || catalogs.timeOf(id) > backup.asOf())
+                .findFirst();
     }
 
     private ArchiveException besides(String refusal, String damagedId) {

@@ -92,7 +92,8 @@ record Publisher(
 
     private Manifest storeCatalog(BackupSpec spec, List<Section> lists, List<Piece> unlisted, RandomGenerator random) {
         FileCheck stored = new FileCheck(destination, spec.id());
-        CatalogWriter catalog = new CatalogWriter(spec, files.create(spec.id(), "catalog", random));
+        CatalogWriter catalog =
+                new CatalogWriter(spec, files.create(spec.id(), CatalogNames.extensionAt(spec.asOf()), random));
         lists.forEach(list -> requireStored(stored, list));
         new PieceLists(files, spec.id()).merge(lists, unlisted, piece -> {
             catalog.add(piece);

@@ -119,13 +119,32 @@ class RestorableTest {
         destination.files().put("manifests/19700102-000000-a-1.manifest", new byte[0]);
 
         assertThatThrownBy(() -> archive.chain(null)).hasMessageContainingAll("--as-of", "19700102");
-        assertThat(archive.contents().doubtAboutNewest(History.CLUSTER, 200)).isPresent();
+        assertThat(archive.doubtAboutNewest(archive.contents(), History.CLUSTER, 200))
+                .isPresent();
     }
 
     @Test
     void norDoesOneThatOvertookItsJob() {
         history.backUp(archive, dated("19690102", 300), dated("19690103", 200));
         destination.files().put("manifests/19690102-000000-a-1.manifest", new byte[0]);
+
+        assertThatThrownBy(() -> archive.chain(null)).hasMessageContainingAll("--as-of", "19690102");
+        assertThat(archive.doubtAboutNewest(archive.contents(), History.CLUSTER, 200))
+                .isPresent();
+        assertThat(History.restore(archive, 200L)).isEqualTo(history.stateAt(200));
+    }
+
+    @Test
+    void evenIfAnEarlierReleaseWroteTheDamagedOne() {
+        history.backUp(archive, dated("19690102", 300), dated("19690103", 200));
+        destination.files().put("manifests/19690102-000000-a-1.manifest", new byte[0]);
+        for (String name : List.copyOf(destination.files().keySet())) {
+            destination
+                    .files()
+                    .put(
+                            name.replace(".300.catalog", ".catalog"),
+                            destination.files().remove(name));
+        }
 
         KnownIssue.expectedToFail(
                 "Expecting code to raise a throwable", () -> assertThatThrownBy(() -> archive.chain(null)));

@@ -32,7 +32,7 @@ record NextRound(Round round, @Nullable Configuration configuration) {
         Contents contents = archive.latestContents();
         long newest = contents.newestAsOf(source);
         Optional<String> doubt =
-                contents.doubtAboutNewest(source, plan.asOf()).or(() -> doubtAboutOwner(archive, source));
+                archive.doubtAboutNewest(contents, source, plan.asOf()).or(() -> doubtAboutOwner(archive, source));
         if (newest < least && doubt.isPresent()) {
             throw new StillframeException(ErrorCode.UNAVAILABLE, doubt.get());
         }

@@ -1,0 +1,42 @@
+package io.stillframe.archive;
+
+import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Layout;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A catalog's name holds its backup's time, so that this outlasts damage to the manifest. Before 0.6.0 it did not. */
+final class CatalogNames {
+    private static final Pattern TIMED = Pattern.compile("\\w+\\.(\\d{1,19})\\.catalog");
+
+    private final Destination destination;
+
+    /** A standby asks each second, and a folder can hold millions of files. */
+    private final Map<String, Long> times = new ConcurrentHashMap<>();
+
+    CatalogNames(Destination destination) {
+        this.destination = destination;
+    }
+
+    static String extensionAt(long asOf) {
+        return asOf + ".catalog";
+    }
+
+    /** The time that the folder of a backup with a manifest shows, or 0. */
+    long timeOf(String id) {
+        Long known = times.get(id);
+        if (known != null) {
+            return known;
+        }
+        long time = destination.list(Layout.folderOf(id)).stream()
+                .map(TIMED::matcher)
+                .filter(Matcher::matches)
+                .mapToLong(name -> Long.parseUnsignedLong(name.group(1)))
+                .max()
+                .orElse(0);
+        times.put(id, time);
+        return time;
+    }
+}
