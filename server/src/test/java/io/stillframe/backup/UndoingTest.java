@@ -18,11 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Keys are closed while a restore's writes are undone, so that must need little time and no room. */
 class UndoingTest extends ClusterFixture {
+    private static final Duration HOP = Duration.ofMillis(50);
+
     @Test
     void aCancelledRollbackOpensItsKeysOnAFullDisk() {
         assertThat(cancelRollbackOn(SimDisk.FULL)).isEqualTo(JobState.CANCELLED);
@@ -53,8 +54,8 @@ class UndoingTest extends ClusterFixture {
 
     @Test
     void aPromotionAtOnceTakesNoLongerForMoreKeys() {
-        long few = leastNanosToPromoteMidStep("b", 100);
-        long many = leastNanosToPromoteMidStep("c", 40_000);
+        long few = nanosToPromoteMidStep("b", 100);
+        long many = nanosToPromoteMidStep("c", 40_000);
 
         assertThat(many).as("the time to undo the same step").isLessThan(few * 2);
     }
@@ -107,14 +108,6 @@ class UndoingTest extends ClusterFixture {
         return nanosToPromote(standby, job, false);
     }
 
-    /** Now and then the simulator holds a frame up for seconds, so one run says little. More keys would slow all three. */
-    private long leastNanosToPromoteMidStep(String name, int keys) {
-        return Stream.of("x", "y", "z")
-                .mapToLong(run -> nanosToPromoteMidStep(name + run, keys))
-                .min()
-                .orElseThrow();
-    }
-
     private long nanosToPromoteMidStep(String name, int keys) {
         TestCluster standby = standbyOf(name, keys);
         JobInfo job = standby.untilWaitingFor(standby.startStandby(), "next backup");
@@ -143,10 +136,15 @@ class UndoingTest extends ClusterFixture {
     }
 
     private long nanosToPromote(TestCluster standby, JobInfo job, boolean atOnce) {
-        simulator.network().setDelay(Duration.ofMillis(100).toNanos());
+        // A fixed delay makes the time a count of round trips. A random one is now and then thirty times as long.
+        for (TestNode from : standby.nodes) {
+            for (TestNode to : standby.nodes) {
+                simulator.network().setExtraDelay(from.process().machine(), to.process().machine(), HOP.toNanos());
+            }
+        }
         long startNanos = simulator.nowNanos();
         standby.completed(standby.call(new JobCalls.PromoteJob(job.job(), atOnce)));
-        simulator.network().setDelay(Duration.ofMillis(1).toNanos());
+        simulator.network().clearExtraDelays();
         return simulator.nowNanos() - startNanos;
     }
 }
