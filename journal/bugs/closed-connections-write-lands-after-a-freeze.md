@@ -8,16 +8,17 @@ another node. When the first node thawed, `old` overwrote that.
 **Cause.** The command and the close waited in the kernel. The node counted the write's timeout from when it noticed the close.
 
 **Fix.** Each of the gateway's loops notices when it has stood still for a second or more (`LoopStalls`). For its next two seconds of running,
-a write's timeout, and a close, count from the start of that stall.
+a write's timeout, and a close, count from the start of that stall. For a connection that it reads then, that holds until a reply has drawn no reset for a second.
+Without this, the third tester of the fixes to the core had a write land that started four seconds after the thaw, with its close hidden behind a long pipeline.
 
 **A fix that failed.** The first asked the kernel whether the connection had ended, and when (`TCP_INFO`). The second tester of the fixes to clients
 sent 900 KB. The frozen node's socket took only a part, so the close waited in the client's kernel, and came as new after the thaw.
 
-**Tests.** `ClosingTest.theTimeoutRunsFromACloseThatAFrozenNodeNoticesLate` and `soItDoesIfTheFrozenNodesSocketTookOnlyAPartOfTheWrite`, and `LoopStallsTest`.
+**Tests.** `ClosingTest.theTimeoutRunsFromACloseThatAFrozenNodeNoticesLate` and `soItDoesIfTheFrozenNodesSocketTookOnlyAPartOfTheWrite`, `andIfTheWriteStartsLongAfterTheThawButBeforeAnyReply`, `PresenceTest` and `LoopStallsTest`.
 
 **Still open: no fix is possible.** The network or a proxy may hold the command and the close. A client whose frozen machine took nothing at all may send them again a minute after the thaw. A Redis
 command carries no time. So the node gets the very bytes that a client would send now, and that client's write must be applied. Closing
 connections that miss keep-alive probes for 10 s would cover a cut, but no proxy. It would also break every idle connection in a short
 outage, which makes [some libraries repeat commands](graceful-stop-leaves-applied-commands-unanswered.md). `ClosingTest` has this as a known issue.
 
-**Cost.** After a freeze of about 20 s or more, a node refuses its Redis clients' writes with `UNAVAILABLE` for two seconds, also those of clients that still wait.
+**Cost.** After a freeze of about 20 s or more, a node refuses its Redis clients' writes with `UNAVAILABLE` for about two seconds, also those of clients that still wait.

@@ -10,4 +10,7 @@
 
 **Tests.** `LatentDamageTest.aLeaderThatMeetsDamageInAReadGivesItsLeaseToNoFullDisk`.
 
+**What that broke.** Beside two full disks the range takes no writes anyway, yet the lease stayed, and the bad block's keys with it. The third tester of the fixes to
+the core found that. The leader now passes over a full heir only while most voters have room (`butItDoesIfFullDisksHaveStoppedTheWritesAnyway`).
+
 **Cost.** The bad block's keys are refused meanwhile. A node of 0.5.0 does not say that it is full, so it can still be the heir.

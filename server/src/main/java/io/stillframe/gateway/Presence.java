@@ -1,7 +1,9 @@
 package io.stillframe.gateway;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For how long a connection's client may have been gone. Once its input has ended, it has either closed the connection or
@@ -11,10 +13,14 @@ final class Presence {
     /** Longer than a reset takes to come back. */
     private static final long ECHO_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** Input that a stall has held up. A close may be hidden behind it, until a reply has drawn no reset. */
+    private record HeldUp(long sinceNanos, OptionalLong answeredNanos) {}
+
     private final LongSupplier clock;
     private final LongSupplier waitedNanos;
     private volatile boolean inputEnded;
     private volatile long seenNanos;
+    private volatile @Nullable HeldUp heldUp;
 
     /** A send that a later one has yet to confirm. */
     private boolean probing;
@@ -34,12 +40,28 @@ final class Presence {
 
     /** Any thread may ask. */
     long goneNanos() {
-        return inputEnded ? clock.getAsLong() - seenNanos : waitedNanos.getAsLong();
+        return inputEnded ? clock.getAsLong() - seenNanos : Math.max(waitedNanos.getAsLong(), heldUpNanos());
+    }
+
+    void onInput() {
+        long waited = waitedNanos.getAsLong();
+        if (heldUpNanos() == 0) {
+            heldUp = waited == 0 ? null : new HeldUp(clock.getAsLong() - waited, OptionalLong.empty());
+        }
+    }
+
+    private long heldUpNanos() {
+        HeldUp input = heldUp;
+        if (input == null) {
+            return 0;
+        }
+        long nowNanos = clock.getAsLong();
+        return nowNanos - input.answeredNanos.orElse(nowNanos) >= ECHO_NANOS ? 0 : nowNanos - input.sinceNanos;
     }
 
     void onInputEnded() {
         waitingSinceNanos = clock.getAsLong();
-        seenNanos = waitingSinceNanos - waitedNanos.getAsLong();
+        seenNanos = waitingSinceNanos - goneNanos();
         inputEnded = true;
     }
 
@@ -53,6 +75,10 @@ final class Presence {
     /** The socket has taken a reply. */
     void onSent(boolean moreWaits) {
         waiting = moreWaits;
+        HeldUp input = heldUp;
+        if (input != null && input.answeredNanos.isEmpty()) {
+            heldUp = new HeldUp(input.sinceNanos, OptionalLong.of(clock.getAsLong()));
+        }
         if (!inputEnded) {
             return;
         }

@@ -67,6 +67,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        presence.onInput();
         unparsed.add((ByteBuf) message);
         startRequests();
     }

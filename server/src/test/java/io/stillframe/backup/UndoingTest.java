@@ -139,7 +139,9 @@ class UndoingTest extends ClusterFixture {
         // A fixed delay makes the time a count of round trips. A random one is now and then thirty times as long.
         for (TestNode from : standby.nodes) {
             for (TestNode to : standby.nodes) {
-                simulator.network().setExtraDelay(from.process().machine(), to.process().machine(), HOP.toNanos());
+                simulator
+                        .network()
+                        .setExtraDelay(from.process().machine(), to.process().machine(), HOP.toNanos());
             }
         }
         long startNanos = simulator.nowNanos();

@@ -65,6 +65,7 @@ class ClosingTest {
         final CompletableFuture<Void> froze = new CompletableFuture<>();
         final CompletableFuture<Void> thaw = new CompletableFuture<>();
         final CompletableFuture<Duration> goneAtWrite = new CompletableFuture<>();
+        volatile CompletableFuture<Void> answer = CompletableFuture.allOf();
         private volatile LongSupplier goneNanos = () -> 0;
 
         @Override
@@ -77,7 +78,8 @@ class ClosingTest {
         public synchronized CompletableFuture<List<Version>> get(List<Key> keys, long asOf) {
             froze.complete(null);
             thaw.join();
-            return super.get(keys, asOf);
+            CompletableFuture<List<Version>> found = super.get(keys, asOf);
+            return answer.isDone() ? found : answer.thenComposeAsync(_ -> found, ThreadExecutorMap.currentExecutor());
         }
 
         @Override
@@ -150,6 +152,25 @@ class ClosingTest {
             client.send("1\r\n");
 
             assertThat(frozen.goneAtWrite.join()).isGreaterThan(DELAY.dividedBy(2));
+        }
+    }
+
+    /** Behind a long pipeline the close stays hidden, and only a reply that is taken shows that the client is there. */
+    @Test
+    void andIfTheWriteStartsLongAfterTheThawButBeforeAnyReply() throws Exception {
+        FreezingBackend frozen = new FreezingBackend();
+        frozen.answer = new CompletableFuture<>();
+        try (TestGateway server = new TestGateway(frozen, limits, null);
+                RawClient client = server.connect()) {
+            client.send("GET a\r\n");
+            frozen.froze.join();
+            client.send("SET a 1\r\n");
+            Thread.sleep(DELAY);
+            frozen.thaw.complete(null);
+            Thread.sleep(DELAY.multipliedBy(2));
+            frozen.answer.complete(null);
+
+            assertThat(frozen.goneAtWrite.join()).isGreaterThan(DELAY.multipliedBy(2));
         }
     }
 

@@ -7,7 +7,8 @@ import org.junit.jupiter.api.Test;
 
 class PresenceTest {
     private Duration now = Duration.ZERO;
-    private final Presence presence = new Presence(() -> now.toNanos(), () -> 0);
+    private Duration waited = Duration.ZERO;
+    private final Presence presence = new Presence(() -> now.toNanos(), () -> waited.toNanos());
 
     @Test
     void anIdleClientIsThereUntilItsInputEnds() {
@@ -47,6 +48,19 @@ class PresenceTest {
         pass(25_000);
         presence.onSent(false);
 
+        assertThat(gone()).isZero();
+    }
+
+    @Test
+    void inputThatAStallHeldUpIsOldUntilAReplyHasDrawnNoReset() {
+        waited = Duration.ofSeconds(30);
+        presence.onInput();
+        waited = Duration.ZERO;
+        pass(5_000);
+        send();
+        assertThat(gone()).hasSeconds(35);
+
+        pass(1_000);
         assertThat(gone()).isZero();
     }
 

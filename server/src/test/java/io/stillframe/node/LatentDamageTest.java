@@ -334,6 +334,22 @@ class LatentDamageTest {
         assertBothHalvesTakeWrites();
     }
 
+    @Test
+    void butItDoesIfFullDisksHaveStoppedTheWritesAnyway() throws IOException {
+        writeAndStopComparing();
+        for (int full : List.of(2, 3)) {
+            saved.restartWithFullDisk(full);
+            cluster.runFor(Duration.ofSeconds(10));
+        }
+        assertThat(leaderNumber()).isEqualTo(1);
+        damageValue(1, DAMAGED_KEYS.getFirst());
+
+        var read = cluster.client().get(Key.of("key" + DAMAGED_KEYS.getFirst()));
+        cluster.runFor(Duration.ofSeconds(15));
+
+        assertThat(read).isCompleted();
+    }
+
     /** One of the two moments is long before the lease moves. */
     @ParameterizedTest
     @ValueSource(ints = {0, 250})

@@ -86,7 +86,9 @@ public final class LeaseShedder {
      */
     public void abdicate(Replica replica, Leadership leadership) {
         if (!handOverTo(replica, leadership, voter -> !liveness.refusesLeases(voter))) {
-            boolean takesWrites = !replica.isStalled() && !hasFullDisk.test(node.id());
+            List<Integer> voters = replica.raft.members().voters();
+            long full = voters.stream().filter(hasFullDisk::test).count();
+            boolean takesWrites = !replica.isStalled() && !hasFullDisk.test(node.id()) && 2 * full < voters.size();
             handOverTo(replica, leadership, voter -> !takesWrites || !hasFullDisk.test(voter));
         }
     }
