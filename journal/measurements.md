@@ -270,3 +270,25 @@ an error, and every restore matched. The data fits in memory, so the second read
 | 0.6.0 | 641,865 | 4.2 | 5.0 | 15 | 42.8 | 270 |
 | 0.5.0 | 758,578 | 4.2 | 5.8 | 40 | 43.1 | 258 |
 | 0.6.0 | 602,883 | 3.5 | 4.7 | 17 | 43.1 | 240 |
+
+The same at `a7e0bb6`:
+
+| Version | Peak | Write p99 alone, ms | With backups | Longest stall with backups, ms | Backup, MB/s a node | Restore, MB/s |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.5.0 | 417,475 | 3.9 | 4.4 | 11 | 43.3 | 243 |
+| 0.6.0 | 548,110 | 3.6 | 5.1 | 12 | 42.6 | 251 |
+| 0.5.0 | 727,544 | 3.2 | 4.4 | 19 | 43.2 | 259 |
+| 0.6.0 | 645,339 | 4.4 | 4.6 | 12 | 42.5 | 285 |
+| 0.5.0 | 742,222 | 4.3 | 4.6 | 19 | 42.9 | 266 |
+| 0.6.0 | 678,017 | 5.6 | 4.4 | 10 | 42.8 | 245 |
+
+And at `125d548`. Every restore was slower than every one of 0.5.0, which was not traced. Here and at `a7e0bb6`, one run of 0.6.0 had a stall of 51 ms without a backup.
+
+| Version | Peak | Write p99 alone, ms | With backups | Longest stall with backups, ms | Backup, MB/s a node | Restore, MB/s |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.5.0 | 465,326 | 4.5 | 5.0 | 16 | 43.8 | 275 |
+| 0.6.0 | 480,488 | 4.6 | 5.1 | 12 | 42.4 | 203 |
+| 0.5.0 | 596,868 | 4.0 | 4.4 | 12 | 43.2 | 240 |
+| 0.6.0 | 658,430 | 3.6 | 5.4 | 24 | 43.0 | 224 |
+| 0.5.0 | 678,859 | 4.7 | 5.1 | 12 | 43.2 | 238 |
+| 0.6.0 | 553,703 | 5.7 | 5.2 | 19 | 43.4 | 233 |

@@ -11,8 +11,9 @@ every 10 s. They went on once that node was killed.
 share of the work up if it finds none. A backup by hand is still refused, since its operator is there to be told.
 
 **What that broke.** A node with another key was passed over too, but then failed the job at its first export. The second tester of the fixes to backups
-found it. Another key now counts as a node's setup, like a missing one, so the node gives its share up.
+found it. Letting such a node give its share up was wrong too: the third tester of the fixes to backups replaced the key on every node, and the job waited for ever. So a backup
+still waits at its start for a node with another key, as in 0.5.0.
 
-**Tests.** `OneNodesTroubleTest.scheduledBackupsGoOnWhileOneNodeHasNotMountedTheShare`, `alsoWhileOneNodeHasAnotherKey` and `butNotIntoADirectoryThatOnlyTheCoordinatorSees`.
+**Tests.** `OneNodesTroubleTest.scheduledBackupsGoOnWhileOneNodeHasNotMountedTheShare`, `oneWaitsWhileANodeHasAnotherKey`, `aBackupFailsOnceItsKeyHasBeenReplacedOnEveryNode` and `butNotIntoADirectoryThatOnlyTheCoordinatorSees`.
 
 **Cost.** Such a node is named in the metadata leader's log, and no longer by `status`.

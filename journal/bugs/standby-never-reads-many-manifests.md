@@ -10,4 +10,7 @@
 
 **Test.** `StandbyTest.aReadingThatTakesTooLongKeepsTheManifestsThatItHasRead`.
 
+**Left.** If the newest backup is a full, the standby reads all manifests afresh to choose its chain, within the same 30 s. The third tester of the fixes to backups saw
+a promotion still wait after 173 s. No test shows that.
+
 **Cost.** None that is known.

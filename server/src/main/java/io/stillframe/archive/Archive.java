@@ -6,7 +6,6 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Destinations;
 import io.stillframe.archive.destination.Layout;
-import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.destination.UploadLimits;
 import io.stillframe.archive.format.BackupReader;
 import io.stillframe.archive.format.BackupRejected;
@@ -132,10 +131,8 @@ public final class Archive implements AutoCloseable {
     public boolean isMarked(String backupId) {
         byte[] found = destination.read(Layout.markOf(backupId), 0, 1024);
         if (found != null && !Arrays.equals(found, mark())) {
-            throw new SetupException(
-                    "the key file differs from the one that backup " + backupId
-                            + " started with. Give every node the same key",
-                    null);
+            throw ArchiveException.refused("the key file differs from the one that backup " + backupId
+                    + " started with. Give every node the same key");
         }
         return found != null;
     }

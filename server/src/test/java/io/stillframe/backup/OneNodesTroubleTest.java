@@ -194,23 +194,41 @@ class OneNodesTroubleTest extends ClusterFixture {
         assertThat(mountPoint.files()).isEmpty();
     }
 
-    /** To a node with another key, the mark of each backup is not the one that it would write. */
     @Test
-    void alsoWhileOneNodeHasAnotherKey() {
-        Destination otherMarks = (Destination) Proxy.newProxyInstance(
+    void oneWaitsWhileANodeHasAnotherKey() {
+        others.getFirst().destinations = _ -> withOtherMarks();
+        scheduleAFullEachMinute();
+        pass(100);
+        others.getFirst().destinations = _ -> destination;
+        pass(30);
+
+        assertThat(cluster.call(new JobCalls.ListJobs()).jobs())
+                .noneMatch(job -> job.state() == JobState.FAILED)
+                .anyMatch(job -> job.state() == JobState.COMPLETE);
+    }
+
+    @Test
+    void aBackupFailsOnceItsKeyHasBeenReplacedOnEveryNode() {
+        cluster.set("export.rate", "1KiB");
+        JobInfo job = cluster.until(cluster.startFull(), shown -> shown.doneBytes() > 0);
+        cluster.call(new JobCalls.PauseJob(job.job()));
+        pass(30);
+        cluster.nodes.forEach(node -> node.destinations = _ -> withOtherMarks());
+        cluster.call(new JobCalls.ResumeJob(job.job()));
+        pass(60);
+
+        assertThat(cluster.show(job).error()).contains("the key file differs");
+    }
+
+    /** To a node with another key, the mark of each backup is not the one that it would write. */
+    private Destination withOtherMarks() {
+        return (Destination) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {Destination.class},
                 (_, method, arguments) -> method.getName().equals("read")
                                 && arguments[0].toString().endsWith("/started")
                         ? new byte[] {1}
                         : method.invoke(destination, arguments));
-        others.getFirst().destinations = _ -> otherMarks;
-        scheduleAFullEachMinute();
-        pass(150);
-
-        assertThat(cluster.call(new JobCalls.ListJobs()).jobs())
-                .noneMatch(job -> job.state() == JobState.FAILED)
-                .anyMatch(job -> job.state() == JobState.COMPLETE);
     }
 
     @Test

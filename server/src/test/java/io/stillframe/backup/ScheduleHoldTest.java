@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
 import io.stillframe.archive.destination.Layout;
@@ -195,6 +196,29 @@ class ScheduleHoldTest extends ClusterFixture {
 
         long recent = secondsAgo(12);
         assertThat(archive.contents().restorable()).first().matches(period -> period.to() > recent);
+    }
+
+    @Test
+    void soDoesOneByHand() {
+        cluster.set("history.retention", "5s");
+        cluster.call(new CreateSchedule(1, URI, null, NEVER, OFTEN, 0));
+        String lost = awaitJob(job -> job.kind() == JobKind.INCREMENTAL && job.state() == JobState.COMPLETE)
+                        .id()
+                + ".manifest";
+        destination.beforeEachCall((operation, name) -> {
+            if (operation == Operation.READ && name.endsWith(lost)) {
+                throw MemoryDestination.outage();
+            }
+        });
+        pass(30);
+        cluster.completed(cluster.startFull());
+        pass(30);
+        endOutage();
+        pass(30);
+
+        String reason = "the periods that can be restored";
+        var periods = archive.contents().restorable();
+        KnownIssue.expectedToFail(reason, () -> assertThat(periods).as(reason).hasSize(1));
     }
 
     @Test

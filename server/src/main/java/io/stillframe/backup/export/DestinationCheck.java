@@ -31,8 +31,12 @@ public final class DestinationCheck {
 
     record FindMark(Location location, String backupId) implements Call<MarkSearch> {}
 
-    /** A node that cannot tell for now, as in an outage, has nothing against the destination. */
-    record MarkSearch(@Nullable String objection) {}
+    /**
+     * A node that cannot tell for now, as in an outage, has nothing against the destination.
+     *
+     * @param fatal whether the node would fail the job, and not just give its share up
+     */
+    record MarkSearch(@Nullable String objection, boolean fatal) {}
 
     private DestinationCheck() {}
 
@@ -42,7 +46,8 @@ public final class DestinationCheck {
                 Role.NODE,
                 call -> archives.call(call.location(), archive -> archive.isMarked(call.backupId()))
                         .handle((marked, failure) -> new MarkSearch(
-                                failure == null ? (marked ? null : noMark(call.backupId())) : objection(failure))));
+                                failure == null ? (marked ? null : noMark(call.backupId())) : objection(failure),
+                                failure != null && Trouble.of(failure).fatal())));
     }
 
     /** Fails if a live node finds something else at the location. */
@@ -115,8 +120,15 @@ public final class DestinationCheck {
 
     private static CompletableFuture<Optional<String>> objectionOf(Cluster cluster, int node, FindMark call) {
         return cluster.call(node, call, TIMEOUT)
-                .exceptionally(_ -> new MarkSearch(null))
-                .thenApply(search -> Optional.ofNullable(search.objection()).map(why -> "node " + node + ": " + why));
+                .exceptionally(_ -> new MarkSearch(null, false))
+                .thenApply(search -> {
+                    Optional<String> objection =
+                            Optional.ofNullable(search.objection()).map(why -> "node " + node + ": " + why);
+                    if (search.fatal()) {
+                        throw new SetupException(objection.orElseThrow(), null);
+                    }
+                    return objection;
+                });
     }
 
     private static @Nullable String objection(Throwable failure) {
