@@ -242,6 +242,16 @@ bbee054b did not, because only acknowledged writes counted as having overwritten
 The explanation rests on that key's part of the record, read by hand, and on a test with the same shape that the old checker fails.
 A second check of the whole record had not ended when its machine was given back, so **the corrected checker has not confirmed that run**.
 
+## Runs for 0.6.0
+
+All were at `ce75f3f`, with TLS, on a machine that ran other tests too. No times were judged.
+
+| Run | Requests | Result |
+|---|--:|---|
+| The fault test, upgrading from 0.5.0 under kills, freezes, cuts, power cuts and overlaps | 169,832 | Passed |
+| The third tester of the record's own load and checker: overlapping faults, changes of members, bad disks, bad blocks, and power cuts | 292,546 | Five runs passed. Each caught all 12 or 13 errors that were planted in its record |
+| The same, with one faulty node at a time | 173,067 | **Failed,** with no wrong answer. 43 requests got errors that the checker does not allow beside a minority. Those that were read were Redis writes, refused by a node as it thawed from a freeze of 24 s. That is [the cost of a fix](bugs/closed-connections-write-lands-after-a-freeze.md), which stays |
+
 ## Runs for 0.3.0
 
 On commit 6d2ec5b, **no run found a wrong answer, a lost write, a wrong backup or an error from a healthy node**. Both
