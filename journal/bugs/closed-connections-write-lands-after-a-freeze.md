@@ -21,4 +21,4 @@ command carries no time. So the node gets the very bytes that a client would sen
 connections that miss keep-alive probes for 10 s would cover a cut, but no proxy. It would also break every idle connection in a short
 outage, which makes [some libraries repeat commands](graceful-stop-leaves-applied-commands-unanswered.md). `ClosingTest` has this as a known issue.
 
-**Cost.** After a freeze of about 20 s or more, a node refuses its Redis clients' writes with `UNAVAILABLE` for about two seconds, also those of clients that still wait.
+**Cost.** After a freeze of about 20 s or more, a node refuses its Redis clients' writes with `UNAVAILABLE` for about two seconds, also those of clients that still wait. [New TLS connections are spared](thawed-node-refuses-new-redis-writes.md).

@@ -12,6 +12,7 @@ import io.stillframe.net.Tls;
 import io.stillframe.protocol.StillframeException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +23,7 @@ final class Doorman extends ChannelInboundHandlerAdapter {
     private final GatewayState gateway;
     private final Backend backend;
     private final LoopStalls stalls;
+    private final long acceptedNanos = System.nanoTime();
 
     Doorman(GatewayState gateway, Backend backend, LoopStalls stalls) {
         this.gateway = gateway;
@@ -33,7 +35,7 @@ final class Doorman extends ChannelInboundHandlerAdapter {
     public void channelActive(ChannelHandlerContext context) {
         SslHandler tls = context.pipeline().get(SslHandler.class);
         if (tls == null) {
-            admit(context, Role.NODE);
+            admit(context, Role.NODE, stalls::waitedNanos);
         } else {
             gateway.lobby().enter(context.channel());
             tls.handshakeFuture().addListener(handshake -> {
@@ -58,13 +60,18 @@ final class Doorman extends ChannelInboundHandlerAdapter {
 
     private void admitByCertificate(ChannelHandlerContext context, SslHandler tls) {
         try {
-            admit(context, Tls.roleOf(tls.engine().getSession()));
+            admit(context, Tls.roleOf(tls.engine().getSession()), this::waitedSinceHandshakeNanos);
         } catch (StillframeException e) {
             refuse(context, "NOPERM " + e.getMessage());
         }
     }
 
-    private void admit(ChannelHandlerContext context, Role role) {
+    /** A TLS client can send no command before this node has answered its greeting. */
+    private long waitedSinceHandshakeNanos() {
+        return Math.min(stalls.waitedNanos(), System.nanoTime() - acceptedNanos);
+    }
+
+    private void admit(ChannelHandlerContext context, Role role, LongSupplier waitedNanos) {
         if (!gateway.clients().tryAdd(role)) {
             refuse(context, "ERR max number of clients reached");
             return;
@@ -75,7 +82,7 @@ final class Doorman extends ChannelInboundHandlerAdapter {
                 (InetSocketAddress) context.channel().remoteAddress());
         RedisSession session = new RedisSession(gateway, role, peer);
         context.pipeline()
-                .replace(this, "redis", new RedisConnection(context.channel(), gateway, session, backend, stalls));
+                .replace(this, "redis", new RedisConnection(context.channel(), gateway, session, backend, waitedNanos));
     }
 
     private static void refuse(ChannelHandlerContext context, String error) {

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,9 +52,10 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     private int checksWithTransaction;
 
     /** Serves a connection that is open, and whose peer's role is known. */
-    RedisConnection(Channel channel, GatewayState gateway, RedisSession session, Backend backend, LoopStalls stalls) {
+    RedisConnection(
+            Channel channel, GatewayState gateway, RedisSession session, Backend backend, LongSupplier waitedNanos) {
         this.channel = channel;
-        presence = new Presence(System::nanoTime, stalls::waitedNanos);
+        presence = new Presence(System::nanoTime, waitedNanos);
         memory = session.memory();
         this.session = session;
         scheduler =

@@ -61,7 +61,7 @@ class ClosingTest {
     }
 
     /** A read holds the connection's loop, as a freeze of the process does. */
-    private static final class FreezingBackend extends MemoryBackend {
+    static final class FreezingBackend extends MemoryBackend {
         final CompletableFuture<Void> froze = new CompletableFuture<>();
         final CompletableFuture<Void> thaw = new CompletableFuture<>();
         final CompletableFuture<Duration> goneAtWrite = new CompletableFuture<>();

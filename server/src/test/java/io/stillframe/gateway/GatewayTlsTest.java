@@ -91,6 +91,30 @@ class GatewayTlsTest {
         }
     }
 
+    /** Two connections hold both of the gateway's loops. */
+    @Test
+    void aWriteAfterAFreezeIsNoOlderThanItsHandshake() throws Exception {
+        server.close();
+        ClosingTest.FreezingBackend frozen = new ClosingTest.FreezingBackend();
+        server = new TestGateway(frozen, GatewayLimits.defaults(), Tls.load(certs, Role.NODE));
+        try (RawClient first = connect(withCertificate(certs, "read"));
+                RawClient second = connect(withCertificate(certs, "read"))) {
+            first.call("PING");
+            second.call("PING");
+            first.send("GET a\r\n");
+            second.send("GET a\r\n");
+            frozen.froze.join();
+            Thread.sleep(Duration.ofSeconds(2));
+            long thawNanos = System.nanoTime();
+            frozen.thaw.complete(null);
+
+            try (RawClient writer = connect(withCertificate(certs, "write"))) {
+                assertThat(writer.call("SET", "a", "1")).isEqualTo("+OK");
+            }
+            assertThat(frozen.goneAtWrite.join()).isLessThan(Duration.ofNanos(System.nanoTime() - thawNanos));
+        }
+    }
+
     @Test
     void clientWithoutThisClustersCertificateGetsNoAnswer(@TempDir Path otherCerts) throws IOException {
         Certificates.create(otherCerts, List.of("127.0.0.1"));

@@ -2,6 +2,7 @@ package io.stillframe.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,19 @@ class LoopStallsTest {
         stalls.tick();
 
         assertThat(waited()).hasSeconds(33);
+    }
+
+    @Test
+    void aCommandThatIsSentAfterTheThawIsNew() {
+        Presence idle = new Presence(() -> now.toNanos(), stalls::waitedNanos);
+        now = now.plusSeconds(30);
+        stalls.tick();
+        run(1);
+        idle.onInput();
+
+        String reason = "how long the node takes the client to be gone";
+        KnownIssue.expectedToFail(
+                reason, () -> assertThat(idle.goneNanos()).as(reason).isZero());
     }
 
     private void run(int seconds) {
