@@ -14,7 +14,6 @@ incremental followed the full instead, so the held time was lost.
 
 **Tests.** `ScheduleHoldTest.aScheduledFullGetsPastANewerManifestThatCannotBeRead` and `aFullThatGetsPastAnUnreadableManifestSavesTheHistoryThatWasHeld`.
 
-**Left.** A full by hand has no such history, and the schedule follows it just the same. The third tester of the fixes to backups so made a gap of 27 s, which `status` named.
-No fix was tried. The schedule could keep its hold while the manifest is only unreadable (`soDoesOneByHand`, expected to fail).
+A full by hand has no such history, which was [a bug of its own](full-by-hand-past-an-unreadable-manifest-leaves-a-gap.md).
 
 **Cost.** That full is larger by the held history.

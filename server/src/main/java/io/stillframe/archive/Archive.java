@@ -151,17 +151,25 @@ public final class Archive implements AutoCloseable {
 
     /** The backup that an incremental made by hand follows: the cluster's one with the highest {@code asOf}. */
     public Manifest parentForIncremental(String clusterId) {
-        return parents().newest(clusterId);
+        return parents(0).newest(clusterId);
     }
 
-    /** The backup that a schedule's incremental follows, so as to leave no gap that the retained history can fill. */
-    public Manifest parentForSchedule(String clusterId, long oldestRetained) {
-        return parents().beforeFirstGap(clusterId, oldestRetained);
+    /**
+     * Where a schedule's incremental starts, so as to leave no gap that the retained history can fill.
+     *
+     * @param heldFrom where the schedule believes its backups to end, or 0. It counts while a manifest is unreadable
+     */
+    public long startForSchedule(String clusterId, long oldestRetained, long heldFrom) {
+        return parents(heldFrom).startOfFirstGap(clusterId, oldestRetained);
     }
 
-    /** What is left for the cluster's schedule to save with this key. */
     public Cover cover(String clusterId, long oldestRetained) {
-        return parents().cover(clusterId, oldestRetained);
+        return cover(clusterId, oldestRetained, 0);
+    }
+
+    /** What is left for the cluster's schedule to save with this key. The times are as in {@link #startForSchedule}. */
+    public Cover cover(String clusterId, long oldestRetained, long heldFrom) {
+        return parents(heldFrom).cover(clusterId, oldestRetained);
     }
 
     public DataFileWriter newFile(String backupId, RandomGenerator random) {
@@ -548,9 +556,11 @@ public final class Archive implements AutoCloseable {
                 .collect(Collectors.toSet());
     }
 
-    private Parents parents() {
+    private Parents parents(long heldFrom) {
         Set<String> going = intents.beingDeleted();
-        return new Parents(new RestorableTimes(list()).without(going), keys);
+        Contents contents = contents();
+        return new Parents(
+                new RestorableTimes(contents.backups()).without(going), keys, contents.mayHeal() ? heldFrom : 0);
     }
 
     private Publisher publisher() {

@@ -11,8 +11,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Chooses the backup that a new one follows. */
-record Parents(RestorableTimes timeline, Keyring keys) {
+/**
+ * Chooses the backup that a new one follows.
+ *
+ * @param hiddenEnd where a backup may end whose manifest the store fails to read, or 0
+ */
+record Parents(RestorableTimes timeline, Keyring keys, long hiddenEnd) {
     Manifest newest(String clusterId) {
         List<Manifest> own = timeline.backupsOf(clusterId);
         if (own.isEmpty()) {
@@ -32,10 +36,10 @@ record Parents(RestorableTimes timeline, Keyring keys) {
     }
 
     /** Refuses if a full has to save the first gap. */
-    Manifest beforeFirstGap(String clusterId, long oldestRetained) {
+    long startOfFirstGap(String clusterId, long oldestRetained) {
         Manifest parent = firstEnd(clusterId, oldestRetained).orElseGet(() -> newest(clusterId));
         requireFollowable(parent);
-        return parent;
+        return unsavedAfter(Optional.of(parent), oldestRetained);
     }
 
     Cover cover(String clusterId, long oldestRetained) {
@@ -43,7 +47,7 @@ record Parents(RestorableTimes timeline, Keyring keys) {
         List<Manifest> ends = timeline.endsOfCover(clusterId, keys);
         Chain newest = ends.isEmpty() ? null : timeline.chainTo(ends.getLast());
         return new Cover(
-                end.map(Manifest::asOf).orElse(0L),
+                unsavedAfter(end, oldestRetained),
                 end.filter(keys::opens).isPresent(),
                 newest == null ? 0 : newest.asOf(),
                 newest != null && Configuration.mayLackKeys(newest.backups().getFirst(), keys),
@@ -51,6 +55,14 @@ record Parents(RestorableTimes timeline, Keyring keys) {
                         .filter(gap -> gap.from() < oldestRetained)
                         .findFirst()
                         .orElse(null));
+    }
+
+    /** A backup that starts at the hidden end follows the visible one too, and so serves whether or not the store heals. */
+    private long unsavedAfter(Optional<Manifest> end, long oldestRetained) {
+        Optional<Long> visible = end.map(Manifest::asOf);
+        return hiddenEnd > 0 && hiddenEnd >= oldestRetained
+                ? Math.min(hiddenEnd, visible.orElse(hiddenEnd))
+                : visible.orElse(0L);
     }
 
     /**

@@ -44,7 +44,7 @@ class PlainAndEncryptedTest {
         history.backUp(encrypted, incremental(200, 300));
 
         assertThat(plain.contents().restorable()).containsExactly(new Period(100, 200, CLUSTER));
-        assertThatThrownBy(() -> encrypted.parentForSchedule(CLUSTER, 0)).hasMessageContaining("take a full backup");
+        assertThatThrownBy(() -> encrypted.startForSchedule(CLUSTER, 0, 0)).hasMessageContaining("take a full backup");
         assertThat(encrypted.cover(CLUSTER, 0)).isEqualTo(new Cover(200, false, 200, false, null));
     }
 

@@ -41,7 +41,7 @@ class UnreadableManifestTest {
         failReadsOf(OLD, Integer.MAX_VALUE);
 
         assertThat(archive.contents().damaged()).containsOnlyKeys(OLD.id());
-        assertThat(archive.parentForSchedule(History.CLUSTER, 0).id()).isEqualTo(NEWEST.id());
+        assertThat(archive.startForSchedule(History.CLUSTER, 0, 0)).isEqualTo(NEWEST.asOf());
         BackupSpec next = backup(4, Kind.INCREMENTAL, 250, 300);
         archive.publishInChain(
                 next, List.of(), history.export(archive, next.id(), history.heldBy(next)), new Random(1));

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
 import io.stillframe.archive.destination.Layout;
@@ -200,25 +199,63 @@ class ScheduleHoldTest extends ClusterFixture {
 
     @Test
     void soDoesOneByHand() {
-        cluster.set("history.retention", "5s");
-        cluster.call(new CreateSchedule(1, URI, null, NEVER, OFTEN, 0));
-        String lost = awaitJob(job -> job.kind() == JobKind.INCREMENTAL && job.state() == JobState.COMPLETE)
-                        .id()
-                + ".manifest";
-        destination.beforeEachCall((operation, name) -> {
-            if (operation == Operation.READ && name.endsWith(lost)) {
-                throw MemoryDestination.outage();
-            }
-        });
+        loseTheFirstIncrementalsManifest();
         pass(30);
         cluster.completed(cluster.startFull());
         pass(30);
         endOutage();
         pass(30);
 
-        String reason = "the periods that can be restored";
-        var periods = archive.contents().restorable();
-        KnownIssue.expectedToFail(reason, () -> assertThat(periods).as(reason).hasSize(1));
+        assertThat(archive.contents().restorable()).hasSize(1);
+    }
+
+    @Test
+    void aPausedScheduleKeepsItsHoldBesideSuchAFull() {
+        loseTheFirstIncrementalsManifest();
+        cluster.call(new ScheduleCalls.PauseSchedule(1));
+        cluster.load(100, 300);
+        long between = secondsAgo(0);
+        cluster.load(100, 200);
+        pass(30);
+        cluster.completed(cluster.startFull());
+        TestNode coordinator = cluster.coordinator();
+        coordinator.cutPower();
+        coordinator.start();
+        pass(60);
+        cluster.call(new ScheduleCalls.ResumeSchedule(1, false));
+        pass(30);
+        endOutage();
+
+        assertThat(History.restore(archive, between)).isEqualTo(cluster.acknowledged.stateAt(between));
+    }
+
+    @Test
+    void aManifestThatStaysUnreadableStopsNeitherIncrementalsNorTheHold() {
+        loseTheFirstIncrementalsManifest();
+        pass(30);
+        cluster.completed(cluster.startFull());
+        pass(90);
+
+        long recent = secondsAgo(25);
+        assertThat(archive.list().getLast().from()).isGreaterThan(recent);
+        assertThat(archive.chain(null).asOf()).isGreaterThan(secondsAgo(12));
+        assertThat(cluster.status().protections()).isNotEmpty().allMatch(hold -> hold.timestamp() > recent);
+    }
+
+    @Test
+    void maxHoldBoundsTheHoldBesideAnUnreadableManifest() {
+        cluster.set("history.max-hold", "60s");
+        loseTheFirstIncrementalsManifest();
+        cluster.call(new ScheduleCalls.PauseSchedule(1));
+        pass(30);
+        cluster.completed(cluster.startFull());
+        pass(90);
+        assertThat(cluster.status().protections()).isEmpty();
+
+        cluster.call(new ScheduleCalls.ResumeSchedule(1, false));
+        pass(30);
+
+        assertThat(archive.chain(null).asOf()).isGreaterThan(secondsAgo(12));
     }
 
     @Test
@@ -412,6 +449,19 @@ class ScheduleHoldTest extends ClusterFixture {
         cluster.call(new CreateSchedule(1, URI, null, NEVER, OFTEN, 0, false, continuous, Pace.USUAL, false));
         awaitJob(job -> job.kind() == JobKind.INCREMENTAL && job.state() == JobState.COMPLETE);
         pass(2);
+    }
+
+    private void loseTheFirstIncrementalsManifest() {
+        cluster.set("history.retention", "5s");
+        cluster.call(new CreateSchedule(1, URI, null, NEVER, OFTEN, 0));
+        String lost = awaitJob(job -> job.kind() == JobKind.INCREMENTAL && job.state() == JobState.COMPLETE)
+                        .id()
+                + ".manifest";
+        destination.beforeEachCall((operation, name) -> {
+            if (operation == Operation.READ && name.endsWith(lost)) {
+                throw MemoryDestination.outage();
+            }
+        });
     }
 
     private Map<String, byte[]> unmount() {

@@ -7,7 +7,6 @@ import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Kind;
-import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.Section;
 import io.stillframe.backup.api.JobCalls;
@@ -31,7 +30,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
@@ -53,6 +51,9 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
 
     /** The collection that has a backup's mark, and the timestamp that its history should start after, or 0. */
     private record Start(String collectionId, long after) {}
+
+    /** The history that a backup can start in: all that is retained, and what its schedule holds of that, or 0. */
+    private record Retained(long oldest, long heldFrom) {}
 
     @Override
     public CompletableFuture<Job> step(Job job, PhaseRun run) {
@@ -82,9 +83,8 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         Claim claim = new Claim(term, location.takeOver());
         long oldest = times.firstUsable(term.leader().gcThreshold());
         boolean leavesNoGap = schedules.takesIncrementals(schedule);
-        OptionalLong startUnread = run.outage().hasLasted(MANIFESTS_PATIENCE)
-                ? OptionalLong.of(schedules.heldFrom(schedule))
-                : OptionalLong.empty();
+        Retained retained = new Retained(oldest, schedules.heldFrom(schedule));
+        boolean waitedEnough = run.outage().hasLasted(MANIFESTS_PATIENCE);
         // A node of version 0.4.0 can miss the end of a range as it exports.
         boolean losesKeys = term.release() < Release.V0_5;
         return term.archives()
@@ -93,7 +93,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                         if (job.kind() == JobKind.INCREMENTAL && schedule == Order.BY_OPERATOR && !losesKeys) {
                             requireSoundFull(archive, oldest);
                         }
-                        return markAndFindStart(archive, job, oldest, leavesNoGap, startUnread, claim);
+                        return markAndFindStart(archive, job, retained, leavesNoGap, waitedEnough, claim);
                     } catch (ArchiveException failure) {
                         throw ofSchedule == null ? failure : waitIfKeyChanged(archive, location, failure);
                     }
@@ -180,38 +180,38 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
 
     /** Runs on a worker. */
     private Start markAndFindStart(
-            Archive archive, Job job, long oldestRetained, boolean leavesNoGap, OptionalLong startUnread, Claim claim) {
+            Archive archive, Job job, Retained retained, boolean leavesNoGap, boolean waitedEnough, Claim claim) {
         DestinationCheck.requireCollection(archive, job.order().collection());
         long start = job.kind() == JobKind.INCREMENTAL
-                ? parent(archive, job, oldestRetained).asOf()
-                : startOfFull(archive, oldestRetained, leavesNoGap, startUnread);
+                ? startOfIncremental(archive, job, retained)
+                : startOfFull(archive, retained, leavesNoGap, waitedEnough);
         String collectionId = claim.makeOn(archive);
         archive.mark(job.name());
         return new Start(collectionId, start);
     }
 
     /** No encrypted incremental can follow a plain one, so a schedule's first encrypted full holds the time between. */
-    private long startOfFull(Archive archive, long oldestRetained, boolean leavesNoGap, OptionalLong startUnread) {
+    private long startOfFull(Archive archive, Retained retained, boolean leavesNoGap, boolean waitedEnough) {
         if (!leavesNoGap) {
             return 0;
         }
         try {
-            Cover cover = archive.cover(term.cluster().clusterId(), oldestRetained);
+            Cover cover = archive.cover(term.cluster().clusterId(), retained.oldest(), retained.heldFrom());
             return cover.followable() ? 0 : cover.unsavedAfter();
         } catch (ArchiveException failure) {
-            if (startUnread.isEmpty() || Trouble.of(failure).fatal()) {
+            if (!waitedEnough || Trouble.of(failure).fatal()) {
                 throw failure;
             }
             // Only a full gets past a manifest that cannot be read. Later backups follow it, so it saves what is held.
-            return startUnread.getAsLong();
+            return retained.heldFrom();
         }
     }
 
-    private Manifest parent(Archive archive, Job job, long oldestRetained) {
+    private long startOfIncremental(Archive archive, Job job, Retained retained) {
         String clusterId = term.cluster().clusterId();
         return job.order().schedule() == Order.BY_OPERATOR
-                ? archive.parentForIncremental(clusterId)
-                : archive.parentForSchedule(clusterId, oldestRetained);
+                ? archive.parentForIncremental(clusterId).asOf()
+                : archive.startForSchedule(clusterId, retained.oldest(), retained.heldFrom());
     }
 
     private Plan plan(Job job, long start, long now) {

@@ -122,7 +122,7 @@ final class Surveys {
             return new Findings(location, null);
         }
         archive.ownership().requireMayWrite(clusterId);
-        Cover cover = archive.cover(clusterId, oldestRetained);
+        Cover cover = archive.cover(clusterId, oldestRetained, schedule.heldFrom());
         // A share that went away meanwhile would look like a collection without backups.
         DestinationCheck.requireCollection(archive, location);
         return new Findings(location, isNew && !cover.followable() ? null : cover);
