@@ -6,11 +6,12 @@
 
 **Cause.** At its timeout the standby closed the collection, and with it the manifests that it had read.
 
-**Fix.** A reading that has only timed out leaves the collection open, so the next one finds what it has read.
+**Fix.** A reading times out only after 30 s in which it has read nothing. It then leaves the collection open, so the next one finds what it has read.
 
-**Test.** `StandbyTest.aReadingThatTakesTooLongKeepsTheManifestsThatItHasRead`.
+**A fix that fell short.** The first only left the collection open. But a standby reads all manifests afresh to choose a newer full, and before it takes a first key.
+The third tester of the fixes to backups saw a promotion still wait after 173 s.
 
-**Left.** If the newest backup is a full, the standby reads all manifests afresh to choose its chain, within the same 30 s. The third tester of the fixes to backups saw
-a promotion still wait after 173 s. No test shows that.
+**Tests.** `StandbyTest.aReadingThatTakesTooLongKeepsTheManifestsThatItHasRead` and `itIsPromotedToANewerFullHoweverLongAllManifestsTakeToRead`, and
+`StandbyKeyTest.itTakesUpAFirstKeyHoweverLongAllManifestsTakeToRead`.
 
-**Cost.** None that is known.
+**Cost.** `status` does not warn of a reading that is slow but goes on. The standby's lag shows it.

@@ -365,9 +365,9 @@ public final class Archive implements AutoCloseable {
                 files, chain, span, manifests.restoresAt(chain.backups().getLast(), chain.asOf()));
     }
 
-    /** Of data and catalogs. It grows while a source passes over old versions and deleted keys, and yields nothing. */
+    /** Of data, catalogs and manifests. It grows while a source passes over old versions and deleted keys, and yields nothing. */
     public long bytesRead() {
-        return files.bytesRead();
+        return files.bytesRead() + manifests.bytesRead();
     }
 
     public Fingerprint fingerprint(Chain chain, Span span, Executor executor) {

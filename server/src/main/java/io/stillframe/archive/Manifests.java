@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -56,6 +57,7 @@ final class Manifests {
     private final Destination destination;
     private final Keyring keys;
     private final Map<String, Manifest> remembered = new ConcurrentHashMap<>();
+    private final LongAdder bytesRead = new LongAdder();
 
     Manifests(Destination destination, Keyring keys) {
         this.destination = destination;
@@ -223,6 +225,7 @@ final class Manifests {
         if (content == null || Arrays.equals(content, SHUT_OUT)) {
             return null;
         }
+        bytesRead.add(content.length);
         List<String> lines = CheckedJson.lines(name, content);
         Manifest manifest = parse(lines.get(0), name);
         if (!id.equals(manifest.id())) {
@@ -236,6 +239,10 @@ final class Manifests {
             throw new DamagedRecord(name, "it was changed by someone without the key");
         }
         return manifest;
+    }
+
+    long bytesRead() {
+        return bytesRead.sum();
     }
 
     Manifest get(String id) {

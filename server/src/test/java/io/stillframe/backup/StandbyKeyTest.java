@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.meta.Admin;
@@ -12,6 +13,7 @@ import io.stillframe.protocol.Key;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +103,23 @@ class StandbyKeyTest extends ClusterFixture {
         standby.call(new JobCalls.ResumeJob(job.job()));
 
         promoteAndResume(false);
+        assertThat(standby.contents()).isEqualTo(cluster.acknowledged.contentsAt(Long.MAX_VALUE));
+    }
+
+    @Test
+    void itTakesUpAFirstKeyHoweverLongAllManifestsTakeToRead() throws IOException {
+        List<String> older = new ArrayList<>();
+        for (int i = 0; i < 4; i++) {
+            older.add(cluster.completed(cluster.startFull()).id() + ".manifest");
+        }
+        follow(null, null);
+        standby.call(new JobCalls.PauseJob(job.job()));
+        changeKey(null);
+        cluster.nodes.forEach(TestNode::cutPower);
+
+        passWithSlowReadsOf(older, () -> standby.call(new JobCalls.PromoteJob(job.job(), false)));
+
+        assertThat(standby.show(job).state()).isEqualTo(JobState.COMPLETE);
         assertThat(standby.contents()).isEqualTo(cluster.acknowledged.contentsAt(Long.MAX_VALUE));
     }
 

@@ -171,6 +171,23 @@ class StandbyTest extends ClusterFixture {
         assertThat(read).isNotEmpty().noneMatch(name -> name.endsWith(full.id() + ".manifest"));
     }
 
+    @Test
+    void itIsPromotedToANewerFullHoweverLongAllManifestsTakeToRead() {
+        standby.call(new JobCalls.PauseJob(job.job()));
+        List<String> older = new ArrayList<>();
+        for (int i = 0; i < 4; i++) {
+            older.add(cluster.completed(cluster.startFull()).id() + ".manifest");
+        }
+        cluster.load(50, 7);
+        JobInfo last = cluster.completed(cluster.startFull());
+
+        passWithSlowReadsOf(older, () -> standby.call(new JobCalls.PromoteJob(job.job(), false)));
+
+        assertThat(standby.show(job).state()).isEqualTo(JobState.COMPLETE);
+        assertThat(standby.show(job).asOf()).isEqualTo(last.asOf());
+        assertThat(standby.contents()).isEqualTo(cluster.contents());
+    }
+
     private void loseAFileOf(JobInfo backup) {
         destination
                 .files()

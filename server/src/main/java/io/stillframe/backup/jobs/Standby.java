@@ -10,6 +10,7 @@ import io.stillframe.backup.jobs.Following.Promotion;
 import io.stillframe.backup.jobs.Following.Round;
 import io.stillframe.backup.jobs.Following.Way;
 import io.stillframe.backup.restore.Fence;
+import io.stillframe.backup.restore.Stalls;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.OpenCollection;
 import io.stillframe.backup.work.Trouble;
@@ -87,9 +88,10 @@ final class Standby {
         if (!trouble.fatal()) {
             return completedFuture(stopped);
         }
-        CompletableFuture<Optional<KeyChange>> asked =
-                term.archives().call(job.order().collection(), archive -> usefulKeyChange(archive, job));
-        return Futures.withTimeout(term.cluster().loop(), asked, POLL_TIMEOUT, "reading the collection")
+        OpenCollection fresh = new OpenCollection(term.archives(), job.order().collection());
+        CompletableFuture<Optional<KeyChange>> asked = fresh.call(archive -> usefulKeyChange(archive, job));
+        asked.whenComplete((_, _) -> fresh.close());
+        return unlessStalled(fresh, asked)
                 .thenApply(change ->
                         change.map(found -> afterKeyChange(job, found)).orElse(stopped))
                 .exceptionally(_ -> stopped);
@@ -177,14 +179,12 @@ final class Standby {
         Following following = job.plan().standby();
         boolean promoted = following.promotion() != Promotion.NONE;
         Loop loop = term.cluster().loop();
-        CompletableFuture<Optional<NextRound>> asked = collections
-                .computeIfAbsent(
-                        job.id(),
-                        _ -> new OpenCollection(term.archives(), job.order().collection()))
-                .call(archive -> NextRound.find(archive, job.plan()));
-        Futures.withTimeout(loop, asked, POLL_TIMEOUT, "reading the collection").whenComplete((found, failure) -> {
+        OpenCollection collection = collections.computeIfAbsent(
+                job.id(), _ -> new OpenCollection(term.archives(), job.order().collection()));
+        CompletableFuture<Optional<NextRound>> asked = collection.call(archive -> NextRound.find(archive, job.plan()));
+        unlessStalled(collection, asked).whenComplete((found, failure) -> {
             if (failure != null) {
-                // A reading that is only slow leaves its manifests to the next one.
+                // A reading that has only stalled leaves its manifests to the next one.
                 if (asked.isDone()) {
                     close(job);
                 }
@@ -198,6 +198,12 @@ final class Standby {
                 loop.schedule(POLL_PAUSE, () -> poll(job, run, next));
             }
         });
+    }
+
+    /** All the manifests may take any time to read. */
+    private <T> CompletableFuture<T> unlessStalled(OpenCollection collection, CompletableFuture<T> reading) {
+        return new Stalls(term.cluster().loop(), collection::bytesRead, POLL_TIMEOUT)
+                .watch(reading, "reading the collection");
     }
 
     private CompletableFuture<Job> begin(Job job, PhaseRun run, NextRound found) {

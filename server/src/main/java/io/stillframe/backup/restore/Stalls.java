@@ -13,12 +13,16 @@ import java.util.function.LongSupplier;
  *
  * @param progress a number that changes whenever the steps get anywhere
  */
-record Stalls(Loop loop, LongSupplier progress) {
+public record Stalls(Loop loop, LongSupplier progress, Duration limit) {
     private static final Duration LIMIT = Duration.ofSeconds(60);
     private static final Duration PERIOD = Duration.ofSeconds(5);
 
-    /** The step's result, on the loop, or a failure once there has been no progress for a minute. */
-    <T> CompletableFuture<T> watch(CompletableFuture<T> step, String what) {
+    Stalls(Loop loop, LongSupplier progress) {
+        this(loop, progress, LIMIT);
+    }
+
+    /** The step's result, on the loop, or a failure once there has been no progress for as long as the limit. */
+    public <T> CompletableFuture<T> watch(CompletableFuture<T> step, String what) {
         CompletableFuture<T> watched = Futures.on(loop, step);
         lookLater(watched, what, progress.getAsLong(), Duration.ZERO);
         return watched;
@@ -28,11 +32,11 @@ record Stalls(Loop loop, LongSupplier progress) {
         Loop.Timer timer = loop.schedule(PERIOD, () -> {
             long reached = progress.getAsLong();
             Duration idle = reached == seen ? idleBefore.plus(PERIOD) : Duration.ZERO;
-            if (idle.compareTo(LIMIT) < 0) {
+            if (idle.compareTo(limit) < 0) {
                 lookLater(watched, what, reached, idle);
             } else {
                 watched.completeExceptionally(new StillframeException(
-                        ErrorCode.UNKNOWN, what + " did not finish within " + LIMIT.toMillis() + " ms"));
+                        ErrorCode.UNKNOWN, what + " did not finish within " + limit.toMillis() + " ms"));
             }
         });
         watched.whenComplete((_, _) -> timer.cancel());

@@ -4,6 +4,7 @@ import io.stillframe.archive.Archive;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,13 @@ public final class OpenCollection implements AutoCloseable {
                     return true;
                 })
                 .thenAccept(_ -> {});
+    }
+
+    /** Changes whenever a call gets anywhere with its reading. */
+    public long bytesRead() {
+        return opened != null && opened.state() == Future.State.SUCCESS
+                ? opened.resultNow().bytesRead()
+                : 0;
     }
 
     @Override
