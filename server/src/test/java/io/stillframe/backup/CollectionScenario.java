@@ -69,14 +69,13 @@ public final class CollectionScenario {
         if (backups.isEmpty()) {
             return;
         }
-        String id = simulator
-                .pick(List.of(backups.getFirst(), backups.getLast(), simulator.pick(backups)))
-                .id();
+        Manifest backup = simulator.pick(List.of(backups.getFirst(), backups.getLast(), simulator.pick(backups)));
+        String id = backup.id();
         try {
             model.withPresentKey().delete(Set.of(id), users.getFirst().now(), Runnable::run);
             simulator.log(() -> "OPERATOR deleted " + id);
             simulator.count("deletions: done");
-            model.onDeletion();
+            model.onDeletion(backup);
             users.forEach(CollectionUser::forgetCover);
         } catch (ArchiveException _) {
             simulator.count("deletions: refused");
