@@ -9,5 +9,6 @@ fails cleanly. Nothing within `--keep` is lost.
 
 **Not fixed.** No fix was tried. The step could write the hold as soon as it has chosen its chain. Each refusal and each cancel in that step would then have to release it,
 also after a change of coordinator and behind a write that is still on its way. Otherwise a refused restore keeps `backup delete` waiting for a day.
+A short-lived hold would bound that, but the step would still have to wait for its write. Today a restore never waits for a write to its collection, which in a disaster may hang.
 
 **Test.** `RestoreResourcesTest.itHoldsItsBackupBeforeItReadsAnyOfIt`, as a known issue.
