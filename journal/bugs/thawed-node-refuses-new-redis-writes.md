@@ -11,6 +11,7 @@
 **Tests.** `GatewayTlsTest.aWriteAfterAFreezeIsNoOlderThanItsHandshake`.
 
 **Still open** for plain connections, and for those that were open before the freeze: `LoopStallsTest.aCommandThatIsSentAfterTheThawIsNew`.
+With the fix, the same run still failed, with 19 refusals in place of 43. The record shows one connection that outlasted the freeze, and 16 writes that succeeded in those seconds.
 One design held their commands until the socket had been silent for a second, and then took the client to be there. It was not built.
 A client whose close was lost is silent too, so it would have traded a refusal for a write that lands late.
 
