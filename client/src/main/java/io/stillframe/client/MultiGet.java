@@ -2,6 +2,7 @@ package io.stillframe.client;
 
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Validation;
@@ -18,8 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads keys of any ranges from one snapshot. If two rounds of reads agree, every key had its version in the instant
- * between them, and no range had to be sealed. Otherwise it reads once more, as of the newest version seen.
+ * Reads keys of any ranges as they were at one timestamp. It reads their newest versions, and then again as of the newest
+ * of those. No range has to be sealed for keys of one group, or for old versions on which two rounds of reads agree.
  */
 final class MultiGet {
     /**
@@ -27,6 +28,9 @@ final class MultiGet {
      * than the shortest retention. It is measured in cluster time, since the client's own clock stops in a suspension.
      */
     private static final long AGREEMENT_NANOS_MAX = Duration.ofSeconds(1).toNanos();
+
+    /** From a write's stamp to its latest expiry. */
+    private static final long IN_FLIGHT_NANOS_MAX = Limits.RETRY_WINDOW_NANOS + Limits.CLOCK_ALLOWANCE_NANOS;
 
     private static final int TRIES_MAX = 3;
 
@@ -62,17 +66,40 @@ final class MultiGet {
     private CompletableFuture<ReadRound> readLatest(int triesLeft) {
         long startTime = dispatcher.caller.clusterTime();
         return readAll(Request.LATEST, 0)
-                .thenCompose(first -> first.cameFromOneRequest()
-                        ? CompletableFuture.completedFuture(first)
-                        : readAgain(first, startTime))
+                .thenCompose(first -> confirm(first, startTime))
                 .exceptionallyCompose(failure -> Futures.codeOf(failure) == ErrorCode.TOOOLD && triesLeft > 1
                         ? readLatest(triesLeft - 1)
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private CompletableFuture<ReadRound> readAgain(ReadRound first, long startTime) {
+    /**
+     * Another range may yet apply a write that is stamped below the newest version. Once that write has expired, its
+     * range shows no newest state without it.
+     */
+    private CompletableFuture<ReadRound> confirm(ReadRound first, long startTime) {
+        long newest = newest(first);
+        boolean mayLackAWrite = newest > Math.max(0, startTime - IN_FLIGHT_NANOS_MAX) && !isOneGroup();
+        if (!mayLackAWrite && first.cameFromOneRequest()) {
+            return CompletableFuture.completedFuture(first);
+        }
         first.dropValues();
-        return readAll(Request.LATEST, 0).thenCompose(second -> settle(first, second, startTime));
+        return mayLackAWrite
+                ? readAtOrAfter(newest)
+                : readAll(Request.LATEST, 0).thenCompose(second -> settle(first, second, startTime));
+    }
+
+    private boolean isOneGroup() {
+        return sorted.getFirst().group().equals(sorted.getLast().group());
+    }
+
+    /** The newest version may be older than a short retention, or one that a restore has loaded behind its fence. */
+    private CompletableFuture<ReadRound> readAtOrAfter(long timestamp) {
+        return readAll(timestamp, 0).exceptionallyCompose(failure -> {
+            ErrorCode code = Futures.codeOf(failure);
+            return code == ErrorCode.TOOOLD || code == ErrorCode.RESTORING
+                    ? readAtClockTime()
+                    : CompletableFuture.failedFuture(failure);
+        });
     }
 
     private CompletableFuture<ReadRound> settle(ReadRound first, ReadRound second, long startTime) {
@@ -81,7 +108,7 @@ final class MultiGet {
             return CompletableFuture.completedFuture(second);
         }
         second.dropValues();
-        return slow ? readAtClockTime() : readAll(Math.max(newest(first), newest(second)), 0);
+        return slow ? readAtClockTime() : readAtOrAfter(Math.max(newest(first), newest(second)));
     }
 
     /** Asks only the keys' own ranges for the time, since one that lies between them may be down. */

@@ -1,11 +1,13 @@
 package io.stillframe.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Futures;
@@ -18,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientReadTest extends ModelTestBase {
@@ -92,6 +95,8 @@ class ClientReadTest extends ModelTestBase {
     @Test
     void aMultiGetOfUnchangedKeysSealsNothing() {
         cluster.split("m", 2);
+        cluster.put("a", "old");
+        letWritesInFlightExpire();
         await(client.multiGet(keys("a", "z")));
 
         assertThat(cluster.received)
@@ -138,12 +143,53 @@ class ClientReadTest extends ModelTestBase {
         }
     }
 
+    @Test
+    void aMultiGetShowsAWriteThatIsStampedBelowItsNewestVersionButNotYetApplied() {
+        cluster.split("m", 2);
+        Version applied = new Version(Key.of("a"), cluster.put("a", "applied"), "applied".getBytes(UTF_8));
+        cluster.put("a", "in flight");
+        cluster.put("z", "later");
+        cluster.interceptor = (node, request, reply) -> reply.accept(
+                request.equals(new Request.Get(keys("a"), Request.LATEST))
+                        ? new Response.Values(List.of(applied))
+                        : cluster.answer(node, request));
+        await(client.fetchAllRoutes());
+
+        assertThat(await(client.multiGet(keys("a", "z"))))
+                .map(ModelTestBase::text)
+                .containsExactly("in flight", "later");
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            value = ErrorCode.class,
+            names = {"TOOOLD", "RESTORING"})
+    void aMultiGetGoesOnIfItsNewestVersionsMomentCannotBeRead(ErrorCode refusal) {
+        cluster.split("m", 2);
+        cluster.put("a", "1");
+        long newest = cluster.put("z", "2");
+        cluster.interceptor = (node, request, reply) -> reply.accept(
+                request instanceof Request.Get get && get.asOf() == newest
+                        ? new Response.Failure(refusal, "not at that moment")
+                        : cluster.answer(node, request));
+
+        assertThat(await(client.multiGet(keys("a", "z"))))
+                .map(ModelTestBase::text)
+                .containsExactly("1", "2");
+    }
+
+    private void letWritesInFlightExpire() {
+        cluster.clockOffsetNanos += 2 * Limits.RETRY_WINDOW_NANOS;
+        await(client.get(Key.of("a")));
+    }
+
     /** A suspension shows only as a jump of the cluster's clock. A key may have come, gone and been collected in it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aSuspendedClientDoesNotTrustTwoRoundsThatAgree(boolean afterReadsOfTheFuture) {
         cluster.split("m", 2);
         cluster.put("z", "held");
+        letWritesInFlightExpire();
         await(client.multiGet(keys("a", "z")));
         if (afterReadsOfTheFuture) {
             long future = cluster.now() + Duration.ofHours(1).toNanos();

@@ -13,7 +13,6 @@ import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.sim.Simulator;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,7 +33,6 @@ public final class History {
     /** For each key, the newest version that any client has been told of. */
     private final Map<Key, Long> newestSeen = new TreeMap<>();
 
-    private Map<Version, WriteCall> authors = new HashMap<>();
     private long newestAcknowledged;
 
     /** The newest write, to any key, that an answer has told of. No moment may hold a later write without it. */
@@ -219,7 +217,7 @@ public final class History {
     /** Only client writes may have made the versions in {@code clientKeys}. */
     public void check(List<Span> clientKeys) {
         ledger.requireNoConflicts();
-        authors = new WriteCheck(ledger).run(writes, clientKeys);
+        new WriteCheck(ledger).run(writes, clientKeys);
         checks.forEach(Runnable::run);
     }
 
@@ -247,19 +245,13 @@ public final class History {
                 && ledger.at(version.key(), version.timestamp()).equals(version);
     }
 
-    /**
-     * Two versions belong to one snapshot if some timestamp sees both. Keys of different groups may instead have been
-     * current at one moment, which is disproved if one was replaced before the other's write began.
-     */
+    /** Two versions belong to one snapshot if some timestamp sees both. */
     private void requireOneSnapshot(String what, List<Version> versions) {
         for (Version older : versions) {
             Map.Entry<Long, Version> next = ledger.versionsOf(older.key()).higherEntry(older.timestamp());
             for (Version newer : versions) {
-                if (older.timestamp() > 0 && next != null && next.getKey() <= newer.timestamp()) {
-                    boolean sameGroup = older.key().group().equals(newer.key().group());
-                    boolean overlapped = authors.get(next.getValue()).endNanos > authors.get(newer).startNanos;
-                    require(!sameGroup && overlapped, what, "is not one snapshot", versions);
-                }
+                boolean replaced = older.timestamp() > 0 && next != null && next.getKey() <= newer.timestamp();
+                require(!replaced, what, "is not one snapshot", versions);
             }
         }
     }

@@ -28,8 +28,8 @@ final class WriteCheck {
         this.ledger = ledger;
     }
 
-    /** Takes the calls in the order in which they began, and returns each version's author. */
-    Map<Version, WriteCall> run(List<WriteCall> calls, List<Span> clientKeys) {
+    /** Takes the calls in the order in which they began. */
+    void run(List<WriteCall> calls, List<Span> clientKeys) {
         List<WriteCall> unsettled = new ArrayList<>();
         for (WriteCall call : calls) {
             if (call.answer != null) {
@@ -50,7 +50,6 @@ final class WriteCheck {
                 attribute(version, unsettled);
             }
         }
-        return authors;
     }
 
     /** A failure tells no timestamp, so it must be right at some moment after the write began. */

@@ -1,0 +1,21 @@
+# Two multi-gets disagreed on the order of two writes
+
+**Found by** the fourth tester of the record, before 0.6.0 was released. 0.5.0 has the same code.
+
+**How it showed.** On a healthy cluster, two counters in different ranges only rose. One `MGET` answered 354 and 363, and another 355 and 362.
+That happened about once in 2,000.
+
+**Cause.** A write can be stamped below another range's write, and be applied after it. A multi-get whose two rounds agreed showed the
+order in which writes were applied. One whose rounds differed read as of a timestamp, and showed the order of their stamps.
+
+**Fix.** Every multi-get shows the state at a timestamp. It reads again as of the newest version that it saw, unless no write below that can still
+be in flight. That holds within one group, and once the version is 30.5 s old, since a leader with an expired write in flight shows no newest state.
+If that moment is too old or was inside a restore, the multi-get takes the ranges' time instead.
+
+**Rejected.** Rounds until two agree never end on hot keys. Making every get wait for its key's writes in flight would order single gets too, but stalls reads whenever writes stall.
+
+**Tests.** `ClientReadTest.aMultiGetShowsAWriteThatIsStampedBelowItsNewestVersionButNotYetApplied` and `aMultiGetGoesOnIfItsNewestVersionsMomentCannotBeRead`.
+The simulator now demands one timestamp of every multi-get. The fault test still accepts one instant too, which nodes and clients of 0.5.0 give during an upgrade.
+
+**Cost.** A multi-get of recently written keys takes a second round even on one node, and that goes range by range. A quiet range logs an entry for it.
+So a range that can log nothing, as on full disks, now also stops multi-gets that include a newer key of another range.
