@@ -17,7 +17,7 @@ That one's start says nothing of its time. Deleting an unreadable backup under a
 still made it look older. Only the manifest held its time. Now the catalog's name does too (`CatalogNames`), and a restore of the newest state or a
 promotion looks there. Readers take that name from the manifest, and 0.5.0 restored such a backup. The test is `norDoesOneThatOvertookItsJob`.
 
-**Cost.** Such a restore lists the folder of each damaged backup that looks older, once. If that listing fails, so does the choice, unless `--as-of` is given.
+**Cost.** Such a restore lists the folder of each damaged backup that looks older, once. If that listing fails, so does the choice, unless `--as-of` is given, and a promotion waits. [A standby follows on](old-folder-stops-a-standby.md).
 
 **Left.** A backup that 0.5.0 or earlier completed has no such name (`evenIfAnEarlierReleaseWroteTheDamagedOne`, expected to fail), nor has one that lost its
 catalog too. Asking for `--as-of` beside every damaged manifest would stop recoveries for an old one again. `backup delete` of an unreadable backup still goes by the ids.

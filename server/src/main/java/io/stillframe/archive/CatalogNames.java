@@ -1,7 +1,9 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
@@ -30,7 +32,7 @@ final class CatalogNames {
         if (known != null) {
             return known;
         }
-        long time = destination.list(Layout.folderOf(id)).stream()
+        long time = namesIn(id).stream()
                 .map(TIMED::matcher)
                 .filter(Matcher::matches)
                 .mapToLong(name -> Long.parseUnsignedLong(name.group(1)))
@@ -38,5 +40,17 @@ final class CatalogNames {
                 .orElse(0);
         times.put(id, time);
         return time;
+    }
+
+    private List<String> namesIn(String id) {
+        try {
+            return destination.list(Layout.folderOf(id));
+        } catch (ArchiveException e) {
+            throw new ArchiveException(
+                    "backup " + id + " may be the newest, and neither its manifest nor its folder can be read."
+                            + " Mend them, or give a restore a time with --as-of. " + e.getMessage(),
+                    e.isRetryable(),
+                    e);
+        }
     }
 }

@@ -3,6 +3,7 @@ package io.stillframe.archive;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
+import io.stillframe.runtime.Futures;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -50,7 +51,11 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
             return Optional.of(
                     "cluster " + newest.clusterId() + " has taken the collection over, and has later backups");
         }
-        return damagedAfter(newest, catalogs).map(id -> MAY_BE_DAMAGED + damaged.get(id));
+        try {
+            return damagedAfter(newest, catalogs).map(id -> MAY_BE_DAMAGED + damaged.get(id));
+        } catch (ArchiveException unlisted) {
+            return Optional.of(Futures.messageOf(unlisted));
+        }
     }
 
     /** The backups that give the state at a time or, given none, the newest state; of any cluster, given none. */

@@ -135,6 +135,22 @@ class RestorableTest {
     }
 
     @Test
+    void anOldFolderThatCannotBeListedIsOnlyADoubt() {
+        history.backUp(archive, dated("19690102", 100), dated("19690103", 200));
+        destination.files().put("manifests/19690102-000000-a-1.manifest", new byte[0]);
+        destination.beforeEachCall((_, name) -> {
+            if (name.startsWith("data/19690102")) {
+                throw MemoryDestination.outage();
+            }
+        });
+
+        assertThat(archive.doubtAboutNewest(archive.contents(), History.CLUSTER, 200))
+                .isPresent();
+        assertThatThrownBy(() -> archive.chain(null)).hasMessageContainingAll("--as-of", "19690102");
+        assertThat(History.restore(archive, 200L)).isEqualTo(history.stateAt(200));
+    }
+
+    @Test
     void evenIfAnEarlierReleaseWroteTheDamagedOne() {
         history.backUp(archive, dated("19690102", 300), dated("19690103", 200));
         destination.files().put("manifests/19690102-000000-a-1.manifest", new byte[0]);
