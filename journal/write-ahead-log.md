@@ -15,10 +15,9 @@ any valid batch header after an unreadable batch proves damage. Each header also
 the oldest location still needed, which exposes a missing segment at the start or in the middle.
 
 - **Damage to the very last batch** still looks like a tear. A log that falls idle therefore writes an empty batch after
-  one second, and so does every start. Two gaps remain: damage to the last batch within that second, and the loss of the
-  whole end of the log (its newest file, or all its last batches). Only the peers' record of this node's durable
-  position can notice those. Seed 8324 of the `log` scenario fails on the second: its 33 bad bytes reach from the last
-  entries into the empty batch behind them.
+  one second, and so does every start. The idle log also [notes its end in another file](bugs/wiped-end-of-an-idle-log.md).
+  One gap remains: damage that reaches the end of a log which stopped before it fell idle. The machine's memory
+  and the peers' record of this node's durable position notice that.
 - **Damage to what was flushed long ago** is [got past by a checkpoint](bugs/damaged-logs-cost-whole-nodes.md).
 - **Recycled segments.** Zeroing a file again doubles the bytes written. A sequence number in each header is cheaper,
   but a user's value could imitate a header and make a tear look like damage. Each use of a file gets a random salt.

@@ -11,7 +11,10 @@ final class GroupCommit {
     private static final int BUFFER_BYTES_MIN = 4 << 10;
     private static final int BUFFER_BYTES_KEPT_MAX = 4 << 20;
 
-    /** Damage to the very last batch looks like a torn write, so a log that falls idle ends with an empty batch. */
+    /**
+     * Damage to the very last batch looks like a torn write, so a log that falls idle ends with an empty batch. One bad
+     * sector can take both, so the empty batch's location also goes into {@link SyncedEnd}.
+     */
     private static final Duration CONFIRMATION_DELAY = Duration.ofSeconds(1);
 
     private final Loop loop;
@@ -31,6 +34,7 @@ final class GroupCommit {
     private boolean recordingEnd;
     private boolean busy;
     private boolean confirmationScheduled;
+    private boolean confirmationDue;
 
     /** Hears of each batch. */
     interface Listener {
@@ -141,11 +145,15 @@ final class GroupCommit {
         pendingLocation += batch.limit();
         long end = pendingLocation;
         boolean recordEnd = recordingEnd;
+        boolean recordStart = confirmationDue && batch.limit() == BatchHeader.BYTES;
+        confirmationDue = false;
         LogSegment segment = segments.forBatch(location, batch.limit());
         threads.write(() -> {
             segment.write(batch, location, batchChanges, batchKeptFrom);
             if (recordEnd) {
                 syncedEnd.moveTo(end);
+            } else if (recordStart) {
+                syncedEnd.moveTo(location);
             }
             return () -> onWritten(batch, batchChanges, callbacks);
         });
@@ -174,6 +182,7 @@ final class GroupCommit {
             confirmationScheduled = true;
             loop.schedule(CONFIRMATION_DELAY, () -> {
                 confirmationScheduled = false;
+                confirmationDue = true;
                 headerWanted = true;
                 sync(() -> {});
             });

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A file that says how far the log was synced. A log whose end was wiped looks like one whose last write was torn, and
- * where no peer has the entries, only this tells them apart. It costs a second sync for each batch.
+ * where no peer has the entries, only this tells them apart. Each move costs a sync.
  */
 final class SyncedEnd {
     private static final String NAME = "synced-to";
@@ -34,7 +34,7 @@ final class SyncedEnd {
         }
     }
 
-    /** Blocks. Call it once the log is on disk up to there, and before that is acknowledged. */
+    /** Blocks. Call it once the log is on disk up to there. */
     void moveTo(long end) throws IOException {
         if (file == null) {
             file = directory.open(NAME);

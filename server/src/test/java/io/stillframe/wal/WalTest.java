@@ -265,6 +265,28 @@ class WalTest {
     }
 
     @Test
+    void anIdleLogWhoseEndIsWipedFromAnyByteOnIsDamagedOrWhole() throws IOException {
+        open(folder.mount(), WalOptions.DEFAULT);
+        append(1, 100);
+        append(1, 100);
+        long end = SegmentFile.HEADER_BYTES + wal.writtenBytes();
+        simulator.runFor(PATIENCE);
+        process.kill();
+
+        for (int offset = SegmentFile.HEADER_BYTES; offset < end + BatchHeader.BYTES; offset++) {
+            SimFolder copy = folder.copy();
+            copy.files().firstEntry().getValue().write(offset, ByteBuffer.allocate(512));
+            if (offset < end) {
+                assertThatThrownBy(() -> open(copy.mount(), SMALL)).hasMessageContaining("had been synced up to");
+            } else {
+                open(copy.mount(), SMALL);
+                assertThat(read(1, 2).payload()).isEqualTo(payload(2, 100));
+                process.kill();
+            }
+        }
+    }
+
+    @Test
     void aCheckpointMakesDamageHarmlessOnlyBeforeTheFirstUnreleasedEntry() throws IOException {
         open(folder.mount(), WalOptions.DEFAULT);
         wal.log(1).saveVote(4, 2);
