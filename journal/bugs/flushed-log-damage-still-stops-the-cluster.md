@@ -7,7 +7,7 @@
 **Cause.** Recovery took the bad batch for the file's end, and the gap for a missing file. A running node's note kept its restart from opening the log.
 
 **Fix.** A gap between files of consecutive numbers counts as unreadable bytes, under the same checkpoint rule. A running node leaves
-the note `damaged-log`. Its restart goes on only if recovery finds damage and gets past it.
+the note `damaged-log`. Its restart goes on only if recovery finds that damage and gets past it.
 
 **Tests.** `WalTest.damageInAFilesLastBatchIsHarmlessOnlyIfACheckpointCoversIt` and `NotedLogDamageTest`.
 

@@ -28,6 +28,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A node's folder on this machine, locked for as long as it is open. */
@@ -38,6 +40,9 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
     private static final String DAMAGED = "damaged";
     private static final String DAMAGED_LOG = "damaged-log";
     private static final String FAILED_READ = "failed-read";
+
+    /** The first line of {@link #DAMAGED_LOG} says where the damage is. */
+    private static final Pattern LOCATED = Pattern.compile("^([0-9]{1,19})\n");
 
     private static final int DISK_PER_LOG_MIN = 4;
 
@@ -163,14 +168,15 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
         }
     }
 
-    /** If the last run met damage and recovery has seen none, recovery may have taken it for a torn write. */
+    /** If the last run met damage and recovery has not got past that place, it may have taken it for a torn write. */
     private void requireNotedDamageSkipped(Wal log) throws IOException {
         String met = readNote(DAMAGED_LOG);
         if (met == null) {
             return;
         }
-        if (log.skippedDamage() == null) {
-            note(DAMAGED, met);
+        Matcher located = LOCATED.matcher(met);
+        if (!located.find() || !log.hasSkipped(Long.parseLong(located.group(1)))) {
+            note(DAMAGED, located.replaceFirst(""));
             Files.delete(data.resolve(DAMAGED_LOG));
             throw new DamagedLogException("the last run could not read it, and this start cannot tell where");
         }
@@ -186,9 +192,11 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
     /** Leaves a note for the next start if the failure, which ends the process, puts the data in question. */
     void noteFailure(Throwable failure) throws IOException {
         Path unread = FailedReadException.fileBehind(failure);
-        if (Damage.explains(failure)) {
+        if (failure instanceof DamagedLogException damage) {
             // A start reads the whole log, and may get past its damage.
-            note(failure instanceof DamagedLogException ? DAMAGED_LOG : DAMAGED, String.valueOf(failure.getMessage()));
+            note(DAMAGED_LOG, damage.location() + "\n" + damage.getMessage());
+        } else if (Damage.explains(failure)) {
+            note(DAMAGED, String.valueOf(failure.getMessage()));
         } else if (unread != null && unread.startsWith(data)) {
             note(FAILED_READ, data.relativize(unread).toString());
         }

@@ -46,9 +46,12 @@ final class EntryReader {
             LogSegment segment = holders.get(i);
             FileWindow window = windows.computeIfAbsent(
                     segment.start(), _ -> new FileWindow(segment.source().file(), CHUNK_BYTES));
-            Entry entry = readOne(addresses.get(i), segment, window);
-            entries.add(entry);
-            bytes += RecentEntries.memoryBytes(entry);
+            try {
+                entries.add(readOne(addresses.get(i), segment, window));
+            } catch (DamagedLogException damage) {
+                throw new DamagedLogException(damage, addresses.get(i).location());
+            }
+            bytes += RecentEntries.memoryBytes(entries.getLast());
         }
         return entries;
     }

@@ -54,6 +54,10 @@ final class Replay {
         return damage;
     }
 
+    long damagedBefore() {
+        return damagedBefore;
+    }
+
     private void accept(LogRecord.Stored stored, long location) throws DamagedLogException {
         LogRecord.State floor = floors.get(stored.rangeId());
         if (floor == null || stored.entry().index() > floor.baseIndex()) {

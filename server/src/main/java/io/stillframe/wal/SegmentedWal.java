@@ -28,6 +28,7 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     private final Witnesses witnesses;
     private final NodeNote note;
     private final @Nullable String skippedDamage;
+    private final long skippedBefore;
     private final RecentEntries.Usage cacheUsage = new RecentEntries.Usage();
     private final long cacheBytesMax;
     private final long firstLocation;
@@ -52,6 +53,7 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
         witnesses = replay.witnesses;
         note = replay.note;
         skippedDamage = replay.skippedDamage();
+        skippedBefore = replay.damagedBefore();
         cacheBytesMax = options.cacheBytes();
         firstLocation = found.segments().getFirst().start();
         threads = new LogThreads(environment, loop, directory);
@@ -115,6 +117,11 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     @Override
     public @Nullable String skippedDamage() {
         return skippedDamage;
+    }
+
+    @Override
+    public boolean hasSkipped(long location) {
+        return location < skippedBefore;
     }
 
     @Override

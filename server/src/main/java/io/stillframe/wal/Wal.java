@@ -69,6 +69,9 @@ public interface Wal extends AutoCloseable {
     @Nullable
     String skippedDamage();
 
+    /** Whether getting past that damage also left this {@linkplain DamagedLogException#location location} behind. */
+    boolean hasSkipped(long location);
+
     /** While set, the log also records its end elsewhere before each callback, so that its loss is always noticed. */
     void setOnlyCopy(boolean onlyCopy);
 

@@ -63,7 +63,7 @@ class NotedLogDamageTest {
     @Test
     void itDoesNotTrustALogInWhichItFindsNoDamage() throws IOException {
         haltOnDamage(true);
-        flipBit();
+        flipBit(1);
 
         assertThatThrownBy(this::start).isInstanceOf(DamagedLogException.class);
         assertThat(directory.notedDamage()).isNotNull();
@@ -72,21 +72,56 @@ class NotedLogDamageTest {
         assertThat(start().skippedDamage()).as("after the runbook").isNull();
     }
 
+    @Test
+    void olderDamageDoesNotExplainWhatLooksLikeATornWrite() throws IOException {
+        haltOnDamage(true);
+        Wal log = start();
+        append(log, 2);
+        haltOnReading(log, 2);
+
+        assertThatThrownBy(this::start).isInstanceOf(DamagedLogException.class);
+        assertThat(directory.notedDamage()).isNotNull();
+    }
+
+    @Test
+    void theRestartGetsPastASecondDamageThatACheckpointCovers() throws IOException {
+        haltOnDamage(true);
+        Wal log = start();
+        append(log, 2);
+        checkpoint(log, 2);
+        haltOnReading(log, 2);
+
+        assertThat(start().log(1).lastIndex()).isEqualTo(2);
+    }
+
     private void haltOnDamage(boolean flushed) throws IOException {
         Wal log = start();
         log.log(1).saveVote(1, 2);
-        log.log(1).append(new Entry(1, 1, 1, Entry.Kind.DATA, VALUE.getBytes(StandardCharsets.UTF_8)));
+        append(log, 1);
+        checkpoint(log, flushed ? 1 : 0);
+        haltOnReading(log, 1);
+    }
+
+    private void append(Wal log, int index) {
+        log.log(1).append(new Entry(index, 1, index, Entry.Kind.DATA, VALUE.getBytes(StandardCharsets.UTF_8)));
         log.sync(() -> {});
-        simulator.runFor(PATIENCE);
-        log.log(1).evictThrough(1);
-        log.log(1).releaseThrough(flushed ? 1 : 0);
+        simulator.await("a sync", PATIENCE, () -> log.pendingBytes() == 0);
+        log.log(1).evictThrough(index);
+    }
+
+    private void checkpoint(Wal log, int released) {
+        log.log(1).releaseThrough(released);
         log.checkpoint();
         simulator.runFor(PATIENCE);
-        flipBit();
+    }
+
+    /** Each run writes one entry, to a file of its own. */
+    private void haltOnReading(Wal log, int index) throws IOException {
+        flipBit(index);
 
         List<Throwable> causes = new ArrayList<>();
         process.onHalt(causes::add);
-        log.log(1).entries(1, 1, 1000, () -> {});
+        log.log(1).entries(index, index, 1000, () -> {});
         simulator.await("a halt", PATIENCE, () -> !causes.isEmpty());
         directory.noteFailure(causes.getFirst());
     }
@@ -96,8 +131,8 @@ class NotedLogDamageTest {
         return directory.openLog(process, process.newLoop("range"), Wal.Past.MAYBE_NEW);
     }
 
-    private void flipBit() throws IOException {
-        Path segment = root.resolve("data/log/000000000001.log");
+    private void flipBit(int sequence) throws IOException {
+        Path segment = root.resolve("data/log/00000000000" + sequence + ".log");
         int at = Files.readString(segment, StandardCharsets.ISO_8859_1).indexOf(VALUE.substring(1)) - 1;
         try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
             file.seek(at);
