@@ -2,6 +2,7 @@ package io.stillframe.range.olddisk;
 
 import io.stillframe.wal.Wal;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -77,6 +78,10 @@ public final class DiskCheck {
     /** Whether a peer has shown that the disk was old. Any thread. */
     public boolean isAccused() {
         return evidence != null;
+    }
+
+    List<Integer> accusers() {
+        return peers.keySet().stream().filter(node -> peer(node).accuses).sorted().toList();
     }
 
     /** Gives the disk up if it is known to have been old, and is needed no more. */

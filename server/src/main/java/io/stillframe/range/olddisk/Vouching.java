@@ -166,7 +166,7 @@ public final class Vouching {
     public Absences absences() {
         Set<Integer> awaited = new TreeSet<>(lockouts.awaited());
         unsettled.values().forEach(probation -> awaited.addAll(probation.blockers()));
-        return new Absences(heartbeats.silentPeers(), List.copyOf(awaited), lockouts.present());
+        return new Absences(heartbeats.silentPeers(), List.copyOf(awaited), lockouts.present(), check.accusers());
     }
 
     /** The nodes that need heartbeats even if they share no range with this one. */
