@@ -11,6 +11,6 @@ copies. By reading, `Repairs.worthKeeping` would pick the same learner again aft
 **A fix that failed.** Nodes reported the peers that they had not heard for 6 s, and `Operations` then moved the lease to another
 voter. In the simulator, with the leaseholder cut from both spare nodes, the lease moved, but the learner was still no voter 40 s later.
 Nor was the metadata group repaired, whose leader reached both. So there is a second cause, which was not traced, and the change was dropped.
-It was not tried with only one link cut.
+It fails with only one link cut too: the test below still had its dead voter after 150 s.
 
 **Test.** `BadLinksTest.aReplicaIsRebuiltWhileTheLeaseholderCannotReachOneOfTwoSpareNodes` is expected to fail.

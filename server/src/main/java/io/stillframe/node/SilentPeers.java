@@ -85,7 +85,8 @@ final class SilentPeers {
     private CompletableFuture<Set<Integer>> findLost(Absences absences) {
         // Giving up an accuser would let in the very replicas that it has shown to be old.
         noteWait(absences.awaited().stream()
-                .filter(node -> absences.silent().contains(node) && !absences.accusers().contains(node))
+                .filter(node ->
+                        absences.silent().contains(node) && !absences.accusers().contains(node))
                 .toList());
         agent.explainSilence(absences.silent(), absences.heard());
         declaredLost.removeIf(

@@ -81,7 +81,10 @@ public final class DiskCheck {
     }
 
     List<Integer> accusers() {
-        return peers.keySet().stream().filter(node -> peer(node).accuses).sorted().toList();
+        return peers.keySet().stream()
+                .filter(node -> peer(node).accuses)
+                .sorted()
+                .toList();
     }
 
     /** Gives the disk up if it is known to have been old, and is needed no more. */
