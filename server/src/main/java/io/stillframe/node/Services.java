@@ -34,7 +34,7 @@ final class Services implements AgentConfig.Host {
     private static final Duration RANGE_ID_PAUSE = Duration.ofSeconds(1);
     private static final Duration LATENCY_WINDOW = Duration.ofSeconds(5);
     private static final String OLD_DISK =
-            "has an old disk, and is waiting to set it aside until its ranges have majorities without it; start the nodes that are down";
+            "has an old disk, and is waiting to set it aside until its ranges have majorities without it; start the nodes that are down, and do not restart this one";
 
     private final NodeConfig config;
     private final NodeFiles files;

@@ -1,10 +1,12 @@
 package io.stillframe.node;
 
+import io.stillframe.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -22,5 +24,19 @@ class StoriesTest {
     @MethodSource("stories")
     void goesAsTold(String story) throws IOException {
         new Story().play(Files.readAllLines(STORIES.resolve(story)));
+    }
+
+    @Test
+    void aGroupThatNeedsAnOldDiskServesOnAfterThatNodeRestarts() throws IOException {
+        Story story = new Story();
+        story.play(Files.readAllLines(
+                        STORIES.resolve("status-does-not-offer-to-give-up-the-node-that-exposed-an-old-disk.txt"))
+                .stream()
+                .takeWhile(line -> !line.equals("kill 3"))
+                .toList());
+        story.play(List.of("metadata => ok", "kill 2", "start 2", "wait 30s"));
+
+        KnownIssue.expectedToFail("no answer", () -> story.play(List.of("metadata => ok")));
+        story.play(List.of("start 4 6", "wait 30s", "metadata => ok", "id 2 => 8", "get => paid"));
     }
 }

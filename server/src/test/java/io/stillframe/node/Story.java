@@ -50,6 +50,11 @@ final class Story {
             case "put" -> outcome(client(rest).put(KEY, rest.getFirst().getBytes(StandardCharsets.UTF_8)), _ -> "ok");
             case "get" -> outcome(client(rest).get(KEY), found -> new String(found.value(), StandardCharsets.UTF_8));
             case "status" -> outcome(cluster.send(anyNode(), new Admin.GetStatus()), Story::waitsIn);
+            case "metadata" -> outcome(cluster.send(anyNode(), new Admin.GetStatus()), _ -> "ok");
+            case "warns" ->
+                cluster.status().warnings().stream().anyMatch(text -> text.contains(String.join(" ", rest)))
+                        ? "yes"
+                        : "no";
             case "whole" -> cluster.status().underReplicatedRanges() == 0 ? "yes" : "no";
             case "declare-lost" -> outcome(cluster.send(anyNode(), new Admin.DeclareLost(number(rest))), _ -> "ok");
             case "zone" -> membersOf(rest.getFirst());

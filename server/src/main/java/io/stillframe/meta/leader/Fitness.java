@@ -178,6 +178,10 @@ final class Fitness {
                 && (condition == null ? word == null || word.vouchesFor(voter) : condition.doubtsNewRanges());
     }
 
+    boolean isHalting(int node) {
+        return conditions.getOrDefault(node, UNSTATED).halting();
+    }
+
     /** Whether the node reports, and yet has for some seconds been of no use to any of its ranges. */
     boolean isOutOfStep(int node) {
         return isOutOfStepFor(node, OUT_OF_STEP);

@@ -160,6 +160,9 @@ final class NodeCommands {
             } else if (node.disk().nearlyFull()) {
                 warnings.add("node %d has only %d MiB of disk left"
                         .formatted(node.id(), node.disk().freeBytes() >> 20));
+            } else if (fitness.isOutOfStep(node.id()) && fitness.isHalting(node.id())) {
+                warnings.add("node %d at %s is about to stop or to set its data aside, so its %d replicas do not count"
+                        .formatted(node.id(), node.addr(), node.replicas()));
             } else if (fitness.isOutOfStep(node.id())) {
                 warnings.add(
                         "node %d at %s runs, but none of its %d replicas keeps up; unless it is catching up, check its disk, and that its peers can call it"
