@@ -265,12 +265,17 @@ public final class Archive implements AutoCloseable {
      * could, one must be named.
      */
     public Chain chain(@Nullable Long asOf, @Nullable String clusterId) {
-        return readable(contents().chain(asOf, clusterId, keys, catalogNames));
+        return readable(contents().chain(asOf, clusterId, keys, catalogNames::timeOf));
     }
 
     /** See {@link Contents#doubtAboutNewest}. */
     public Optional<String> doubtAboutNewest(Contents contents, String clusterId, long reached) {
-        return contents.doubtAboutNewest(clusterId, reached, catalogNames);
+        return contents.doubtAboutNewest(clusterId, reached, catalogNames::timeOf);
+    }
+
+    /** The same without listing any backup's files, and so without noticing a damaged one whose job was overtaken. */
+    public Optional<String> quickDoubtAboutNewest(Contents contents, String clusterId, long reached) {
+        return contents.doubtAboutNewest(clusterId, reached, _ -> 0);
     }
 
     /**

@@ -15,7 +15,7 @@ final class CatalogNames {
 
     private final Destination destination;
 
-    /** A standby asks each second, and a folder can hold millions of files. */
+    /** A folder can hold millions of files, so each is listed once, and others wait for that. */
     private final Map<String, Long> times = new ConcurrentHashMap<>();
 
     CatalogNames(Destination destination) {
@@ -28,18 +28,14 @@ final class CatalogNames {
 
     /** The time that the folder of a backup with a manifest shows, or 0. */
     long timeOf(String id) {
-        Long known = times.get(id);
-        if (known != null) {
-            return known;
-        }
-        long time = namesIn(id).stream()
-                .map(TIMED::matcher)
-                .filter(Matcher::matches)
-                .mapToLong(name -> Long.parseUnsignedLong(name.group(1)))
-                .max()
-                .orElse(0);
-        times.put(id, time);
-        return time;
+        return times.computeIfAbsent(
+                id,
+                _ -> namesIn(id).stream()
+                        .map(TIMED::matcher)
+                        .filter(Matcher::matches)
+                        .mapToLong(name -> Long.parseUnsignedLong(name.group(1)))
+                        .max()
+                        .orElse(0));
     }
 
     private List<String> namesIn(String id) {

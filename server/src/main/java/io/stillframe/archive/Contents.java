@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
     }
 
     /** Why one who has the cluster's state at this time, and finds no later backup of it, may still lack saved writes. */
-    Optional<String> doubtAboutNewest(String clusterId, long reached, CatalogNames catalogs) {
+    Optional<String> doubtAboutNewest(String clusterId, long reached, ToLongFunction<String> timeOfDamaged) {
         if (newestAsOf(clusterId) < reached) {
             return Optional.of("the collection no longer has the backups up to " + RestorableTimes.describe(reached)
                     + ". Check that its share is mounted");
@@ -52,14 +53,14 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
                     "cluster " + newest.clusterId() + " has taken the collection over, and has later backups");
         }
         try {
-            return damagedAfter(newest, catalogs).map(id -> MAY_BE_DAMAGED + damaged.get(id));
+            return damagedAfter(newest, timeOfDamaged).map(id -> MAY_BE_DAMAGED + damaged.get(id));
         } catch (ArchiveException unlisted) {
             return Optional.of(Futures.messageOf(unlisted));
         }
     }
 
     /** The backups that give the state at a time or, given none, the newest state; of any cluster, given none. */
-    Chain chain(@Nullable Long asOf, @Nullable String clusterId, Keyring keys, CatalogNames catalogs) {
+    Chain chain(@Nullable Long asOf, @Nullable String clusterId, Keyring keys, ToLongFunction<String> timeOfDamaged) {
         RestorableTimes timeline = new RestorableTimes(backups);
         Chain chain;
         try {
@@ -69,7 +70,7 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
             throw damaged.isEmpty() ? refusal : besides(refusal.getMessage() + ". ", damaged.lastKey());
         }
         if (asOf == null) {
-            damagedAfter(chain.backups().getLast(), catalogs).ifPresent(id -> {
+            damagedAfter(chain.backups().getLast(), timeOfDamaged).ifPresent(id -> {
                 throw besides(MAY_BE_DAMAGED + "Choose a time with --as-of. ", id);
             });
         }
@@ -93,9 +94,9 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
     }
 
     /** A damaged manifest that may be newer than the backup. A job that was started earlier may have waited for its time. */
-    private Optional<String> damagedAfter(Manifest backup, CatalogNames catalogs) {
+    private Optional<String> damagedAfter(Manifest backup, ToLongFunction<String> timeOfDamaged) {
         return damaged.keySet().stream()
-                .filter(id -> !backup.isLaterThan(id) || catalogs.timeOf(id) > backup.asOf())
+                .filter(id -> !backup.isLaterThan(id) || timeOfDamaged.applyAsLong(id) > backup.asOf())
                 .findFirst();
     }
 

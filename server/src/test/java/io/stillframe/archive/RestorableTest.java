@@ -151,6 +151,26 @@ class RestorableTest {
     }
 
     @Test
+    void aSecondReaderWaitsForAListingThatIsUnderWay() throws InterruptedException {
+        CatalogNames names = new CatalogNames(destination);
+        Thread second = Thread.ofPlatform().unstarted(() -> names.timeOf("full-100"));
+        AtomicInteger listings = new AtomicInteger();
+        destination.beforeEachCall((_, _) -> {
+            if (listings.incrementAndGet() == 1) {
+                second.start();
+                while (second.getState() == Thread.State.RUNNABLE) {
+                    Thread.onSpinWait();
+                }
+            }
+        });
+
+        names.timeOf("full-100");
+        second.join();
+
+        assertThat(listings).hasValue(1);
+    }
+
+    @Test
     void evenIfAnEarlierReleaseWroteTheDamagedOne() {
         history.backUp(archive, dated("19690102", 300), dated("19690103", 200));
         destination.files().put("manifests/19690102-000000-a-1.manifest", new byte[0]);

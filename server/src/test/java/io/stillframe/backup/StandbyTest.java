@@ -188,6 +188,26 @@ class StandbyTest extends ClusterFixture {
         assertThat(standby.contents()).isEqualTo(cluster.contents());
     }
 
+    @Test
+    void onlyItsPromotionListsTheFolderOfAnOldDamagedBackup() {
+        pass(5);
+        cluster.completed(cluster.startFull());
+        awaitReached(changeAndBackUp(1));
+        cluster.nodes.forEach(TestNode::cutPower);
+        destination.files().put("manifests/" + full.id() + ".manifest", new byte[0]);
+        List<String> listed = new ArrayList<>();
+        destination.beforeEachCall((_, name) -> listed.add(name));
+        standby.nodes.forEach(TestNode::cutPower);
+        standby.nodes.forEach(TestNode::start);
+
+        pass(60);
+        assertThat(listed).contains("manifests").doesNotContain("data/" + full.id());
+
+        standby.call(new JobCalls.PromoteJob(job.job(), false));
+        standby.completed(job);
+        assertThat(listed).contains("data/" + full.id());
+    }
+
     private void loseAFileOf(JobInfo backup) {
         destination
                 .files()

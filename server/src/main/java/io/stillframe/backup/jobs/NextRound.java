@@ -31,15 +31,18 @@ record NextRound(Round round, @Nullable Configuration configuration) {
                 following.round() == null ? plan.asOf() + 1 : following.round().asOf();
         Contents contents = archive.latestContents();
         long newest = contents.newestAsOf(source);
-        Optional<String> doubt =
-                archive.doubtAboutNewest(contents, source, plan.asOf()).or(() -> doubtAboutOwner(archive, source));
+        boolean promoted = following.promotion() != Promotion.NONE;
+        Optional<String> doubtAboutBackups = promoted
+                ? archive.doubtAboutNewest(contents, source, plan.asOf())
+                : archive.quickDoubtAboutNewest(contents, source, plan.asOf());
+        Optional<String> doubt = doubtAboutBackups.or(() -> doubtAboutOwner(archive, source));
         if (newest < least && doubt.isPresent()) {
             throw new StillframeException(ErrorCode.UNAVAILABLE, doubt.get());
         }
         if (newest < least && following.round() == null) {
             return Optional.empty();
         }
-        boolean mayOpen = following.promotion() != Promotion.NONE && doubt.isEmpty();
+        boolean mayOpen = promoted && doubt.isEmpty();
         Chain changes = archive.following(source, plan.asOf());
         boolean changesSuffice = changes != null && changes.asOf() >= least;
         // Another try at the incrementals costs far less, so only a second failure turns to a newer full backup.
