@@ -199,6 +199,10 @@ class OneNodesTroubleTest extends ClusterFixture {
         others.getFirst().destinations = _ -> withOtherMarks();
         scheduleAFullEachMinute();
         pass(100);
+        assertThat(cluster.call(new JobCalls.ListJobs()).jobs()).singleElement().satisfies(job -> {
+            assertThat(job.state()).isEqualTo(JobState.RUNNING);
+            assertThat(job.waitingFor()).contains("the key file differs");
+        });
         others.getFirst().destinations = _ -> destination;
         pass(30);
 
