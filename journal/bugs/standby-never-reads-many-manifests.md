@@ -14,4 +14,6 @@ The third tester of the fixes to backups saw a promotion still wait after 173 s.
 **Tests.** `StandbyTest.aReadingThatTakesTooLongKeepsTheManifestsThatItHasRead` and `itIsPromotedToANewerFullHoweverLongAllManifestsTakeToRead`, and
 `StandbyKeyTest.itTakesUpAFirstKeyHoweverLongAllManifestsTakeToRead`.
 
+**Left.** It still reads all manifests more than once. In that tester's case it had chosen its round after 170 s, but was not yet promoted, and the run ended there.
+
 **Cost.** `status` does not warn of a reading that is slow but goes on. The standby's lag shows it.
