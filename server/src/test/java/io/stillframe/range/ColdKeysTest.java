@@ -8,12 +8,18 @@ import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Step;
+import io.stillframe.storage.Store;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ColdKeysTest {
     private final TestCluster cluster = new TestCluster();
@@ -59,6 +65,42 @@ class ColdKeysTest {
 
         assertThat(valuesAfterMixedWrites()).containsExactly("11", "21", "12", "101");
         assertThat(budget.heldBytes()).isEqualTo(budget.limitBytes());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void aBacklogWhoseValuesOutgrowTheRoomReadsEachAboutOnce(int valuesThatFit) {
+        String value = "x".repeat(20_000);
+        List<String> keys = IntStream.range(0, 60).mapToObj(n -> "c" + n).toList();
+        TestNode follower = cluster.node(leader.id % 3 + 1);
+        AtomicInteger reads = countReadsOf(follower);
+        keys.forEach(key -> cluster.put(key, value));
+        cluster.run(1000);
+        follower.store.flush();
+        MemoryBudget room = follower.process.memory().budget(NodeMemory.Share.CONDITIONS);
+        long taken = room.limitBytes() - (long) valuesThatFit * value.length();
+        room.take(taken);
+
+        follower.holdWriter();
+        keys.forEach(this::increment);
+        long last = cluster.put("d", "behind them");
+        follower.releaseWriter();
+        cluster.await("the follower", () -> follower.store.latest(Key.of("d")).timestamp() == last);
+
+        assertThat(reads.get()).isBetween(keys.size(), 2 * keys.size());
+        cluster.run(100);
+        assertThat(room.heldBytes()).isEqualTo(taken);
+    }
+
+    private AtomicInteger countReadsOf(TestNode node) {
+        AtomicInteger reads = new AtomicInteger();
+        node.storeWrapper = store -> (Store) Proxy.newProxyInstance(
+                Store.class.getClassLoader(), new Class<?>[] {Store.class}, (_, method, arguments) -> {
+                    reads.addAndGet(method.getName().equals("fetchLatest") ? 1 : 0);
+                    return method.invoke(store, arguments);
+                });
+        cluster.restart(node.id);
+        return reads;
     }
 
     @Test

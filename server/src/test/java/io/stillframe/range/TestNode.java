@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 
 /** The range layer of one simulated node, with nothing above it. */
 final class TestNode implements RangeListener {
@@ -30,6 +31,7 @@ final class TestNode implements RangeListener {
     Wal wal;
     RangeHost ranges;
     String staleEvidence;
+    UnaryOperator<Store> storeWrapper = UnaryOperator.identity();
 
     private final Simulator simulator;
     private final Peers peers;
@@ -48,7 +50,7 @@ final class TestNode implements RangeListener {
         process = machine.start();
         Loop loop = process.newLoop("range");
         writer = process.newWorkers("writer", 1);
-        store = storeDisk.open(process, loop);
+        store = storeWrapper.apply(storeDisk.open(process, loop));
         if (!founding.isEmpty()) {
             RangeHost.found(store, founding, false);
         }

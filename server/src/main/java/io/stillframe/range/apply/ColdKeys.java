@@ -12,8 +12,11 @@ import io.stillframe.range.state.ApplyTask;
 import io.stillframe.range.state.LargeWrite;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.storage.Store;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,6 +45,9 @@ public final class ColdKeys {
     private final Store store;
     private final MemoryBudget budget;
     private final Executor evaluators;
+
+    /** Those whose last fetch found no room. They read one key at a time, so that little is read in vain. */
+    private final Set<Replica> cramped = Collections.newSetFromMap(new WeakHashMap<>());
 
     /** A task with which a parked replica can go on, and the memory that it holds until it has been applied. */
     record Resumption(Replica replica, ApplyTask task, long heldBytes) {}
@@ -96,7 +102,7 @@ public final class ColdKeys {
             this.state = replica.state();
             this.keys = keys;
             this.then = then;
-            this.lanes = Math.min(keys.size(), READS_PER_RANGE_MAX);
+            this.lanes = cramped.contains(replica) ? 1 : Math.min(keys.size(), READS_PER_RANGE_MAX);
             this.entries = hold(Applier.bytesOf(waiting)) ? List.copyOf(waiting) : List.of(waiting.getFirst());
         }
 
@@ -119,17 +125,26 @@ public final class ColdKeys {
             if (position + lanes < keys.size() && !givenUp) {
                 startLane(position + lanes);
             } else if (lanesDone.incrementAndGet() == lanes) {
-                if (givenUp) {
-                    evaluators.execute(this::evaluateFirst);
+                // The range parks again at the first write whose keys are still lacking.
+                ApplyTask task = new ApplyTask(state, entries, null, null, versions);
+                if (!givenUp || task.hasFetchedForFirstEntry()) {
+                    resume(task);
                 } else {
-                    resume(new ApplyTask(state, entries, null, null, versions));
+                    evaluators.execute(this::evaluateFirst);
                 }
             }
         }
 
         private void resume(ApplyTask task) {
             Resumption resumption = new Resumption(replica, task, heldBytes.get());
-            node.loop().execute(() -> then.accept(resumption));
+            node.loop().execute(() -> {
+                if (givenUp) {
+                    cramped.add(replica);
+                } else {
+                    cramped.remove(replica);
+                }
+                then.accept(resumption);
+            });
         }
 
         private boolean hold(long bytes) {
@@ -141,7 +156,7 @@ public final class ColdKeys {
             return true;
         }
 
-        /** Without all the values, the first write is worked out here, where they need not be kept. */
+        /** Without all its values, the first write is worked out here, where they need not be kept. */
         private void evaluateFirst() {
             Entry first = entries.getFirst();
             try {

@@ -23,4 +23,10 @@ public record ApplyTask(
     public ApplyTask(RangeState state, List<Entry> entries, @Nullable RangeState absorbed) {
         this(state, entries, absorbed, null, Map.of());
     }
+
+    /** The first entry must be one that a range has parked at. */
+    public boolean hasFetchedForFirstEntry() {
+        LogCommand first = LogCommand.decode(entries.getFirst().payload());
+        return fetched.keySet().containsAll(EntryApplier.keysRead(first));
+    }
 }

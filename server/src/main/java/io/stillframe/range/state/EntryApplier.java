@@ -84,7 +84,7 @@ final class EntryApplier {
         };
     }
 
-    private static List<Key> keysRead(@Nullable LogCommand command) {
+    static List<Key> keysRead(@Nullable LogCommand command) {
         return command instanceof LogCommand.Client(Request.Attempt attempt)
                 ? WriteEvaluator.keysRead(attempt.write())
                 : List.of();
