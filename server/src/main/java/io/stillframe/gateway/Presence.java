@@ -50,6 +50,15 @@ final class Presence {
         }
     }
 
+    /** Nothing that has been read waits any longer. */
+    void onIdle() {
+        HeldUp input = heldUp;
+        if (input != null && input.answeredNanos.isEmpty()) {
+            // It held no command, so no reply would ever end the doubt.
+            heldUp = null;
+        }
+    }
+
     private long heldUpNanos() {
         HeldUp input = heldUp;
         if (input == null) {

@@ -136,6 +136,9 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         if (!unparsed.isEmpty() || !replies.isEmpty() || unsentBytes > 0) {
             return;
         }
+        if (!parser.isInsideRequest()) {
+            presence.onIdle();
+        }
         if (session.hasEnded() || inputEnded) {
             channel.close();
         } else if (finished != null && finished.complete(null)) {

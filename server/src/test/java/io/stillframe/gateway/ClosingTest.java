@@ -66,10 +66,12 @@ class ClosingTest {
         final CompletableFuture<Void> thaw = new CompletableFuture<>();
         final CompletableFuture<Duration> goneAtWrite = new CompletableFuture<>();
         volatile CompletableFuture<Void> answer = CompletableFuture.allOf();
+        final CompletableFuture<LongSupplier> firstConnection = new CompletableFuture<>();
         private volatile LongSupplier goneNanos = () -> 0;
 
         @Override
         public Backend forConnection(LongSupplier gone) {
+            firstConnection.complete(gone);
             goneNanos = gone;
             return this;
         }
@@ -171,6 +173,29 @@ class ClosingTest {
             frozen.answer.complete(null);
 
             assertThat(frozen.goneAtWrite.join()).isGreaterThan(DELAY.multipliedBy(2));
+        }
+    }
+
+    @Test
+    void anEmptyLineThatWasHeldUpDoesNotAgeALaterWrite() throws Exception {
+        FreezingBackend frozen = new FreezingBackend();
+        try (TestGateway server = new TestGateway(frozen, limits, null);
+                RawClient client = server.connect()) {
+            LongSupplier goneNanos = frozen.firstConnection.join();
+            try (RawClient first = server.connect();
+                    RawClient second = server.connect()) {
+                first.call("PING");
+                second.call("PING");
+                first.send("GET a\r\n");
+                second.send("GET a\r\n");
+                frozen.froze.join();
+                client.send("\r\n");
+                Thread.sleep(DELAY);
+                frozen.thaw.complete(null);
+            }
+            Thread.sleep(DELAY);
+
+            GatewayTest.await(() -> goneNanos.getAsLong() == 0);
         }
     }
 
