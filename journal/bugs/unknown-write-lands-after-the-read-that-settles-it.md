@@ -22,7 +22,7 @@ Holding reads behind any entry older than a second would have stopped them whene
 **A trap.** The client's clock loses a five-hundredth on purpose. After an idle hour, a write with a timeout of 2 s would
 have expired before it was sent, and a lost answer would have become `UNKNOWN`. Such a write now asks for the time first.
 
-**Cost.** One round trip for the first write after fifty timeouts of silence. Reads of a range wait while a write of it is
-past its deadline. An interrupted thread waits for its write. A retry on a full disk gets `UNKNOWN` at the timeout, and not at once.
+**Cost.** One round trip for the first write after fifty timeouts of silence. A read waits for those of its range's writes that are
+[past their deadline when it arrives](short-timeout-writes-starve-reads.md). An interrupted thread waits for its write. A retry on a full disk gets `UNKNOWN` at the timeout, and not at once.
 
 **Left.** A write whose client or Redis connection is closed can land until its timeout, since nobody is left to wait.

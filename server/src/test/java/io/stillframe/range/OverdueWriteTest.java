@@ -39,4 +39,24 @@ class OverdueWriteTest {
                 .asString(UTF_8)
                 .isEqualTo("new");
     }
+
+    /** Each write expires 15 ms after it is sent, and takes longer than that to commit. */
+    @Test
+    void aStreamOfWritesThatAllBecomeOverdueStarvesNoRead() {
+        cluster.put("k", "old");
+        TestNode leader = cluster.leader("k");
+        cluster.delay(Duration.ofMillis(40));
+        Write write = new Write(List.of(), List.of(Step.put(Key.of("other"), new byte[0])), false);
+        CompletableFuture<Response> read = null;
+        for (int sequence = 1; sequence <= 100; sequence++) {
+            long issuedAt = leader.ranges.now() + Duration.ofMillis(15).toNanos() - Limits.RETRY_WINDOW_NANOS;
+            cluster.send(leader, new Request.Attempt(9, sequence, 0, issuedAt, 0, new long[0], write));
+            cluster.run(10);
+            if (sequence == 20) {
+                read = cluster.send(leader, TestCluster.latest("k"));
+            }
+        }
+
+        assertThat(read).isCompletedWithValueMatching(Response.Values.class::isInstance);
+    }
 }

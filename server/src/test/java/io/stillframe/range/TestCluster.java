@@ -33,7 +33,6 @@ import java.util.function.BooleanSupplier;
 /** Five simulated nodes, with one range on the first three, for stories about the range layer. */
 final class TestCluster {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
-    private static final long ONE_WAY_NANOS = 300_000;
 
     final Simulator simulator = new Simulator(1);
 
@@ -42,6 +41,7 @@ final class TestCluster {
     private Set<Integer> separated = Set.of();
     private BiPredicate<Integer, PeerMessage> lost = (_, _) -> false;
     private boolean framesCarryClocks = true;
+    private long oneWayNanos = 300_000;
     private long sequence;
     private long nextRangeId = 3;
 
@@ -57,7 +57,7 @@ final class TestCluster {
 
     private void deliver(int from, int to, byte[] frame) {
         if (!cutOff.contains(from) && !cutOff.contains(to) && !separated.containsAll(List.of(from, to))) {
-            simulator.after(ONE_WAY_NANOS, () -> node(to).ranges.receive(filter(to, frame)));
+            simulator.after(oneWayNanos, () -> node(to).ranges.receive(filter(to, frame)));
         }
     }
 
@@ -84,6 +84,10 @@ final class TestCluster {
     /** Until {@link #heal()}, loses the messages that this picks, given their receiver. */
     void lose(BiPredicate<Integer, PeerMessage> which) {
         lost = which;
+    }
+
+    void delay(Duration oneWay) {
+        oneWayNanos = oneWay.toNanos();
     }
 
     /** Lets nodes' clocks drift apart, for a rule that must hold without their being close. */

@@ -278,11 +278,11 @@ public final class Replica {
 
     /**
      * Any thread. Whether a write may yet be applied whose client has given up. That client reads to learn the outcome,
-     * so the newest state is not shown until the write is in it.
+     * so the newest state is not shown until the write is in it. A read that was asked earlier is not that read.
      */
-    public boolean hasOverdueWrite() {
+    public boolean hasOverdueWrite(long askedAt) {
         long expiry = expiries.earliest();
-        return expiry != Expiries.NONE && services.clock().stamp() > expiry;
+        return expiry < askedAt && services.clock().stamp() > expiry;
     }
 
     /** Follows the write that was proposed last. */

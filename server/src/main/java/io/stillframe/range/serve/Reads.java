@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * a follower may have applied a write that the leaseholder's next answer would still lack. See {@code journal/scans-and-multi-gets.md}.
  */
 public final class Reads {
+    static final long JUST_NOW = Long.MAX_VALUE;
+
     /** Each reader of scans and multi-gets may hold a page of the largest values, and their blocks. */
     private static final int HEAP_BYTES_PER_READER = 16 * Limits.VALUE_BYTES_MAX;
 
@@ -73,13 +75,17 @@ public final class Reads {
         };
     }
 
-    /** Any thread. Returns false, without replying, if the replica cannot answer as it stands. */
-    boolean tryServe(Replica replica, Request request, Consumer<Response> reply) {
+    /**
+     * Any thread. Returns false, without replying, if the replica cannot answer as it stands.
+     *
+     * @param askedAt a time by which the request had been sent, or {@link #JUST_NOW}
+     */
+    boolean tryServe(Replica replica, Request request, long askedAt, Consumer<Response> reply) {
         ReplicaView view = replica.view();
         Key key = request.routingKey();
         long asOf = asOf(request);
         boolean latest = asOf == Request.LATEST;
-        if (latest ? !showsLatest(replica, view, key) : (asOf > view.sealedAt() || !view.serves(key))) {
+        if (latest ? !showsLatest(replica, view, key, askedAt) : (asOf > view.sealedAt() || !view.serves(key))) {
             return false;
         }
         Span span = view.served();
@@ -97,8 +103,12 @@ public final class Reads {
     }
 
     static boolean showsLatest(Replica replica, ReplicaView view, Key key) {
+        return showsLatest(replica, view, key, JUST_NOW);
+    }
+
+    private static boolean showsLatest(Replica replica, ReplicaView view, Key key, long askedAt) {
         // In this order, since a leader forgets its writes' expiries only after it has lost its lease.
-        return !replica.hasOverdueWrite() && view.serves(key);
+        return !replica.hasOverdueWrite(askedAt) && view.serves(key);
     }
 
     /** Any thread. See {@link Ranges#latestAtHand}. */

@@ -85,7 +85,7 @@ public final class Requests {
     private void read(Request request, Consumer<Response> caller) {
         Consumer<Response> reply = response -> commitWait.answerRead(request, response, caller);
         Replica replica = replicas.floor(request.routingKey());
-        if (replica == null || !reads.tryServe(replica, request, reply)) {
+        if (replica == null || !reads.tryServe(replica, request, Reads.JUST_NOW, reply)) {
             submit(new Pending(request, NO_COMMAND, Reads.asOf(request), null, reply));
         }
     }
@@ -220,6 +220,9 @@ public final class Requests {
         private final boolean isAttempt;
         private long stampedAt;
 
+        /** When a read first found the lease here. It waits for no write that expires later. */
+        private long askedAt = Reads.JUST_NOW;
+
         /** Its place among the writes that were ready to be logged, or 0. */
         private long turn;
 
@@ -261,7 +264,10 @@ public final class Requests {
 
         private boolean tryRead(Replica replica, Request request) {
             replica.seal(notBefore);
-            return reads.tryServe(replica, request, this);
+            if (askedAt == Reads.JUST_NOW && replica.view().serves(key)) {
+                askedAt = clock.stamp();
+            }
+            return reads.tryServe(replica, request, askedAt, this);
         }
 
         private boolean tryWrite(Replica replica) {
