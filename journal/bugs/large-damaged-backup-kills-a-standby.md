@@ -7,7 +7,7 @@
 **Cause.** [The fix for an overtaken job](restore-of-the-newest-skips-a-damaged-newer-backup.md) lists that folder. The standby gave up after 30 s, and began
 another listing beside the first, again and again.
 
-**Fix.** A standby looks into the folder only for a promotion, or to choose a newer full. A second reader waits for the listing that is under way.
+**Fix.** A standby looks into the folder only for a promotion. A second reader waits for the listing that is under way.
 
 **Tests.** `StandbyTest.onlyItsPromotionListsTheFolderOfAnOldDamagedBackup`, `RestorableTest.aSecondReaderWaitsForAListingThatIsUnderWay`.
 

@@ -8,6 +8,9 @@
 
 **Fix.** That failure is now a doubt about which backup is the newest. A doubt keeps the keys closed, and lets rounds go on. A restore's refusal names `--as-of`.
 
-**Tests.** `RestorableTest.anOldFolderThatCannotBeListedIsOnlyADoubt`.
+**A fix that fell short.** The first left the listing in the choice of a newer full, so the fifth tester of the fixes to backups saw the standby stop there.
+Now only a round that may open the keys looks into the folder.
+
+**Tests.** `RestorableTest.anOldFolderThatCannotBeListedIsOnlyADoubt`, `StandbyTest.itGoesOnToANewerFullBesideAnOldFolderThatCannotBeListed`.
 
 **Cost.** None beyond that fix's: `job promote` waits until the folder can be listed, unless it is given `--at-once`.

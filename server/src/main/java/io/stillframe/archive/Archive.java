@@ -268,6 +268,11 @@ public final class Archive implements AutoCloseable {
         return readable(contents().chain(asOf, clusterId, keys, catalogNames::timeOf));
     }
 
+    /** The cluster's newest state, with no more care than {@link #quickDoubtAboutNewest} takes. */
+    public Chain quickNewestChain(String clusterId) {
+        return readable(contents().chain(null, clusterId, keys, _ -> 0));
+    }
+
     /** See {@link Contents#doubtAboutNewest}. */
     public Optional<String> doubtAboutNewest(Contents contents, String clusterId, long reached) {
         return contents.doubtAboutNewest(clusterId, reached, catalogNames::timeOf);

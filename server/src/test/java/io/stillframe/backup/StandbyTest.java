@@ -4,6 +4,7 @@ import static io.stillframe.backup.TestCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
@@ -206,6 +207,25 @@ class StandbyTest extends ClusterFixture {
         standby.call(new JobCalls.PromoteJob(job.job(), false));
         standby.completed(job);
         assertThat(listed).contains("data/" + full.id());
+    }
+
+    @Test
+    void itGoesOnToANewerFullBesideAnOldFolderThatCannotBeListed() {
+        pass(5);
+        cluster.completed(cluster.startFull());
+        awaitReached(changeAndBackUp(1));
+        destination.files().put("manifests/" + full.id() + ".manifest", new byte[0]);
+        destination.beforeEachCall((_, name) -> {
+            if (name.equals("data/" + full.id())) {
+                throw MemoryDestination.outage();
+            }
+        });
+        cluster.load(50, 7);
+
+        JobInfo last = cluster.completed(cluster.startFull());
+        awaitReached(last);
+
+        assertPromotesTo(last, true);
     }
 
     private void loseAFileOf(JobInfo backup) {

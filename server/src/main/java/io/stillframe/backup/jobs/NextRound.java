@@ -47,7 +47,7 @@ record NextRound(Round round, @Nullable Configuration configuration) {
         boolean changesSuffice = changes != null && changes.asOf() >= least;
         // Another try at the incrementals costs far less, so only a second failure turns to a newer full backup.
         if (!changesSuffice || following.failures() > 1) {
-            Chain chain = archive.chain(null, source);
+            Chain chain = mayOpen ? archive.chain(null, source) : archive.quickNewestChain(source);
             if (chain.asOf() >= least && chain.backups().getFirst().asOf() > plan.asOf()) {
                 return Optional.of(of(archive, Way.COMPARISON, chain, mayOpen));
             }
