@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -212,6 +213,17 @@ class OneNodesTroubleTest extends ClusterFixture {
     }
 
     @Test
+    void roundsGoOnWhileANodeHasAnotherKey() {
+        AtomicBoolean replaced = new AtomicBoolean();
+        others.getFirst().destinations = _ -> withOtherMarks(replaced::get);
+        beginRounds();
+        replaced.set(true);
+
+        // That is longer than a setback is remembered.
+        assertThat(worstLagIn(330)).isLessThan(LAG_MAX);
+    }
+
+    @Test
     void aBackupFailsOnceItsKeyHasBeenReplacedOnEveryNode() {
         cluster.set("export.rate", "1KiB");
         JobInfo job = cluster.until(cluster.startFull(), shown -> shown.doneBytes() > 0);
@@ -224,13 +236,18 @@ class OneNodesTroubleTest extends ClusterFixture {
         assertThat(cluster.show(job).error()).contains("the key file differs");
     }
 
-    /** To a node with another key, the mark of each backup is not the one that it would write. */
     private Destination withOtherMarks() {
+        return withOtherMarks(() -> true);
+    }
+
+    /** To a node with another key, the mark of each backup is not the one that it would write. */
+    private Destination withOtherMarks(BooleanSupplier when) {
         return (Destination) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {Destination.class},
                 (_, method, arguments) -> method.getName().equals("read")
                                 && arguments[0].toString().endsWith("/started")
+                                && when.getAsBoolean()
                         ? new byte[] {1}
                         : method.invoke(destination, arguments));
     }

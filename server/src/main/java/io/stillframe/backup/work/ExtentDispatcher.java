@@ -53,7 +53,7 @@ public final class ExtentDispatcher {
         /** A node has given its share up, for a reason that may pass. */
         default void onTrouble(String reason) {}
 
-        /** A node has given its share up, or could not serve some of it. */
+        /** A node has given its share up, could not serve some of it, or is about to fail the work. */
         default void onSetback(int node) {}
 
         /** A node gets only what no replica with less of this can take. */
@@ -284,6 +284,7 @@ public final class ExtentDispatcher {
         public void onTrouble(RemoteWorker worker, Trouble trouble) {
             if (trouble.fatal()) {
                 stop();
+                listener.onSetback(worker.node());
                 listener.onFailed("node " + worker.node() + ": " + trouble.reason());
             } else {
                 listener.onTrouble("node " + worker.node() + ": " + trouble.reason());
