@@ -16,5 +16,5 @@ while a node may run 0.4.0 gets no range starts, and so [counts as one of that v
 
 **Cost.** Encryption cannot start during an upgrade. One from 0.4.0 may be followed by one more full.
 
-**Left.** A metadata leader of an earlier release still accepts the key, and does not mark its fulls. Nor is one marked that such
+**Left.** A metadata leader of an earlier release [still accepts the key](earlier-leader-accepts-a-first-key.md), and does not mark its fulls. Nor is one marked that such
 a leader planned and that ends after the upgrade.

@@ -15,6 +15,6 @@ incremental starts there. That one also passes through the full, so it can be re
 **Tests.** `ScheduleHoldTest.soDoesOneByHand` and `aPausedScheduleKeepsItsHoldBesideSuchAFull`. Two more there show that a manifest which stays unreadable
 stops no backup, and that `history.max-hold` bounds the hold.
 
-**Left.** By reading only: if that full is also the collection's first encrypted one, the gap still opens. An encrypted incremental cannot follow a plain backup.
+If that full was also the first encrypted one, [the gap still opened](first-encrypted-full-past-an-unreadable-manifest-leaves-a-gap.md).
 
 **Cost.** That incremental is larger. While a manifest stays unreadable, a schedule saves again what backups by hand have saved since its last run.

@@ -39,16 +39,21 @@ record Parents(RestorableTimes timeline, Keyring keys, long hiddenEnd) {
     long startOfFirstGap(String clusterId, long oldestRetained) {
         Manifest parent = firstEnd(clusterId, oldestRetained).orElseGet(() -> newest(clusterId));
         requireFollowable(parent);
-        return unsavedAfter(Optional.of(parent), oldestRetained);
+        long start = unsavedAfter(Optional.of(parent), oldestRetained);
+        plainBefore(start, parent).ifPresent(this::requireFollowable);
+        return start;
     }
 
     Cover cover(String clusterId, long oldestRetained) {
         Optional<Manifest> end = firstEnd(clusterId, oldestRetained);
         List<Manifest> ends = timeline.endsOfCover(clusterId, keys);
         Chain newest = ends.isEmpty() ? null : timeline.chainTo(ends.getLast());
+        long start = unsavedAfter(end, oldestRetained);
         return new Cover(
-                unsavedAfter(end, oldestRetained),
-                end.filter(keys::opens).isPresent(),
+                start,
+                end.filter(keys::opens)
+                        .filter(parent -> plainBefore(start, parent).isEmpty())
+                        .isPresent(),
                 newest == null ? 0 : newest.asOf(),
                 newest != null && Configuration.mayLackKeys(newest.backups().getFirst(), keys),
                 timeline.uncovered(clusterId).reversed().stream()
@@ -63,6 +68,17 @@ record Parents(RestorableTimes timeline, Keyring keys, long hiddenEnd) {
         return hiddenEnd > 0 && hiddenEnd >= oldestRetained
                 ? Math.min(hiddenEnd, visible.orElse(hiddenEnd))
                 : visible.orElse(0L);
+    }
+
+    /** The last visible backup before a hidden end, if it is plain while new ones are not. The hidden one may be too. */
+    private Optional<Manifest> plainBefore(long start, Manifest visibleEnd) {
+        if (start == visibleEnd.asOf() || !keys.encrypts()) {
+            return Optional.empty();
+        }
+        return timeline.backupsOf(visibleEnd.clusterId()).stream()
+                .filter(backup -> backup.asOf() <= start)
+                .max(Comparator.comparingLong(Manifest::asOf).thenComparing(Manifest::encrypted))
+                .filter(backup -> !backup.encrypted());
     }
 
     /**

@@ -12,6 +12,7 @@ import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.destination.MemoryDestination.Operation;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Configuration;
+import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.backup.api.JobCalls;
@@ -24,6 +25,8 @@ import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
 import io.stillframe.meta.DiskUse;
 import io.stillframe.protocol.Version;
 import io.stillframe.sim.SimDisk;
+import io.stillframe.sim.cluster.KeyFiles;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -207,6 +210,31 @@ class ScheduleHoldTest extends ClusterFixture {
         pass(30);
 
         assertThat(archive.contents().restorable()).hasSize(1);
+    }
+
+    @Test
+    void alsoIfItIsTheFirstEncryptedOne() {
+        String key = KeyFiles.path(0);
+        loseTheFirstIncrementalsManifest();
+        cluster.call(new ScheduleCalls.PauseSchedule(1));
+        cluster.call(new ScheduleCalls.ChangeKey(URI, null, key));
+        cluster.load(100, 300);
+        long between = secondsAgo(0);
+        cluster.load(100, 200);
+        pass(30);
+        cluster.completed(cluster.call(
+                new JobCalls.CreateBackup(cluster.newRequestId(), URI, key, false, JobCalls.NEWEST, false)));
+        cluster.call(new ScheduleCalls.ResumeSchedule(1, false));
+        pass(90);
+        assertThat(archive.list().getLast().from()).isGreaterThan(secondsAgo(25));
+        endOutage();
+        pass(30);
+
+        assertThat(archive.contents().restorable()).hasSize(1);
+        assertThat(jobs()).noneMatch(job -> job.state() == JobState.FAILED);
+        assertThat(jobs()).filteredOn(job -> job.kind() == JobKind.FULL).hasSize(3);
+        assertThat(History.restore(new Archive(destination, EncryptionKey.read(Path.of(key))), between))
+                .isEqualTo(cluster.acknowledged.stateAt(between));
     }
 
     @Test
