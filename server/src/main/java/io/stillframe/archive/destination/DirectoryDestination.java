@@ -14,6 +14,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
@@ -42,6 +43,7 @@ public final class DirectoryDestination implements Destination {
     private static final int READ_BYTES_MAX = 1 << 20;
 
     private static final String GROUP = "unix:gid";
+    private static final String USER = "unix:uid";
 
     private final Path root;
 
@@ -255,10 +257,29 @@ public final class DirectoryDestination implements Destination {
     }
 
     private void createFolderOf(String name) {
+        Path folder = parent(root.resolve(name));
+        boolean firstAmongManifests = folder.equals(root.resolve(Layout.MANIFESTS)) && !Files.isDirectory(folder);
         try {
-            createFolder(parent(root.resolve(name)));
+            createFolder(folder);
         } catch (IOException e) {
             throw failure("write", name, e);
+        }
+        if (firstAmongManifests) {
+            giveToOwnerOfData(folder);
+        }
+    }
+
+    /** Root may delete in a collection that has no manifest, and the nodes must still be able to add one. */
+    private void giveToOwnerOfData(Path folder) {
+        try {
+            for (String attribute : List.of(GROUP, USER)) {
+                Object wanted = Files.getAttribute(root.resolve(Layout.DATA), attribute);
+                if (!wanted.equals(Files.getAttribute(folder, attribute))) {
+                    Files.setAttribute(folder, attribute, wanted, LinkOption.NOFOLLOW_LINKS);
+                }
+            }
+        } catch (IOException | UnsupportedOperationException notAllowed) {
+            // There is no data, or this user may not give a folder away.
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.junit.jupiter.api.Assumptions.abort;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.security.auth.module.UnixSystem;
 import io.stillframe.archive.Archive;
@@ -46,6 +47,21 @@ class DirectoryDestinationTest extends DestinationContract {
         assertThat(Files.getAttribute(folder.resolve("holds"), "unix:gid")).isEqualTo(group);
         assertThat(Files.getAttribute(folder.resolve("holds/standby.hold"), "unix:gid"))
                 .isEqualTo(group);
+    }
+
+    @Test
+    void aDeletionByRootLeavesTheFolderOfManifestsToTheOwnerOfTheData() throws IOException {
+        assumeTrue(new UnixSystem().getUid() == 0, "needs root");
+        Archive archive = new Archive(new DirectoryDestination(folder), null);
+        archive.mark("unfinished");
+        Files.setAttribute(folder.resolve("data"), "unix:uid", 62001);
+        Files.setAttribute(folder.resolve("data"), "unix:gid", 62002);
+
+        archive.deleteUnfinished("unfinished", 1);
+
+        assertThat(Files.readAttributes(folder.resolve("manifests"), "unix:uid,gid"))
+                .containsEntry("uid", 62001)
+                .containsEntry("gid", 62002);
     }
 
     @Test
