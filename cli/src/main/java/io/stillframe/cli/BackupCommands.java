@@ -286,7 +286,7 @@ final class BackupCommands extends Helpful {
         void run(Archive archive) {
             Set<String> named = ids.stream().map(String::strip).collect(Collectors.toCollection(TreeSet::new));
             if (!withoutManifest) {
-                archive.delete(named, Moment.nanosOf(Instant.now()), ReadThreads.POOL);
+                named.retainAll(archive.delete(named, Moment.nanosOf(Instant.now()), ReadThreads.POOL));
             } else if (archive.unfinished().containsAll(named)) {
                 named.forEach(id -> archive.deleteUnfinished(id, Moment.nanosOf(Instant.now())));
             } else {

@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -151,7 +152,14 @@ public final class Archive implements AutoCloseable {
 
     /** The backup that an incremental made by hand follows: the cluster's one with the highest {@code asOf}. */
     public Manifest parentForIncremental(String clusterId) {
-        return parents(0).newest(clusterId);
+        Set<String> going = intents.beingDeleted();
+        Contents contents = contents();
+        List<Manifest> own = new RestorableTimes(contents.backups()).backupsOf(clusterId);
+        if (!own.isEmpty() && own.stream().map(Manifest::id).allMatch(going::contains)) {
+            throw ArchiveException.refused("the cluster's backups in this collection are being deleted, so take a full"
+                    + " backup first. If `backup delete` was interrupted, repeat it to finish");
+        }
+        return parents(contents, going, 0).newest(clusterId);
     }
 
     /**
@@ -412,16 +420,27 @@ public final class Archive implements AutoCloseable {
         return new Pruner(manifests, keys, ownership(), holds, intents, eraser()).prune(retention, evidence);
     }
 
-    /** Deletes backups, unless another needs one of them or a reader holds one. Plain leftovers go with the last plain one. */
-    public void delete(Set<String> ids, long now, Executor executor) {
+    /**
+     * Deletes backups, unless another needs one of them or a reader holds one. Plain leftovers go with the last plain one.
+     * Returns the ids, without those that an interrupted attempt had deleted already.
+     */
+    public Set<String> delete(Set<String> named, long now, Executor executor) {
+        Set<String> left = eraser().leftOf(named);
+        List<String> halfErased = eraser().halfErased(left);
+        Set<String> ids = new LinkedHashSet<>(left);
+        halfErased.forEach(ids::remove);
         NamedDeletion deletion = new NamedDeletion(manifests, keys, holds, intents, eraser(), ids, now);
         readingBackHere(executor, evidence -> {
             deletion.run(evidence);
             return ids;
         });
+        if (!halfErased.isEmpty()) {
+            eraser().erase(halfErased);
+        }
         if (ownership().hasKey()) {
             deletePlainLeftovers(now);
         }
+        return left;
     }
 
     /** Tries a deletion until it has all the evidence that it wants, which this process reads. */
@@ -568,7 +587,10 @@ public final class Archive implements AutoCloseable {
 
     private Parents parents(long heldFrom) {
         Set<String> going = intents.beingDeleted();
-        Contents contents = contents();
+        return parents(contents(), going, heldFrom);
+    }
+
+    private Parents parents(Contents contents, Set<String> going, long heldFrom) {
         return new Parents(
                 new RestorableTimes(contents.backups()).without(going), keys, contents.mayHeal() ? heldFrom : 0);
     }

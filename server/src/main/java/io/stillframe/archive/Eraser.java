@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -146,6 +147,27 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
         erase(unfinished().stream().filter(this::hasBegunOn).toList());
     }
 
+    /**
+     * If a deletion of these backups was cut short, gives those that it has left, listed or half erased. Otherwise gives
+     * them all, so that an unknown id is refused.
+     */
+    Set<String> leftOf(Set<String> named) {
+        Set<String> announced = intents.beingDeleted();
+        Set<String> present = new HashSet<>(manifests.ids());
+        present.addAll(destination.list(Layout.DATA));
+        Set<String> left = new TreeSet<>(named);
+        left.retainAll(present);
+        return !left.isEmpty() && left.stream().allMatch(id -> announced.contains(id) || hasBegunOn(id)) ? left : named;
+    }
+
+    /** Those of the backups that have lost their manifests to a deletion, but not yet all of their files. */
+    List<String> halfErased(Set<String> ids) {
+        return unfinished().stream()
+                .filter(ids::contains)
+                .filter(this::hasBegunOn)
+                .toList();
+    }
+
     boolean hasBegunOn(String id) {
         return destination.read(Layout.tombstoneOf(id), 0, 1) != null;
     }
@@ -170,7 +192,7 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
         });
     }
 
-    private void erase(List<String> ids) {
+    void erase(List<String> ids) {
         Map<String, List<String>> intentsOf = intents.byBackup();
         Set<String> complete = Set.copyOf(manifests.ids());
         for (String id : ids) {

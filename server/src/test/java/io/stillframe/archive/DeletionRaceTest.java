@@ -83,6 +83,53 @@ class DeletionRaceTest {
         assertThat(destination.files()).containsOnlyKeys("manifests/inc-150-200.erased");
     }
 
+    @Test
+    void aDeletionThatIsCutShortAtAnyCallCanBeRepeated() {
+        AtomicInteger left = new AtomicInteger(-1);
+        for (int call = 0; left.get() < 0; call++) {
+            MemoryDestination destination = new MemoryDestination();
+            Archive archive = new Archive(destination, null);
+            history.backUp(archive, History.full(100), History.incremental(100, 150), NEXT);
+            left.set(call);
+            destination.beforeEachCall((_, _) -> {
+                if (left.getAndDecrement() == 0 && !destination.files().isEmpty()) {
+                    Archive copy = copyOf(destination);
+                    delete(copy, "full-100", "inc-100-150", NEXT.id());
+                    assertThat(copy.list()).isEmpty();
+                    assertThat(copy.unfinished()).isEmpty();
+                }
+            });
+
+            delete(archive, "full-100", "inc-100-150", NEXT.id());
+        }
+    }
+
+    @Test
+    void anIncrementalNamesTheDeletionThatTookItsParent() {
+        MemoryDestination destination = new MemoryDestination();
+        Archive archive = new Archive(destination, null);
+        history.backUp(archive, History.full(100));
+        new Intents(destination).announceDeleting("full-100", "dead");
+
+        assertThatThrownBy(() -> archive.parentForIncremental(History.CLUSTER))
+                .hasMessageContainingAll("being deleted", "`backup delete`");
+    }
+
+    @Test
+    void anUnknownIdIsRefusedUnlessTheDeletionIsARepeat() {
+        MemoryDestination destination = new MemoryDestination();
+        Archive archive = new Archive(destination, null);
+        history.backUp(archive, History.full(100));
+
+        assertThatThrownBy(() -> delete(archive, "typo")).hasMessageContaining("no complete backup typo");
+        assertThatThrownBy(() -> delete(archive, "full-100", "typo")).hasMessageContaining("no complete backup typo");
+        new Intents(destination).announceDeleting("full-100", "dead");
+        archive.mark("running");
+        assertThatThrownBy(() -> delete(archive, "full-100", "running"))
+                .hasMessageContaining("no complete backup running");
+        assertThat(archive.list()).hasSize(1);
+    }
+
     private Set<List<String>> race(Consumer<Archive> first, Consumer<Archive> second, BackupSpec... more) {
         return race(archive -> history.backUp(archive, more), first, second);
     }
