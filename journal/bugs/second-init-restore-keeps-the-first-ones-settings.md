@@ -5,6 +5,6 @@
 **Cause.** A restore takes its source's settings early, as if an operator had set them, and no restore overrides an operator.
 
 **Fix.** A row notes each value before a restore sets it. The next restore replaces such a value with its own source's, or with
-the default. An operator who sets the very value that the abandoned restore set is taken for that restore.
+the default. That caused [another bug](second-init-restore-resets-an-operators-setting.md).
 
 **Test.** `DisasterTest.theSettingsOfACancelledRestoreGiveWayToThoseOfTheNext`.

@@ -8,6 +8,7 @@ import io.stillframe.protocol.Span;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,12 @@ public interface MetaLeader {
     Founding founding();
 
     Settings settings();
+
+    /** Changes a setting on no operator's word. */
+    CompletableFuture<Admin.SettingInfo> set(Admin.SetSetting call);
+
+    /** Tells of each setting that an operator sets during this term, by its name, once the change is durable. */
+    void onOperatorsSetting(Consumer<String> listener);
 
     /** The oldest timestamp that can still be protected. */
     long gcThreshold();

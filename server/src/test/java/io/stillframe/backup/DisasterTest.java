@@ -342,6 +342,26 @@ class DisasterTest extends ClusterFixture {
     }
 
     @Test
+    void aSettingStaysIfTheOperatorGaveItTheSameValueAsACancelledRestore() {
+        cluster.set("history.retention", "7d");
+        cluster.set("export.slots", "7");
+        cluster.completed(cluster.startIncremental());
+        TestCluster restored = cluster.replace(new Admin.InitForRestore());
+        restored.set("restore.rate", "1KiB");
+        JobInfo cancelled = restored.until(restoreCluster(restored), shown -> shown.doneBytes() > 0);
+        restored.call(new JobCalls.CancelJob(cancelled.job()));
+        restored.ended(cancelled);
+        restored.set("history.retention", "7d");
+
+        restored.hurry(restoreTo(restored, 7, full.asOf()));
+
+        assertThat(restored.call(new Admin.ListSettings()).settings())
+                .extracting(setting -> setting.name() + "=" + setting.value())
+                .contains("history.retention=7d")
+                .doesNotContain("export.slots=7");
+    }
+
+    @Test
     void repeatingTheCommandForAnotherClustersBackupsIsRefused() {
         TestCluster restored = cluster.replace(new Admin.InitForRestore());
         JobInfo first = restored.completed(restoreCluster(restored));

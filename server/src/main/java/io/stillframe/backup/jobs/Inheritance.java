@@ -3,7 +3,6 @@ package io.stillframe.backup.jobs;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Changes;
-import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.meta.Setting;
@@ -37,18 +36,17 @@ final class Inheritance {
     /** The values that restores have set since one was last complete, which are no operator's. */
     record Taken(List<Admin.SetSetting> settings) {}
 
-    private final Cluster cluster;
     private final MetaLeader leader;
     private final SavedSchedules schedules;
     private final MetaTable<Configuration> pending;
     private final MetaTable<Taken> taken;
 
     Inheritance(Term term, SavedSchedules schedules) {
-        this.cluster = term.cluster();
         this.leader = term.leader();
         this.schedules = schedules;
         this.pending = leader.table("inheritance.1", Configuration.class);
         this.taken = leader.table("taken-settings.1", Taken.class);
+        leader.onOperatorsSetting(this::leaveToOperator);
     }
 
     /** What a backup saves. */
@@ -104,7 +102,17 @@ final class Inheritance {
                 .put(taken, TAKEN_KEY, all)
                 .commit()
                 .thenCompose(
-                        _ -> Futures.all(calls.stream().map(cluster::callLeader).toList()));
+                        _ -> Futures.all(calls.stream().map(leader::set).toList()));
+    }
+
+    /** The value alone would not tell, since an operator may set the one that a restore has set. */
+    private void leaveToOperator(String name) {
+        List<Admin.SetSetting> earlier = takenSoFar();
+        List<Admin.SetSetting> others =
+                earlier.stream().filter(set -> !set.name().equals(name)).toList();
+        if (others.size() < earlier.size()) {
+            leader.changes().put(taken, TAKEN_KEY, new Taken(others)).commit();
+        }
     }
 
     private boolean isToChange(Admin.SetSetting call, List<Admin.SetSetting> earlier) {

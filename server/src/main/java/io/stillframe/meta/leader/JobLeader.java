@@ -1,5 +1,6 @@
 package io.stillframe.meta.leader;
 
+import io.stillframe.meta.Admin;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.MetaLeader;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -51,6 +53,7 @@ final class JobLeader implements MetaLeader {
     private final CompletableFuture<Void> ended;
     private final Handlers handlers = new Handlers();
     private final List<Supplier<List<String>>> warningSources = new ArrayList<>();
+    private final List<Consumer<String>> settingListeners = new ArrayList<>();
     private Supplier<@Nullable Double> backupLag = () -> null;
     private volatile long durableGcThreshold;
 
@@ -79,6 +82,10 @@ final class JobLeader implements MetaLeader {
 
     Call<?> unwrap(Internal.AskLeader request) {
         return handlers.unwrap(request);
+    }
+
+    void hearOperatorSet(String name) {
+        settingListeners.forEach(listener -> listener.accept(name));
     }
 
     CompletableFuture<Report> report() {
@@ -131,6 +138,16 @@ final class JobLeader implements MetaLeader {
     @Override
     public Settings settings() {
         return control.settings();
+    }
+
+    @Override
+    public CompletableFuture<Admin.SettingInfo> set(Admin.SetSetting call) {
+        return cluster.ask(() -> control.answerJob(new LeaderCalls.SetForJob(call)));
+    }
+
+    @Override
+    public void onOperatorsSetting(Consumer<String> listener) {
+        settingListeners.add(listener);
     }
 
     @Override

@@ -143,6 +143,16 @@ public final class Leader {
         return rows.changes().put(settingsTable, CURRENT, next).commit();
     }
 
+    /** Like a job's own commits, this does not fail while the lease has lapsed and the term goes on. */
+    <R> CompletableFuture<R> answerJob(Call<R> call) {
+        return handlers.answer(call);
+    }
+
+    /** Does not wait, since the jobs' loop may be stuck. Later calls for the jobs queue up behind this. */
+    void tellJobsOperatorSet(String name) {
+        jobsLoop.execute(() -> jobs.hearOperatorSet(name));
+    }
+
     public List<String> warnings() {
         return warningSources.stream().flatMap(source -> source.get().stream()).toList();
     }

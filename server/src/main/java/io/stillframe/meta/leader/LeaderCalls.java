@@ -31,6 +31,9 @@ import java.util.stream.Stream;
 public final class LeaderCalls {
     private static final Duration NUDGE_TIMEOUT = Duration.ofSeconds(1);
 
+    /** Goes only from one of the leader's loops to the other. */
+    record SetForJob(Admin.SetSetting setting) implements Call<Admin.SettingInfo> {}
+
     private final Cluster cluster;
     private final Leader leader;
     private final Founding founding;
@@ -94,7 +97,8 @@ public final class LeaderCalls {
             leader.nodeCommands.remove(call.id());
             return new Call.Ok();
         });
-        leader.handle(Admin.SetSetting.class, this::set);
+        leader.handle(Admin.SetSetting.class, call -> set(call, () -> leader.tellJobsOperatorSet(call.name())));
+        leader.handle(SetForJob.class, call -> set(call.setting(), () -> {}));
         leader.handle(Admin.SplitRanges.class, call -> leader.rangeCommands.split(call.keys()));
         leader.handle(
                 Admin.SpreadRanges.class,
@@ -184,8 +188,9 @@ public final class LeaderCalls {
                 .toList());
     }
 
-    private CompletableFuture<Admin.SettingInfo> set(Admin.SetSetting call) {
+    private CompletableFuture<Admin.SettingInfo> set(Admin.SetSetting call, Runnable onceDurable) {
         return leader.change(leader.settings().with(call.name(), call.value()))
+                .thenRun(onceDurable)
                 .thenCompose(_ -> nudgeAll())
                 .thenApply(_ -> Setting.named(call.name()).describe(call.value()));
     }
