@@ -17,14 +17,11 @@ import io.stillframe.sim.cluster.KeyFiles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +37,6 @@ final class CollectionModel {
     private final Duration keep;
     private final Map<String, Acknowledged> writesByCluster = new HashMap<>();
     private final Set<String> checked = new HashSet<>();
-    private final SortedSet<Period> givenUp =
-            new TreeSet<>(Comparator.comparingLong(Period::from).thenComparingLong(Period::to));
     private List<Period> listedBefore = List.of();
 
     CollectionModel(Simulator simulator, MemoryDestination files, Duration keep) {
@@ -87,26 +82,8 @@ final class CollectionModel {
         return covers(new Contents(encrypted, contents().damaged(), Set.of()).restorable(), clusterId, moment, moment);
     }
 
-    /** Once there is a key, no incremental can save a plain backup's time again, and the full may have begun already. */
-    void onDeletion(Manifest deleted) {
+    void onDeletion() {
         listedBefore = List.of();
-        if (!deleted.encrypted() && presentKey() != PLAIN) {
-            givenUp.add(new Period(deleted.firstRestorable(), deleted.asOf(), deleted.clusterId()));
-        }
-    }
-
-    /** A schedule leaves no gap, except for the very moments that an operator has given up. */
-    void requireSaved(String clusterId, long from, long to, long now) {
-        long next = from;
-        for (Period hole : givenUp) {
-            if (hole.clusterId().equals(clusterId)) {
-                if (hole.from() > next) {
-                    requireCovered(clusterId, next, hole.from(), now);
-                }
-                next = Math.max(next, hole.to());
-            }
-        }
-        requireCovered(clusterId, next, to, now);
     }
 
     /** Every listed backup restores exactly, and no moment has gone that is within the time to keep. */
@@ -127,7 +104,7 @@ final class CollectionModel {
     }
 
     /** Only the part that pruning must keep. */
-    private void requireCovered(String clusterId, long from, long to, long now) {
+    void requireCovered(String clusterId, long from, long to, long now) {
         long first =
                 keep.isZero() ? from : Math.max(from, now - keep.minus(SKEW).toNanos());
         List<Period> periods = contents().restorable();

@@ -69,13 +69,14 @@ public final class CollectionScenario {
         if (backups.isEmpty()) {
             return;
         }
-        Manifest backup = simulator.pick(List.of(backups.getFirst(), backups.getLast(), simulator.pick(backups)));
-        String id = backup.id();
+        String id = simulator
+                .pick(List.of(backups.getFirst(), backups.getLast(), simulator.pick(backups)))
+                .id();
         try {
             model.withPresentKey().delete(Set.of(id), users.getFirst().now(), Runnable::run);
             simulator.log(() -> "OPERATOR deleted " + id);
             simulator.count("deletions: done");
-            model.onDeletion(backup);
+            model.onDeletion();
             users.forEach(CollectionUser::forgetCover);
         } catch (ArchiveException _) {
             simulator.count("deletions: refused");

@@ -141,7 +141,7 @@ final class CollectionUser {
         if (coveredSince != 0) {
             // A full can be ahead of the incremental that joins it to the past.
             simulator.runFor(Duration.ofSeconds(30));
-            model.requireSaved(clusterId, coveredSince, end, now());
+            model.requireCovered(clusterId, coveredSince, end, now());
             simulator.count("schedules without a gap");
         }
         model.look(now());
