@@ -92,11 +92,14 @@ class ClientReadTest extends ModelTestBase {
         assertThat(since(startNanos)).isLessThan(Duration.ofMillis(1600));
     }
 
-    @Test
-    void aMultiGetOfUnchangedKeysSealsNothing() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMultiGetOfUnchangedKeysSealsNothing(boolean oneIsSet) {
         cluster.split("m", 2);
-        cluster.put("a", "old");
-        letWritesInFlightExpire();
+        if (oneIsSet) {
+            cluster.put("a", "old");
+            letWritesInFlightExpire();
+        }
         await(client.multiGet(keys("a", "z")));
 
         assertThat(cluster.received)

@@ -3,6 +3,7 @@ package io.stillframe.range;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
@@ -40,12 +41,24 @@ class OverdueWriteTest {
                 .isEqualTo("new");
     }
 
-    /** Each write expires 15 ms after it is sent, and takes longer than that to commit. */
     @Test
     void aStreamOfWritesThatAllBecomeOverdueStarvesNoRead() {
+        assertThat(readBesideHastyWrites(Duration.ofMillis(40))).isInstanceOf(Response.Values.class);
+    }
+
+    /** The read is sent away after 400 ms, and its retry waits for newer writes. */
+    @Test
+    void evenIfACommitTakesLongerThanARequestWaits() {
+        Response answer = readBesideHastyWrites(Duration.ofMillis(300));
+
+        KnownIssue.expectedToFail("Redirect", () -> assertThat(answer).isInstanceOf(Response.Values.class));
+    }
+
+    /** Each write expires 15 ms after it is sent, and takes longer than that to commit. */
+    private Response readBesideHastyWrites(Duration oneWay) {
         cluster.put("k", "old");
         TestNode leader = cluster.leader("k");
-        cluster.delay(Duration.ofMillis(40));
+        cluster.delay(oneWay);
         Write write = new Write(List.of(), List.of(Step.put(Key.of("other"), new byte[0])), false);
         CompletableFuture<Response> read = null;
         for (int sequence = 1; sequence <= 100; sequence++) {
@@ -56,7 +69,7 @@ class OverdueWriteTest {
                 read = cluster.send(leader, TestCluster.latest("k"));
             }
         }
-
-        assertThat(read).isCompletedWithValueMatching(Response.Values.class::isInstance);
+        assertThat(read).isDone();
+        return read.join();
     }
 }

@@ -101,8 +101,7 @@ final class Inheritance {
         return leader.changes()
                 .put(taken, TAKEN_KEY, all)
                 .commit()
-                .thenCompose(
-                        _ -> Futures.all(calls.stream().map(leader::set).toList()));
+                .thenCompose(_ -> Futures.all(calls.stream().map(leader::set).toList()));
     }
 
     /** The value alone would not tell, since an operator may set the one that a restore has set. */
