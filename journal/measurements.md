@@ -292,3 +292,15 @@ And at `125d548`. Every restore was slower than every one of 0.5.0, which was no
 | 0.6.0 | 658,430 | 3.6 | 5.4 | 24 | 43.0 | 224 |
 | 0.5.0 | 678,859 | 4.7 | 5.1 | 12 | 43.2 | 238 |
 | 0.6.0 | 553,703 | 5.7 | 5.2 | 19 | 43.4 | 233 |
+
+And at `0475de9`, on a machine of the same kind that gave both versions about half their earlier speed. Peak and write p99 with backups were worse
+in every run of 0.6.0, which was not traced. The last column is 10 s of `workload run --mix multiget=80,put=20` on 200,000 keys in 48 ranges.
+
+| Version | Peak | Write p99 alone, ms | With backups | Longest stall with backups, ms | Backup, MB/s a node | Restore, MB/s | Multi-gets and puts a second |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 0.5.0 | 396,682 | 3.3 | 11.7 | 27 | 43.9 | 120 | 26,987 |
+| 0.6.0 | 195,982 | 17.4 | 31.9 | 69 | 41.4 | 127 | 20,487 |
+| 0.5.0 | 234,224 | 13.2 | 19.1 | 40 | 37.1 | 87 | 13,796 |
+| 0.6.0 | 193,193 | 94.2 | 34.0 | 79 | 36.0 | 87 | 10,147 |
+| 0.5.0 | 229,434 | 21.1 | 24.2 | 87 | 37.7 | 90 | 19,092 |
+| 0.6.0 | 202,548 | 12.5 | 29.2 | 77 | 36.8 | 91 | 10,948 |

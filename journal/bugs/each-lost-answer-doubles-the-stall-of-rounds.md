@@ -8,7 +8,7 @@
 
 **Fix.** The limit falls back once no upload has been overdue or slow for 30 s.
 
-**Tests.** `UploadSpeedTest`.
+**Tests.** `UploadSpeedTest`. Rounds now avoid a node that stalled, so the tester's script cannot hit it twice. On one node it gives 21 s three times, and 0.5.0 gives 22, 41 and 83 s.
 
 **Wrong guesses.** Lowering the limit at each quick upload would let small files starve a large one on a slow link.
 

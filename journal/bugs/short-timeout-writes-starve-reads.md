@@ -10,4 +10,8 @@
 
 **Tests.** `OverdueWriteTest.aStreamOfWritesThatAllBecomeOverdueStarvesNoRead`.
 
+**Still open** if a commit takes over 400 ms, as the fifth tester of the fixes to the core showed with followers 600 ms away. The read is then sent away, and its
+retry waits for newer writes. `evenIfACommitTakesLongerThanARequestWaits` is expected to fail. No cure was tried. A longer wait would only move the limit, and a read
+that carried its first time would change the protocol. The wait itself stays, since without it a read can give a wrong answer.
+
 **Cost.** None. Beside such a writer, a read still waits for up to one commit.

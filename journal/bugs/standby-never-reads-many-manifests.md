@@ -15,5 +15,7 @@ The third tester of the fixes to backups saw a promotion still wait after 173 s.
 `StandbyKeyTest.itTakesUpAFirstKeyHoweverLongAllManifestsTakeToRead`.
 
 **Left.** It still reads all manifests more than once. In that tester's case it had chosen its round after 170 s, but was not yet promoted, and the run ended there.
+Two runs of the fifth tester of the fixes to backups ended likewise, and `status` once showed a raw `RejectedExecutionException`, which was not traced.
+A run with a longer limit was promoted after 143 s, with the right data.
 
 **Cost.** `status` does not warn of a reading that is slow but goes on. The standby's lag shows it.

@@ -19,3 +19,4 @@ The simulator now demands one timestamp of every multi-get. The fault test still
 
 **Cost.** A multi-get of recently written keys takes a second round even on one node, and that goes range by range. A quiet range logs an entry for it.
 So a range that can log nothing, as on full disks, now also stops multi-gets that include a newer key of another range.
+A mix of multi-gets and puts [ran 24% to 43% slower](../measurements.md#a-backup-under-load-in-versions-050-and-060) than on 0.5.0.
