@@ -12,7 +12,11 @@ order in which writes were applied. One whose rounds differed read as of a times
 be in flight. That holds within one group, and once the version is 30.5 s old, since a leader with an expired write in flight shows no newest state.
 If that moment is too old or was inside a restore, the multi-get takes the ranges' time instead.
 
-**Rejected.** Rounds until two agree never end on hot keys. Making every get wait for its key's writes in flight would order single gets too, but stalls reads whenever writes stall.
+**Rejected.** Rounds until two agree never end on hot keys.
+
+**Still open.** Multi-gets and scans now agree with each other, but not always with single gets, which show writes in the order in which they are applied.
+That tester's checker [still finds this](../checking-every-promise.md#runs-for-060), and `OrderOfReadsTest` is expected to fail. The manual used to call a multi-get "one instant", and
+now calls it one timestamp's state. The cure that is left is for every get to wait for its key's writes in flight. It would stall reads whenever writes stall, and was not tried.
 
 **Tests.** `ClientReadTest.aMultiGetShowsAWriteThatIsStampedBelowItsNewestVersionButNotYetApplied` and `aMultiGetGoesOnIfItsNewestVersionsMomentCannotBeRead`.
 The simulator now demands one timestamp of every multi-get. The fault test still accepts one instant too, which nodes and clients of 0.5.0 give during an upgrade.
