@@ -244,13 +244,23 @@ A second check of the whole record had not ended when its machine was given back
 
 ## Runs for 0.6.0
 
-All were at `ce75f3f`, with TLS, on a machine that ran other tests too. No times were judged.
+These were at `ce75f3f`, with TLS, on a machine that ran other tests too. No times were judged.
 
 | Run | Requests | Result |
 |---|--:|---|
 | The fault test, upgrading from 0.5.0 under kills, freezes, cuts, power cuts and overlaps | 169,832 | Passed |
 | The third tester of the record's own load and checker: overlapping faults, changes of members, bad disks, bad blocks, and power cuts | 292,546 | Five runs passed. Each caught all 12 or 13 errors that were planted in its record |
 | The same, with one faulty node at a time | 173,067 | **Failed,** with no wrong answer. 43 requests got errors that the checker does not allow beside a minority. Those that were read were Redis writes, refused by a node as it thawed from a freeze of 24 s. That is [the cost of a fix](bugs/closed-connections-write-lands-after-a-freeze.md), which stays |
+
+The last check was at `101fc2c`, after the last change to the product, with TLS and on a shared machine. It used the fourth tester of the record's load and checker.
+Each run caught all 29 to 33 errors that were planted in its record. No run lost a write, applied one twice, or gave a wrong backup or restore.
+
+| Runs | Requests | Result |
+|---|--:|---|
+| Changes of members, one faulty node at a time, a short retention, power cuts, long freezes, and an upgrade from 0.5.0 | 513,590 | Six passed, but the checker lets [one open bug](bugs/two-multi-gets-disagree-on-the-order.md) pass, which it met 235 times. Two known bugs of 0.5.0 showed before the upgrade had ended |
+| Overlapping faults, and bad disks | 86,660 | **Both failed:** in seven places, gets and multi-gets fit no one order. The four that were read are that same bug, in a form that the checker does not let pass |
+
+A separate count took the Java client's 14,423 multi-gets in four of these records, and found each to be the state at its newest version. Before the fix, 40 of 7,233 were not.
 
 ## Runs for 0.3.0
 
