@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param protocol the version of the frames and messages
  * @param format the version of what nodes replicate to each other: log entries and replica data
  * @param linkTo the node that a peer link is meant for, or {@link RangeDescriptor#NO_NODE} on other connections
- * @param application false for a node, even one that has no id yet, and for an operator. Releases up to 0.5.0 neither
- *     send nor read it.
+ * @param application false for a node, even one that has no id yet, and for an operator.
  */
 public record Hello(
         Support protocol, Support format, String clusterId, int nodeId, int linkTo, long clock, boolean application) {
     public static final Support PROTOCOL = new Support(1, 1);
-    public static final Support FORMAT = new Support(2, 2);
+    public static final Support FORMAT = new Support(3, 2);
+
+    /** Releases 0.4.0 and 0.5.0 state the format of 0.6.0, and are known by their shorter hello. */
+    private static final Support FORMAT_BEFORE_V06 = new Support(1, 1);
 
     /** The version that a build uses, and the oldest that it can still work with. */
     public record Support(int version, int oldest) {
@@ -28,11 +30,6 @@ public record Hello(
         public String toString() {
             return oldest + " to " + version;
         }
-    }
-
-    /** A hello that does not say whether it is an application's. */
-    public Hello(Support protocol, Support format, String clusterId, int nodeId, int linkTo, long clock) {
-        this(protocol, format, clusterId, nodeId, linkTo, clock, nodeId == RangeDescriptor.NO_NODE);
     }
 
     public static Hello of(Self self, int linkTo) {
@@ -80,12 +77,25 @@ public record Hello(
                     .formatted(clusterId, caller.clusterId);
         }
         if (callerJoined && !format.worksWith(caller.format)) {
-            return mismatch("data format", format, caller.format);
+            return caller.isTooOld() ? tooOld("the caller") : mismatch("data format", format, caller.format);
         }
         if (caller.opensLink() && !(bothJoined && caller.linkTo == nodeId)) {
             return "this is not node " + caller.linkTo + " of the caller's cluster";
         }
         return null;
+    }
+
+    /** Why the caller will not talk to the node that has answered with this hello, or null if it will. */
+    public @Nullable String objectionOf(Self caller) {
+        return isTooOld() && !(caller instanceof Self.Outsider) ? tooOld("the node") : null;
+    }
+
+    private boolean isTooOld() {
+        return format.version < FORMAT.oldest;
+    }
+
+    private static String tooOld(String who) {
+        return who + " runs a version before 0.6.0; upgrade all nodes of the cluster to 0.6.0 first";
     }
 
     private static String mismatch(String what, Support node, Support caller) {
@@ -94,18 +104,15 @@ public record Hello(
     }
 
     private static Hello readFields(ByteReader in) {
-        Hello base =
-                new Hello(readSupport(in), readSupport(in), in.readString(), in.readInt(), in.readInt(), in.readLong());
+        Support protocol = readSupport(in);
+        Support format = readSupport(in);
+        String clusterId = in.readString();
+        int nodeId = in.readInt();
+        int linkTo = in.readInt();
+        long clock = in.readLong();
         return in.hasMore()
-                ? new Hello(
-                        base.protocol,
-                        base.format,
-                        base.clusterId,
-                        base.nodeId,
-                        base.linkTo,
-                        base.clock,
-                        in.readBoolean())
-                : base;
+                ? new Hello(protocol, format, clusterId, nodeId, linkTo, clock, in.readBoolean())
+                : new Hello(protocol, FORMAT_BEFORE_V06, clusterId, nodeId, linkTo, clock, true);
     }
 
     private static Support readSupport(ByteReader in) {

@@ -57,6 +57,7 @@ public final class RpcConnection {
 
     private final String address;
     private final Loop loop;
+    private final Self self;
     private final ClusterCheck check;
     private final Connection connection;
     private final Map<Long, Awaited> outstanding = new HashMap<>();
@@ -79,6 +80,7 @@ public final class RpcConnection {
     private String problem = "it does not answer";
 
     RpcConnection(Network network, Loop loop, Self self, ClusterCheck check, String address, HeardClock sharedClock) {
+        this.self = self;
         this.check = check;
         this.sharedClock = sharedClock;
         clock = new HeardClock(loop);
@@ -212,7 +214,10 @@ public final class RpcConnection {
     }
 
     private void receiveHello(Hello node) {
-        String objection = check.objectionTo(address, node.clusterId());
+        String objection = node.objectionOf(self);
+        if (objection == null) {
+            objection = check.objectionTo(address, node.clusterId());
+        }
         if (objection != null) {
             close(objection);
             return;

@@ -1,7 +1,6 @@
 package io.stillframe.audit;
 
 import io.stillframe.meta.Cluster;
-import io.stillframe.meta.Release;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.range.Ranges;
@@ -68,7 +67,7 @@ final class FirstComparison implements AutoCloseable {
     }
 
     private void shareProgress() {
-        if (asking || cluster.release() < Release.V0_6) {
+        if (asking) {
             return;
         }
         asking = true;

@@ -6,7 +6,6 @@ import io.stillframe.meta.Changes;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.MetaTable;
-import io.stillframe.meta.Release;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
@@ -61,11 +60,11 @@ final class UncomparedSpans {
 
     /** The reply is held until these commits are durable. */
     private Left onProgress(ShareProgress call) {
-        if (leader.founding().release() >= Release.V0_6) {
+        if (!leader.founding().predatesV06()) {
             return new Left(List.of(), true);
         }
         Plan plan = plans.get(PLAN);
-        if (plan == null && cluster.release() >= Release.V0_6) {
+        if (plan == null && cluster.isUpgraded()) {
             leader.changes()
                     .put(plans, PLAN, new Plan(now.getAsLong() + WAIT_NANOS))
                     .put(left, keyOf(Key.EMPTY), Span.ALL)

@@ -29,13 +29,10 @@ public interface Cluster {
     Settings settings();
 
     /**
-     * Whether every node runs version 0.4.0 or later, so that its messages and log entries may be used. Once true it stays
+     * Whether every node runs this release, so that its new messages and log entries may be used. Once true it stays
      * so, also through restarts. Nodes learn it at slightly different times. Any thread may ask.
      */
     boolean isUpgraded();
-
-    /** The {@link Release} that every node is known to have, in the same way. */
-    int release();
 
     /** Calls the listener now, and after every change. */
     void watchSettings(Consumer<Settings> listener);

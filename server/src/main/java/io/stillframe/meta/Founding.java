@@ -8,13 +8,14 @@ import java.util.List;
  * How a cluster began: all that a founder needs to create its first replicas.
  *
  * @param gated whether it serves nothing until a restore of all keys is complete
- * @param release the {@link Release} that founded it, or 0 for one before version 0.6.0
+ * @param release the {@link Release} that all its founders had, or 0 for one before version 0.6.0
  */
 public record Founding(String clusterId, List<Member> founders, boolean gated, int release) {
     public static final long FIRST_RANGE_ID = 2;
 
-    public Founding(String clusterId, List<Member> founders, boolean gated) {
-        this(clusterId, founders, gated, Release.CURRENT);
+    /** Whether a release before 0.6.0 founded it. The stored data of such a cluster needs some checks. */
+    public boolean predatesV06() {
+        return release == 0;
     }
 
     public List<RangeDescriptor> firstRanges() {
@@ -26,6 +27,6 @@ public record Founding(String clusterId, List<Member> founders, boolean gated, i
 
     public ClusterView firstView() {
         return new ClusterView(
-                Settings.DEFAULTS, founders, firstRanges().getFirst().voters(), 0);
+                Settings.DEFAULTS, founders, firstRanges().getFirst().voters(), release);
     }
 }

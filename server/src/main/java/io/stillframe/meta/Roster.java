@@ -47,12 +47,7 @@ public final class Roster {
 
     /** See {@link Cluster#isUpgraded}. */
     public boolean isUpgraded() {
-        return release >= Release.V0_4;
-    }
-
-    /** See {@link Cluster#release}. */
-    public int release() {
-        return release;
+        return release >= Release.CURRENT;
     }
 
     public @Nullable Member member(int node) {

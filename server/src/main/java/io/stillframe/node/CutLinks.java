@@ -1,6 +1,5 @@
 package io.stillframe.node;
 
-import io.stillframe.meta.Release;
 import io.stillframe.meta.agent.Agent;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
@@ -75,7 +74,7 @@ final class CutLinks implements AutoCloseable {
 
     private void review(Absences own) {
         long nowNanos = loop.nanoTime();
-        List<Integer> missed = agent.release() >= Release.V0_6 ? missedIfFew(own) : List.of();
+        List<Integer> missed = missedIfFew(own);
         missedSinceNanos.keySet().retainAll(missed);
         seenWellAtNanos.keySet().retainAll(missed);
         seenWellAtNanos.values().removeIf(atNanos -> nowNanos - atNanos > EVIDENCE_NANOS);

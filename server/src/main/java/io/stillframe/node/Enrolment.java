@@ -5,7 +5,6 @@ import io.stillframe.meta.ClusterView;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.Join;
 import io.stillframe.meta.Member;
-import io.stillframe.meta.Release;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
@@ -82,12 +81,10 @@ final class Enrolment {
         }
     }
 
-    /** Releases up to 0.5.0 give no id. */
     record Standing(Candidate node, @Nullable Founding founding, int release, int nodeId) {}
 
     record FormCluster() implements Call<Admin.Formed> {}
 
-    /** A call of its own, so that an older node refuses it and does not form a cluster that serves. */
     record FormGatedCluster() implements Call<Admin.Formed> {}
 
     Enrolment(NodeConfig config, Loop loop, RpcCaller caller, NodeFiles files, NodeFiles.Saved saved) {
@@ -145,7 +142,7 @@ final class Enrolment {
         if (!decided && probe.join() != null && Set.copyOf(probe.join()).equals(Set.copyOf(config.join()))) {
             inviter = probe.from();
         }
-        return new Standing(self, identity.founding(), Release.CURRENT, identity.nodeId());
+        return new Standing(self, identity.founding(), config.release(), identity.nodeId());
     }
 
     /** Tries for a moment, since a node that has just begun to listen may still be remembered as unreachable. */
@@ -232,20 +229,10 @@ final class Enrolment {
                 .toList();
         Candidate.requireOwnAddresses(candidates);
         Candidate.requireOwnTokens(candidates);
-        if (gated) {
-            answers.forEach(Enrolment::requireGates);
-        }
-        Founding founding = new Founding(Identity.randomName(random), Candidate.founders(candidates), gated);
+        int release = answers.values().stream().mapToInt(Standing::release).reduce(config.release(), Math::min);
+        Founding founding = new Founding(Identity.randomName(random), Candidate.founders(candidates), gated, release);
         enrol(founding.founders().getFirst().id(), founding, founding.firstView());
         return enrolled.thenApply(_ -> new Admin.Formed(founding.clusterId(), false));
-    }
-
-    /** As a founder, an older node would create its replica without the gate. */
-    private static void requireGates(String address, Standing standing) {
-        if (standing.release() < Release.V0_4) {
-            throw new StillframeException(
-                    ErrorCode.ERR, address + " runs a version of Stillframe without `init --restore`; upgrade it");
-        }
     }
 
     private void poll() {
@@ -295,7 +282,7 @@ final class Enrolment {
         if (decided || members.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        Join join = new Join(self.token(), self.address(), self.zone(), Release.CURRENT);
+        Join join = new Join(self.token(), self.address(), self.zone(), config.release());
         return caller.call(members.get(random.nextInt(members.size())), join, CALL_TIMEOUT)
                 .thenAccept(joined -> enrol(joined.nodeId(), joined.founding(), joined.view()));
     }

@@ -2,6 +2,7 @@ package io.stillframe.node;
 
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.environment.Environment;
+import io.stillframe.meta.Release;
 import java.util.List;
 import java.util.function.Function;
 
@@ -11,6 +12,7 @@ import java.util.function.Function;
  * @param address the {@code host:port} by which others reach it
  * @param lostNodes the ids of nodes that an operator says are gone for good
  * @param destinations opens a backup collection's URI
+ * @param release the {@link Release} that it reports. Tests give the previous one, to hold an upgrade open
  */
 public record NodeConfig(
         Environment environment,
@@ -21,7 +23,21 @@ public record NodeConfig(
         String zone,
         List<Integer> lostNodes,
         Function<String, Destination> destinations,
-        Listener listener) {
+        Listener listener,
+        int release) {
+
+    public NodeConfig(
+            Environment environment,
+            NodeDisk disk,
+            String listen,
+            String address,
+            List<String> join,
+            String zone,
+            List<Integer> lostNodes,
+            Function<String, Destination> destinations,
+            Listener listener) {
+        this(environment, disk, listen, address, join, zone, lostNodes, destinations, listener, Release.CURRENT);
+    }
 
     /** Hears why the node cannot go on, on one of its threads. Its owner must then stop it. */
     public interface Listener {

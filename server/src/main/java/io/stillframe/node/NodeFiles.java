@@ -153,12 +153,13 @@ final class NodeFiles {
                 .thenAccept(_ -> {});
     }
 
-    /** Once the cluster uses what is new in this release, a node on an earlier one would misread it. */
+    /** Keeps out the releases that would misread what this node may now store. */
     private void shutOutEarlierReleases(ClusterView view) throws IOException {
-        if (view.release() >= Release.V0_6 && format < Identity.FORMAT_AFTER_UPGRADE) {
+        int needed = view.release() >= Release.CURRENT ? Identity.FORMAT_AFTER_UPGRADE : Identity.FORMAT_IN_UPGRADE;
+        if (format < needed) {
             Identity identity = Objects.requireNonNull(identityOnDisk);
-            disk.write(NodeDisk.Item.IDENTITY, CheckedFile.encode(identity.inFormat(Identity.FORMAT_AFTER_UPGRADE)));
-            format = Identity.FORMAT_AFTER_UPGRADE;
+            disk.write(NodeDisk.Item.IDENTITY, CheckedFile.encode(identity.inFormat(needed)));
+            format = needed;
         }
     }
 

@@ -3,7 +3,6 @@ package io.stillframe.node;
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.environment.Environment;
 import io.stillframe.meta.Founding;
-import io.stillframe.meta.Release;
 import io.stillframe.meta.Roster;
 import io.stillframe.range.RangeListener;
 import io.stillframe.range.host.RangeHost;
@@ -107,7 +106,6 @@ record Replicas(
                 peers,
                 diskAge != DiskAge.CURRENT,
                 roster::isUpgraded,
-                () -> roster.release() >= Release.V0_6,
                 listener));
         return new Replicas(identity, roster, diskAge, store, rangeLoop, copyLoop, log, links, copyLinks, ranges);
     }

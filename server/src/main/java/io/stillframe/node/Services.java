@@ -76,6 +76,7 @@ final class Services implements AgentConfig.Host {
                         config.zone(),
                         NodeStatus.State.ACTIVE,
                         0),
+                config.release(),
                 Objects.requireNonNull(identity.founding()),
                 replicas.roster(),
                 loop,

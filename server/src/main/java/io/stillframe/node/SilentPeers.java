@@ -114,7 +114,7 @@ final class SilentPeers {
         Set<Integer> zoneMates =
                 roster.nodes().stream().filter(this::sharesZone).collect(Collectors.toSet());
         List<Integer> helpers = absences.silent().isEmpty() ? List.of() : helpers(absences, zones, zoneMates);
-        return new PeerNews(lost, helpers, zoneMates, zones, roster.isUpgraded());
+        return new PeerNews(lost, helpers, zoneMates, zones);
     }
 
     /** Nodes of different zones, and this one's last. Each node turns to those after it, so that none is everybody's helper. */

@@ -264,23 +264,6 @@ class FitnessTest {
     }
 
     @Test
-    void statusNamesADeadNodeThatHoldsBackTheRelease() {
-        cluster = new TestCluster();
-        List.of("", "", "").forEach(zone -> cluster.add(zone).start());
-        cluster.runFor(Duration.ofSeconds(1));
-        TestNode first = cluster.nodes.getFirst();
-        cluster.send(first, new Admin.Init());
-        cluster.simulator.await("the founding", Duration.ofMinutes(1), () -> first.id() == 1);
-        cluster.nodes.getLast().kill();
-        cluster.runFor(Duration.ofSeconds(20));
-
-        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("upgrade waits for nodes [3]"));
-        cluster.call(new Admin.RemoveNode(3));
-        cluster.runFor(Duration.ofSeconds(5));
-        assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("upgrade"));
-    }
-
-    @Test
     void aDrainEndsBesideAMemberThatIsDown() {
         cluster = whole(4);
         cluster.set("placement.balance", "off");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Founding;
+import io.stillframe.meta.Release;
 import io.stillframe.protocol.Json;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
@@ -115,8 +116,11 @@ class FormationTest {
         first.kill();
         String token = Json.fromBytes(first.disk.read(NodeDisk.Item.IDENTITY), Identity.class)
                 .token();
-        Founding lost =
-                new Founding("lost", Candidate.founders(List.of(new Candidate(token, first.address, "", 1))), false);
+        Founding lost = new Founding(
+                "lost",
+                Candidate.founders(List.of(new Candidate(token, first.address, "", 1))),
+                false,
+                Release.CURRENT);
         first.disk.write(NodeDisk.Item.PEERS, CheckedFile.encode(Map.of("format", 1, "view", lost.firstView())));
         cluster.nodes.forEach(TestNode::start);
         cluster.runFor(Duration.ofSeconds(1));

@@ -8,7 +8,6 @@ import io.stillframe.node.NodeDisk.Item;
 import io.stillframe.protocol.Json;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,7 +36,7 @@ class SmallFilesTest {
                     IDENTITY  | node_id":3 | node_id":7 | true  | 4
                     IDENTITY  | node_id":3 | node_id":7 | false | 4
                     IDENTITY  | node_id    | node_ie    | false | 4
-                    IDENTITY  | format":2  | format":3  | true  | 4
+                    IDENTITY  | format":3  | format":2  | true  | 4
                     PEERS     | members    | membdrs    | true  | 3
                     PEERS     | members    | membdrs    | false | 3
                     PEERS     | n1:7400    | n1:7401    | true  | 3
@@ -72,25 +71,6 @@ class SmallFilesTest {
 
         assertThat(third.id()).isEqualTo(3);
         assertThat(Item.values()).allMatch(item -> CheckedFile.hasChecksum(third.disk.read(item)));
-    }
-
-    /** Releases up to 0.5.0 refuse any format but the first. */
-    @Test
-    void earlierReleasesCanRunOnADirectoryOnlyUntilTheWholeClusterHasThisOne() {
-        TestCluster waiting = new TestCluster();
-        List.of("", "", "").forEach(zone -> waiting.add(zone).start());
-        waiting.runFor(Duration.ofSeconds(1));
-        assertThat(waiting.nodes).extracting(SmallFilesTest::formatOf).containsOnly(1);
-
-        cluster.add("").start();
-        cluster.awaitServing();
-        cluster.runFor(Duration.ofSeconds(3));
-
-        assertThat(cluster.nodes).extracting(SmallFilesTest::formatOf).containsOnly(2);
-    }
-
-    private static int formatOf(TestNode node) {
-        return Json.fromBytes(node.disk.read(Item.IDENTITY), Identity.class).format();
     }
 
     private String textOf(Item item) {

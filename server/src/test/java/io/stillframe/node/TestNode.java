@@ -1,6 +1,7 @@
 package io.stillframe.node;
 
 import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.meta.Release;
 import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.SimProcess;
@@ -16,6 +17,7 @@ final class TestNode implements NodeConfig.Listener {
     final SimMachine machine;
     SimDisk disk = emptyDisk();
     List<Integer> lostNodes = List.of();
+    int release = Release.CURRENT;
     List<String> join;
     Node node;
     String stopReason;
@@ -59,8 +61,8 @@ final class TestNode implements NodeConfig.Listener {
 
     void startOn(NodeDisk mounted) {
         process = machine.start();
-        node = Node.start(
-                new NodeConfig(process, mounted, address, address, join, zone, lostNodes, _ -> destination, this));
+        node = Node.start(new NodeConfig(
+                process, mounted, address, address, join, zone, lostNodes, _ -> destination, this, release));
     }
 
     void onHalt(Consumer<Throwable> handler) {

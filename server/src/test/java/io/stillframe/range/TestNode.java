@@ -57,7 +57,7 @@ final class TestNode implements RangeListener {
         try {
             wal = Wal.open(process, loop, logFolder.mount(), WalOptions.DEFAULT);
             ranges = RangeHost.start(new RangeHostConfig(
-                    id, process, loop, this::write, wal, store, peers, diskInDoubt, () -> true, () -> true, this));
+                    id, process, loop, this::write, wal, store, peers, diskInDoubt, () -> true, this));
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

@@ -4,7 +4,6 @@ import io.stillframe.audit.ReplicaAudit;
 import io.stillframe.backup.export.SecondReadings.ChecksumExtent;
 import io.stillframe.backup.work.Extent;
 import io.stillframe.meta.Cluster;
-import io.stillframe.meta.Release;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Route;
@@ -44,14 +43,11 @@ public final class SecondOpinions {
     }
 
     /**
-     * Completes once another voter has the same versions, or at once if there is none or some node runs an earlier
-     * release. It also completes if this is the last readable copy: one voter's is damaged, and the others do not
+     * Completes once another voter has the same versions, or at once if there is none. It also completes if
+     * this is the last readable copy: one voter's is damaged, and the others do not
      * answer. Otherwise it fails with UNAVAILABLE, so that the extent is read elsewhere.
      */
     CompletableFuture<Void> confirm(Extent extent, Selection selection, PageChecksum read) {
-        if (cluster.release() < Release.V0_6) {
-            return CompletableFuture.completedFuture(null);
-        }
         Inquiry inquiry = new Inquiry(new ChecksumExtent(extent, selection), read);
         inquiry.begin();
         return inquiry.result;

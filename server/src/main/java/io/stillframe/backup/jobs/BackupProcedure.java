@@ -18,7 +18,6 @@ import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.backup.work.Work;
 import io.stillframe.meta.Founding;
-import io.stillframe.meta.Release;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
@@ -57,6 +56,12 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
 
     @Override
     public CompletableFuture<Job> step(Job job, PhaseRun run) {
+        if (job.phase() != Phase.PREPARING
+                && job.plan().collectionId() == null
+                && !job.plan().mayLackKeys()) {
+            // A release before 0.6.0 stored this job, so nodes of 0.4.0 may have exported a part of it.
+            return CompletableFuture.completedFuture(job.with(job.plan().into(null, true)));
+        }
         return switch (job.phase()) {
             case PREPARING -> prepare(job, run);
             case WORKING -> export(job, run);
@@ -85,12 +90,10 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         boolean leavesNoGap = schedules.takesIncrementals(schedule);
         Retained retained = new Retained(oldest, schedules.heldFrom(schedule));
         boolean waitedEnough = run.outage().hasLasted(MANIFESTS_PATIENCE);
-        // A node of version 0.4.0 can miss the end of a range as it exports.
-        boolean losesKeys = term.release() < Release.V0_5;
         return term.archives()
                 .call(location, archive -> {
                     try {
-                        if (job.kind() == JobKind.INCREMENTAL && schedule == Order.BY_OPERATOR && !losesKeys) {
+                        if (job.kind() == JobKind.INCREMENTAL && schedule == Order.BY_OPERATOR) {
                             requireSoundFull(archive, oldest);
                         }
                         return markAndFindStart(archive, job, retained, leavesNoGap, waitedEnough, claim);
@@ -108,7 +111,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                             run.waitFor("every range's leader to tell the time");
                             return term.cluster().nowForBackup();
                         })
-                        .thenApply(now -> job.with(plan(job, start.after(), now).into(start.collectionId(), losesKeys))
+                        .thenApply(now -> job.with(plan(job, start.after(), now).into(start.collectionId(), false))
                                 .in(Phase.WORKING)));
     }
 
@@ -254,12 +257,12 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                 plan.asOf(),
                 times.restoresDuring(selection(job).from(), plan.asOf()),
                 // A full without ranges is known as one that may lack keys.
-                kind(job) == Kind.INCREMENTAL || plan.mayLackKeys() || term.release() < Release.V0_5
+                kind(job) == Kind.INCREMENTAL || plan.mayLackKeys()
                         ? inheritance.own()
                         : inheritance
                                 .own()
                                 .withRanges(RestoreRanges.startsIn(term.leader()))
-                                .withSoundPast(!founding.gated() || founding.release() >= Release.V0_6));
+                                .withSoundPast(!founding.gated() || !founding.predatesV06()));
         List<Section> lists = store.summaries(job.id()).stream()
                 .map(Summary::list)
                 .map(Objects::requireNonNull)

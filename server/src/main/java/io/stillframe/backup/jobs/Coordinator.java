@@ -71,7 +71,6 @@ public final class Coordinator {
     /** Takes up the jobs, and answers the calls about them, until the term ends. */
     public static Coordinator start(Term term, SavedSchedules schedules) {
         Coordinator coordinator = new Coordinator(term, schedules);
-        coordinator.store.mend();
         new JobDesk(term, coordinator, coordinator.store, coordinator.protections, coordinator.provenance).open();
         coordinator.provenance.serve();
         new Janitor(term, coordinator.store).start();

@@ -72,8 +72,8 @@ final class JobDesk {
                 call.incremental() ? JobKind.INCREMENTAL : JobKind.FULL,
                 Location.parse(call.uri(), call.keyFile())
                         .withTakeOver(call.takeOver())
-                        .withPace(call.pace(), term.cluster().isUpgraded())
-                        .withFingerprint(call.fingerprint(), term.cluster().isUpgraded()),
+                        .withPace(call.pace())
+                        .withFingerprint(call.fingerprint()),
                 call.asOf(),
                 call.withHistory() && !call.incremental(),
                 Span.ALL,
@@ -123,11 +123,6 @@ final class JobDesk {
     }
 
     private Job create(Order order) {
-        if (order.mode() != RestoreMode.FILL && !term.cluster().isUpgraded()) {
-            // An older coordinator would take the job for a plain restore.
-            throw new StillframeException(
-                    ErrorCode.UNAVAILABLE, "--follow and --replace need version 0.4.0 on every node");
-        }
         if (order.kind() != JobKind.RESTORE && order.asOf() != JobCalls.NEWEST) {
             protections.requireRetained(order.asOf());
         }

@@ -30,7 +30,6 @@ final class JobStore {
     private final MetaTable<Summary> summaries;
     private final MetaTable<RoundTime> roundTimes;
     private final Counter ids;
-    private final PlanAdditions additions;
     private final Map<Long, Totals> totalsByJob = new HashMap<>();
 
     JobStore(Term term) {
@@ -40,12 +39,6 @@ final class JobStore {
         this.summaries = term.leader().table("summaries.1", Summary.class);
         this.roundTimes = term.leader().table("round-time.1", RoundTime.class);
         this.ids = new Counter(term.leader(), "job-ids.1");
-        this.additions = new PlanAdditions(term);
-    }
-
-    /** Puts back what a coordinator of an earlier release has dropped from the rows. */
-    void mend() {
-        additions.mend(this);
     }
 
     /** Oldest first. */
@@ -85,7 +78,6 @@ final class JobStore {
     }
 
     Changes put(Job job, Changes changes) {
-        additions.keep(job, changes);
         return changes.put(jobs, Term.rowKey(job.id()), job);
     }
 

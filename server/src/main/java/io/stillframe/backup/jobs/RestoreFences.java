@@ -92,9 +92,8 @@ record RestoreFences(Term term, ReadTimes times, Job job, PhaseRun run) {
                 .exceptionallyCompose(RestoreFences::retryIfTooOld);
     }
 
-    /** A node of version 0.3.0 can neither scan history nor discard rows. */
     private CompletableFuture<Boolean> isPristine(long asOf) {
-        return job.order().mode() != RestoreMode.REPLACE && term.cluster().isUpgraded()
+        return job.order().mode() != RestoreMode.REPLACE
                 ? hasHistory(asOf).thenApply(found -> !found)
                 : completedFuture(false);
     }

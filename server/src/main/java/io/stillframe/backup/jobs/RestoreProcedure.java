@@ -10,10 +10,7 @@ import io.stillframe.backup.work.Strays;
 import io.stillframe.backup.work.Work;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.NodeStatus;
-import io.stillframe.meta.Release;
 import io.stillframe.meta.Setting;
-import io.stillframe.protocol.ErrorCode;
-import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Invariants;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -123,20 +120,14 @@ final class RestoreProcedure implements Procedure {
 
     /**
      * A backup beside a restore leaves the span out. For all keys it would hold none, and yet be the newest, which a
-     * restore picks by default. Keys that are being replaced are saved as they were, which a coordinator before
-     * version 0.5.0 would not make up for.
+     * restore picks by default. Keys that are being replaced are saved as they were.
      */
     private boolean allowsBackups(Order order) {
-        return !order.restoresAllKeys()
-                && (order.mode() != RestoreMode.REPLACE || term.cluster().release() >= Release.V0_5);
+        return !order.restoresAllKeys();
     }
 
     private CompletableFuture<Job> splitAndFence(Job job, PhaseRun run, RestoreFences fences) {
         boolean replaces = job.order().mode() == RestoreMode.REPLACE;
-        if (!term.cluster().isUpgraded() && provenance.isGated()) {
-            // An older replica would refuse a fence behind the gate, and so come to differ from the others.
-            return Futures.failed(ErrorCode.UNAVAILABLE, "every node to run version 0.4.0 or later");
-        }
         run.waitFor("the ranges to be split and fenced");
         int nodes = Math.max(
                 1, (int) term.leader().nodes().stream().filter(NodeStatus::live).count());

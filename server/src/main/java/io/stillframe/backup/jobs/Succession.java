@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.backup.work.Location;
 import io.stillframe.meta.Cluster;
-import io.stillframe.meta.Release;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.runtime.Futures;
@@ -102,7 +101,7 @@ public final class Succession {
         List<LookAtCollection> looks = locations.stream()
                 .map(location -> new LookAtCollection(location, failing))
                 .toList();
-        if (inDoubt && term.cluster().release() >= Release.V0_6) {
+        if (inDoubt) {
             reviewing = true;
             term.leader()
                     .heirs()

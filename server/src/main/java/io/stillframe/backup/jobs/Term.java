@@ -3,7 +3,6 @@ package io.stillframe.backup.jobs;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
-import io.stillframe.meta.Release;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import java.util.Locale;
@@ -28,11 +27,6 @@ public record Term(
 
     public long time() {
         return clock.getAsLong();
-    }
-
-    /** The {@link Release} that every node has at least. A new cluster knows it before its nodes have reported. */
-    public int release() {
-        return Math.max(cluster.release(), leader.founding().release());
     }
 
     /** A row key that sorts as the number does. */

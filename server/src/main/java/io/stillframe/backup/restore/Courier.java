@@ -25,10 +25,6 @@ record Courier(Cluster cluster, ParcelPost post, RandomGenerator random, long jo
 
     /** The range that a parcel for this key would go to. Fails if some member could not take one. */
     Route route(Key key) {
-        if (!cluster.isUpgraded()) {
-            throw new StillframeException(
-                    ErrorCode.UNAVAILABLE, "a node of an earlier release could not read the file");
-        }
         Route route = post.routeIfWhole(key);
         if (route == null) {
             throw new StillframeException(ErrorCode.UNAVAILABLE, "a member of the range is missing or being built");

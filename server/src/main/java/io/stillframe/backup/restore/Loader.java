@@ -17,7 +17,6 @@ import io.stillframe.backup.work.Worker;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.governor.Flow;
 import io.stillframe.meta.Cluster;
-import io.stillframe.meta.Release;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
@@ -134,7 +133,7 @@ public final class Loader {
 
     public Worker start(Work.Revert revert, Assignment assignment) {
         Fence fence = new Fence(sender, revert.fence());
-        if (cluster.release() >= Release.V0_6 && revert.asOf() > 0) {
+        if (revert.asOf() > 0) {
             return undoing(assignment, span -> new LogFeed(fence, StoredRows.undoing(fence, span, revert.asOf())));
         }
         return undoing(assignment, span -> toward(StoredRows.at(fence, span, revert.asOf()), fence, span));

@@ -16,7 +16,6 @@ import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaLeader;
-import io.stillframe.meta.Release;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
@@ -56,15 +55,11 @@ final class ScheduleDesk {
     }
 
     private CompletableFuture<ScheduleInfo> create(CreateSchedule call) {
-        Location location = Location.parse(call.uri(), call.keyFile())
-                .withPace(call.pace(), term.cluster().isUpgraded())
-                .withFingerprint(call.fingerprint(), term.cluster().isUpgraded());
+        Location location =
+                Location.parse(call.uri(), call.keyFile()).withPace(call.pace()).withFingerprint(call.fingerprint());
         Series full = Series.starting(call.full(), term.time());
         String cron = call.incremental() == null && call.continuous() ? FOLD_ROUNDS_BY_DEFAULT : call.incremental();
         Series incremental = cron == null ? null : Series.starting(cron, term.time());
-        if (call.continuous()) {
-            requireUpgraded("back up continuously");
-        }
         requireSensibleKeep(call.keepNanos(), full, incremental);
         Schedule earlier = madeEarlier(call, location);
         if (earlier != null) {
@@ -129,7 +124,6 @@ final class ScheduleDesk {
     }
 
     private CompletableFuture<ScheduleInfo> pause(Schedule schedule) {
-        requireUpgraded("pause a schedule");
         return saved(schedule.withPaused(true));
     }
 
@@ -165,12 +159,6 @@ final class ScheduleDesk {
     }
 
     private CompletableFuture<Call.Ok> changeKey(ScheduleCalls.ChangeKey call) {
-        requireUpgraded("change a key");
-        if (call.keyFile() == null && term.release() < Release.V0_6) {
-            // The first encrypted full replaces every plain backup, and earlier releases can get it wrong.
-            throw new StillframeException(
-                    ErrorCode.UNAVAILABLE, "the cluster cannot start to encrypt until every node runs version 0.6.0");
-        }
         Location old = Location.parse(call.uri(), call.keyFile());
         Location next = Location.parse(call.uri(), call.newKeyFile());
         SplittableRandom random = new SplittableRandom(term.random().nextLong());
@@ -246,13 +234,6 @@ final class ScheduleDesk {
     private CompletableFuture<ScheduleInfo> saved(Schedule schedule) {
         store.save(schedule);
         return completedFuture(view.describe(schedule));
-    }
-
-    private void requireUpgraded(String action) {
-        if (!term.cluster().isUpgraded()) {
-            throw new StillframeException(
-                    ErrorCode.UNAVAILABLE, "the cluster cannot " + action + " until every node runs version 0.4.0");
-        }
     }
 
     private Schedule find(long id) {

@@ -66,23 +66,14 @@ public record Location(
         return new Location(uri, keyFile, id, cluster, allowed, pace, fingerprinted);
     }
 
-    /** A node of version 0.3.0 would ignore a pace, so one is refused until all are upgraded. */
-    public Location withPace(@Nullable Pace asked, boolean upgraded) {
+    public Location withPace(@Nullable Pace asked) {
         if (asked == null || asked.equals(Pace.USUAL)) {
             return this;
-        }
-        if (!upgraded) {
-            throw new StillframeException(
-                    ErrorCode.UNAVAILABLE, "--rate and --deadline work once every node runs version 0.4.0");
         }
         return new Location(uri, keyFile, id, cluster, takeOver, asked, fingerprinted);
     }
 
-    public Location withFingerprint(boolean asked, boolean upgraded) {
-        if (asked && !upgraded) {
-            throw new StillframeException(
-                    ErrorCode.UNAVAILABLE, "--fingerprint works once every node runs version 0.4.0");
-        }
+    public Location withFingerprint(boolean asked) {
         return new Location(uri, keyFile, id, cluster, takeOver, pace, asked);
     }
 }

@@ -5,7 +5,6 @@ import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Member;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.NodeStatus;
-import io.stillframe.meta.Release;
 import io.stillframe.meta.Roster;
 import io.stillframe.meta.Setting;
 import io.stillframe.meta.Settings;
@@ -211,11 +210,6 @@ public final class Agent implements Cluster, AutoCloseable {
     }
 
     @Override
-    public int release() {
-        return roster.release();
-    }
-
-    @Override
     public void watchSettings(Consumer<Settings> listener) {
         settingsListeners.add(listener);
         listener.accept(settings());
@@ -379,7 +373,7 @@ public final class Agent implements Cluster, AutoCloseable {
                 exports(),
                 config.host().diskUse(),
                 !refusingLeases,
-                Release.CURRENT,
+                config.release(),
                 warningSources.stream().flatMap(source -> source.get().stream()).toList(),
                 ranges.applyDelays());
     }

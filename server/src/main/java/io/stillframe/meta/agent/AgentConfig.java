@@ -24,6 +24,7 @@ import java.util.random.RandomGenerator;
  */
 public record AgentConfig(
         Member self,
+        int release,
         Founding founding,
         Roster roster,
         Loop loop,

@@ -92,11 +92,6 @@ final class JobCluster implements Cluster, JobHost, AutoCloseable {
     }
 
     @Override
-    public int release() {
-        return agent.release();
-    }
-
-    @Override
     public void watchSettings(Consumer<Settings> listener) {
         onControl(() -> agent.watchSettings(settings -> loop.execute(() -> listener.accept(settings))));
     }

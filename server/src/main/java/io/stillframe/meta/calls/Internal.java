@@ -16,7 +16,6 @@ import io.stillframe.range.ApplyDelays;
 import io.stillframe.range.RangeChange;
 import io.stillframe.range.Ranges;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -81,11 +80,11 @@ public final class Internal {
             NodeFigures figures,
             long replicaDigest,
             List<RangeReport> changed,
-            @Nullable Condition condition)
+            Condition condition)
             implements Call<News> {}
 
     /**
-     * What bears on whether replicas count. A node of release 0.5.0 sends none.
+     * What bears on whether replicas count.
      *
      * @param run tells this start of the node from its others
      * @param number rises with each report of a run
@@ -109,12 +108,6 @@ public final class Internal {
             ApplyDelays applyDelays) {
         public static final NodeFigures NONE = new NodeFigures(
                 0, 0, 0, NodeStatus.Exports.NONE, DiskUse.UNKNOWN, false, 0, List.of(), ApplyDelays.NONE);
-
-        /** A node of release 0.3.0 sends no warnings, and one of 0.4.0 no delays. */
-        public NodeFigures {
-            warnings = Objects.requireNonNullElse(warnings, List.of());
-            applyDelays = Objects.requireNonNullElse(applyDelays, ApplyDelays.NONE);
-        }
     }
 
     /**

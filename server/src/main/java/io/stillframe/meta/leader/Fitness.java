@@ -44,7 +44,7 @@ final class Fitness {
     /** By now every live node has reported anew, even one whose clock lags. */
     private static final long RETURN_NANOS = Duration.ofSeconds(5).toNanos();
 
-    /** Stands for what a node of release 0.5.0 does not send. */
+    /** Stands for a node that has yet to report. */
     private static final Internal.Condition UNSTATED = new Internal.Condition(0, 0, false, List.of(), Set.of(), false);
 
     private record Word(Route route, List<Integer> lagging, long givenNanos, OptionalLong withdrawnNanos) {
@@ -78,7 +78,7 @@ final class Fitness {
 
     void hear(Internal.Report report) {
         int node = report.node();
-        Internal.Condition condition = Objects.requireNonNullElse(report.condition(), UNSTATED);
+        Internal.Condition condition = report.condition();
         Internal.Condition before = conditions.get(node);
         if (before != null && before.run() != condition.run()) {
             restartedNanos.put(node, nowNanos());

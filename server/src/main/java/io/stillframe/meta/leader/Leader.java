@@ -67,7 +67,7 @@ public final class Leader {
         settingsTable = rows.table("meta.settings", Settings.class);
         settings = settingsTable.rows().getOrDefault(CURRENT, Settings.DEFAULTS);
         members = new Members(rows, loop);
-        upgrade = new Upgrade(rows, members);
+        upgrade = new Upgrade(rows, members, founding);
         catalog = new DirectoryStore(rows, loop);
         if (rows.isNew()) {
             Rows.Batch first = rows.firstChanges();

@@ -1,5 +1,6 @@
 package io.stillframe.meta.leader;
 
+import io.stillframe.meta.Founding;
 import io.stillframe.meta.Join;
 import io.stillframe.meta.Member;
 import io.stillframe.meta.Release;
@@ -15,17 +16,19 @@ import java.util.concurrent.CompletableFuture;
 final class Upgrade {
     private static final String NUMBER = "release";
 
+    private final Founding founding;
     private final Rows rows;
     private final Members members;
 
-    Upgrade(Rows rows, Members members) {
+    Upgrade(Rows rows, Members members, Founding founding) {
+        this.founding = founding;
         this.rows = rows;
         this.members = members;
     }
 
     /** The release that every node is known to have. */
     int reached() {
-        return (int) rows.number(NUMBER);
+        return Math.max(founding.release(), (int) rows.number(NUMBER));
     }
 
     /** Whether every node that may return has now reported a release that is not yet noted. */
@@ -60,7 +63,7 @@ final class Upgrade {
     }
 
     void admit(Join request) {
-        if (request.release() < reached()) {
+        if (request.release() < Math.max(Release.PREVIOUS, reached())) {
             throw new StillframeException(
                     ErrorCode.ERR, "the cluster runs a later version of Stillframe; upgrade this node before it joins");
         }

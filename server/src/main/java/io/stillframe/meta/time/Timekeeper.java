@@ -186,7 +186,7 @@ public final class Timekeeper {
 
     private boolean seesNeed(Standing standing) {
         if (!standing.isSettled()) {
-            return roster.isUpgraded() || !standing.binding().isEmpty();
+            return true;
         }
         int wanted = standing.isMember() ? standing.binding().getFirst().majority() : Charter.MEMBERS_MAX;
         return !sure || standing.answeringMembers() < wanted || standing.contradicted() || standing.dueJumpNanos() > 0;

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 
 /**
  * Flushes the store, and then lets the log drop the entries whose effects are on disk.
@@ -44,7 +43,6 @@ public final class Flusher {
     private final ReplicaScheduler scheduler;
     private final LogRoom room;
     private final LogHolds logHolds;
-    private final BooleanSupplier mayCheckpoint;
     private final Executor worker;
     private List<Runnable> waiting = new ArrayList<>();
     private boolean flushing;
@@ -59,8 +57,7 @@ public final class Flusher {
             Wal wal,
             ReplicaScheduler scheduler,
             LogRoom room,
-            LogHolds logHolds,
-            BooleanSupplier mayCheckpoint) {
+            LogHolds logHolds) {
         this.node = node;
         this.replicas = replicas;
         this.store = store;
@@ -68,7 +65,6 @@ public final class Flusher {
         this.scheduler = scheduler;
         this.room = room;
         this.logHolds = logHolds;
-        this.mayCheckpoint = mayCheckpoint;
         this.worker = node.environment().newBackgroundWorkers("flush", 1);
         this.flushedNanos = node.loop().nanoTime();
         this.checkpointNanos = flushedNanos;
@@ -116,7 +112,7 @@ public final class Flusher {
             }
         }
         tasks.forEach(Runnable::run);
-        if (mayCheckpoint.getAsBoolean() && node.loop().nanoTime() - checkpointNanos > node.valueOf(CHECKPOINT_GAP)) {
+        if (node.loop().nanoTime() - checkpointNanos > node.valueOf(CHECKPOINT_GAP)) {
             checkpointNanos = node.loop().nanoTime();
             wal.checkpoint();
         }

@@ -30,7 +30,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,8 +67,6 @@ public final class CopySender {
     private final LogHolds logHolds;
     private final DamageWatch damage;
     private final Executor background;
-    private final BooleanSupplier isUpgraded;
-    private final BooleanSupplier takesReceiptsApart;
     private final LeaseShedder leaseShedder;
     private final MemoryBudget budget;
     private final Deque<Wish> queue = new ArrayDeque<>();
@@ -82,8 +79,6 @@ public final class CopySender {
             LogHolds logHolds,
             DamageWatch damage,
             Executor background,
-            BooleanSupplier isUpgraded,
-            BooleanSupplier takesReceiptsApart,
             LeaseShedder leaseShedder) {
         this.node = services.node();
         this.store = store;
@@ -94,8 +89,6 @@ public final class CopySender {
         this.logHolds = logHolds;
         this.damage = damage;
         this.background = background;
-        this.isUpgraded = isUpgraded;
-        this.takesReceiptsApart = takesReceiptsApart;
         this.leaseShedder = leaseShedder;
         MemoryBudget all = node.environment().memory().budget(NodeMemory.Share.COPIES);
         this.budget = all.branch("sent", all.limitBytes() * 2 / 3);
@@ -187,9 +180,7 @@ public final class CopySender {
         void start() {
             open.put(id, this);
             RangeState state = wish.replica().state();
-            boolean asFiles = isUpgraded.getAsBoolean();
-            boolean receiptsApart = takesReceiptsApart.getAsBoolean();
-            writer.call(_ -> new CopySource(id, state, store, asFiles, receiptsApart), opened -> {
+            writer.call(_ -> new CopySource(id, state, store), opened -> {
                 source = opened;
                 if (scheduler.isStopped()) {
                     opened.close();

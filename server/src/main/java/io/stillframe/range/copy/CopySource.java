@@ -36,25 +36,19 @@ final class CopySource implements AutoCloseable {
     final long index;
     final CopyOffer offer;
     private final Store.Snapshot snapshot;
-    private final boolean asFiles;
     private final Deque<byte[]> receipts = new ArrayDeque<>();
     private @Nullable SpanCopy keys;
     private @Nullable Deque<Version> metaRows;
     private long parts;
     private boolean closed;
 
-    /**
-     * Runs on the writer, between batches, so that the state and the snapshot agree.
-     *
-     * @param receiptsApart whether the receiver takes the receipts in parts. Otherwise they must fit in the offer
-     */
-    CopySource(long copyId, RangeState state, Store store, boolean asFiles, boolean receiptsApart) {
+    /** Runs on the writer, between batches, so that the state and the snapshot agree. */
+    CopySource(long copyId, RangeState state, Store store) {
         this.range = state.shape().descriptor();
         this.index = state.applied().index();
         this.snapshot = store.snapshot();
-        this.offer = new CopyOffer(range.id(), copyId, state.encodeFlat(!receiptsApart), snapshot.gcThreshold());
-        this.asFiles = asFiles;
-        byte[] all = receiptsApart ? state.encodeReceipts() : new byte[0];
+        this.offer = new CopyOffer(range.id(), copyId, state.encodeFlat(false), snapshot.gcThreshold());
+        byte[] all = state.encodeReceipts();
         for (int at = 0; at < all.length; at += PART.scannedBytes()) {
             receipts.add(Arrays.copyOfRange(all, at, Math.min(all.length, at + PART.scannedBytes())));
         }
@@ -81,7 +75,7 @@ final class CopySource implements AutoCloseable {
 
     private CopyPiece nextKeys() {
         if (keys == null) {
-            keys = snapshot.copy(range.span(), asFiles, PART);
+            keys = snapshot.copy(range.span(), true, PART);
         }
         return keys.next();
     }

@@ -16,7 +16,6 @@ import java.util.function.BooleanSupplier;
  * @param writer the store's one writer thread
  * @param diskInDoubt whether the disk may be older than the one that the node last ran on
  * @param isUpgraded whether every node runs this release; any thread may ask
- * @param runsV06 whether every node runs 0.6.0 or later, so that none goes back
  */
 public record RangeHostConfig(
         int nodeId,
@@ -28,5 +27,4 @@ public record RangeHostConfig(
         Peers peers,
         boolean diskInDoubt,
         BooleanSupplier isUpgraded,
-        BooleanSupplier runsV06,
         RangeListener listener) {}

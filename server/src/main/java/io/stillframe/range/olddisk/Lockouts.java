@@ -91,7 +91,7 @@ final class Lockouts {
             end();
         }
         // A new lockout would not cover what a disk in doubt has already lost, while the one that it has still may.
-        if (!isSteady() || diskInDoubt || !news.upgraded()) {
+        if (!isSteady() || diskInDoubt) {
             return;
         }
         boolean someoneIsAbsent = !present.keySet().containsAll(heartbeats.silentPeers());

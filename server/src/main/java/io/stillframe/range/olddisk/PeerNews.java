@@ -11,15 +11,9 @@ import java.util.Set;
  * @param helpers nodes to keep in touch with while a peer is silent, so that there are enough witnesses
  * @param zoneMates the nodes that are likely to reboot together with this one
  * @param zones the zone of each node that has one
- * @param upgraded whether every node knows the messages of lockouts and of rejoining
  */
-public record PeerNews(
-        Set<Integer> lost,
-        List<Integer> helpers,
-        Set<Integer> zoneMates,
-        Map<Integer, String> zones,
-        boolean upgraded) {
-    static final PeerNews NONE = new PeerNews(Set.of(), List.of(), Set.of(), Map.of(), false);
+public record PeerNews(Set<Integer> lost, List<Integer> helpers, Set<Integer> zoneMates, Map<Integer, String> zones) {
+    static final PeerNews NONE = new PeerNews(Set.of(), List.of(), Set.of(), Map.of());
 
     /** Whether some of these nodes outlast the loss of any one zone. A node without a zone is one by itself. */
     boolean outlastAZone(List<Integer> nodes) {

@@ -180,7 +180,7 @@ public final class Vouching {
 
     /** Only an answer that is given after every campaign of before this start has ended can void this node's votes. */
     boolean mayAskLeaders() {
-        return news.upgraded() && loop.nanoTime() - startNanos > FORGOTTEN_VOTES_NANOS;
+        return loop.nanoTime() - startNanos > FORGOTTEN_VOTES_NANOS;
     }
 
     void track(int node) {

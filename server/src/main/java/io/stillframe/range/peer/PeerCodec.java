@@ -23,7 +23,6 @@ import io.stillframe.range.peer.PeerMessage.TimeAnswer;
 import io.stillframe.range.peer.PeerMessage.TimeQuery;
 import io.stillframe.range.peer.PeerMessage.Verdict;
 import io.stillframe.storage.run.CopiedSlice;
-import java.util.List;
 
 /** The binary form of {@link PeerFrame}. */
 public final class PeerCodec {
@@ -35,7 +34,6 @@ public final class PeerCodec {
         out.writeVarint(frame.from()).writeLong(frame.incarnation()).writeLong(frame.clock());
         out.writeVarint(frame.logPosition()).writeVarint(frame.sentBytes()).writeVarint(frame.receivedBytes());
         out.writeList(frame.messages(), PeerCodec::writeMessage);
-        // Version 0.3.0 neither writes nor reads anything after the messages.
         out.writeList(frame.timelines(), ByteWriter::writeVarint);
     }
 
@@ -49,7 +47,7 @@ public final class PeerCodec {
                 in.readVarint(),
                 in.readVarint(),
                 in.readList(PeerCodec::readMessage),
-                in.hasMore() ? in.readList(ByteReader::readVarint) : List.of());
+                in.readList(ByteReader::readVarint));
     }
 
     private static void writeMessage(ByteWriter out, PeerMessage message) {

@@ -145,12 +145,31 @@ class ServerConnectionTest implements AutoCloseable {
     }
 
     @Example
-    void aHelloOfAnEarlierReleaseIsAnApplicationsUnlessItNamesANode() {
-        for (Self self : List.of(Self.CLIENT, new Identity("blue", 2, 99))) {
-            byte[] frame = Hello.of(self, 0).toFrame();
+    void aNodeBeforeVersion06IsRefusedInBothDirectionsButItsClientsAreNot() {
+        Self node = new Identity("blue", 2, 99);
+        Hello ofOldNode = beforeVersion06(node);
 
-            assertThat(Hello.read(Arrays.copyOf(frame, frame.length - 1))).isEqualTo(Hello.of(self, 0));
-        }
+        assertThatThrownBy(() -> new Wire(Role.NODE).greet(ofOldNode)).hasMessageContaining("to 0.6.0 first");
+        assertThat(ofOldNode.objectionOf(node)).contains("to 0.6.0 first");
+        assertThat(ofOldNode.objectionOf(Self.OPERATOR)).isNull();
+        assertThat(new Wire(Role.WRITE).greet(beforeVersion06(Self.CLIENT)).closed)
+                .isFalse();
+    }
+
+    @Example
+    void aNodeOfVersion06IsWelcomeAndWelcomesThisOne() {
+        Self node = new Identity("blue", 2, 99);
+        Hello ofPrevious = new Hello(Hello.PROTOCOL, new Hello.Support(2, 2), "blue", 2, 0, 0, false);
+
+        assertThat(new Wire(Role.NODE).greet(ofPrevious).closed).isFalse();
+        assertThat(ofPrevious.objectionOf(node)).isNull();
+        assertThat(ofPrevious.objectionTo(Hello.of(node, 0))).isNull();
+    }
+
+    private static Hello beforeVersion06(Self self) {
+        byte[] frame = new Hello(Hello.PROTOCOL, new Hello.Support(2, 2), self.clusterId(), self.nodeId(), 0, 0, false)
+                .toFrame();
+        return Hello.read(Arrays.copyOf(frame, frame.length - 1));
     }
 
     @Example
@@ -194,28 +213,21 @@ class ServerConnectionTest implements AutoCloseable {
 
     @Example
     void anIncompatibleCallerIsToldWhy() {
-        Hello.Support newer = new Hello.Support(4, 3);
+        Hello.Support newer = new Hello.Support(5, 4);
 
-        assertThatThrownBy(() -> new Wire(Role.NODE).greet(new Hello(newer, Hello.FORMAT, "", 0, 0, 0)))
-                .hasMessageContaining("protocol versions 1 to 1 and the caller 3 to 4");
-        assertThatThrownBy(() -> new Wire(Role.NODE).greet(new Hello(Hello.PROTOCOL, newer, "blue", 2, 0, 0)))
+        assertThatThrownBy(() -> new Wire(Role.NODE).greet(new Hello(newer, Hello.FORMAT, "", 0, 0, 0, false)))
+                .hasMessageContaining("protocol versions 1 to 1 and the caller 4 to 5");
+        assertThatThrownBy(() -> new Wire(Role.NODE).greet(new Hello(Hello.PROTOCOL, newer, "blue", 2, 0, 0, false)))
                 .hasMessageContaining("data format");
         assertThatThrownBy(() -> new Wire(Role.NODE).greet(Hello.of(new Identity("green", 2, 0), 0)))
                 .hasMessageContaining("cluster blue and the caller to green");
     }
 
     @Example
-    void aNodeOfTheFirstReleaseIsRefused() {
-        Hello first = new Hello(Hello.PROTOCOL, new Hello.Support(1, 1), "blue", 2, 0, 0);
-
-        assertThatThrownBy(() -> new Wire(Role.NODE).greet(first)).hasMessageContaining("upgrade the older one");
-    }
-
-    @Example
     void aNewerCallerThatStillSupportsThisVersionIsWelcome() {
         Hello.Support newer = new Hello.Support(2, 1);
 
-        assertThat(new Wire(Role.NODE).greet(new Hello(newer, newer, "blue", 2, 0, 0)).closed)
+        assertThat(new Wire(Role.NODE).greet(new Hello(newer, newer, "blue", 2, 0, 0, false)).closed)
                 .isFalse();
     }
 

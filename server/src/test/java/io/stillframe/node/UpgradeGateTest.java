@@ -1,0 +1,88 @@
+package io.stillframe.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.meta.Admin;
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.Release;
+import io.stillframe.node.NodeDisk.Item;
+import io.stillframe.protocol.Json;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What is new in a release waits until every node runs it. */
+class UpgradeGateTest {
+    private final TestCluster cluster = new TestCluster();
+
+    @Test
+    void aNewClusterUsesThisReleaseAtOnceEvenIfAFounderDies() {
+        found(Release.CURRENT);
+        cluster.nodes.getLast().kill();
+        cluster.runFor(Duration.ofSeconds(3));
+
+        assertThat(cluster.nodes.subList(0, 2)).allMatch(this::isUpgraded);
+    }
+
+    @Test
+    void theGateOpensWithTheLastNodeAndThenKeepsThePreviousReleaseOffTheDirectories() {
+        found(Release.PREVIOUS);
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.nodes).noneMatch(this::isUpgraded);
+        assertThat(cluster.nodes).extracting(UpgradeGateTest::formatOf).containsOnly(2);
+
+        TestNode last = cluster.nodes.getLast();
+        last.kill();
+        last.release = Release.CURRENT;
+        last.start();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.nodes).allMatch(this::isUpgraded);
+        assertThat(cluster.nodes).extracting(UpgradeGateTest::formatOf).containsOnly(3);
+    }
+
+    @Test
+    void statusNamesADeadNodeThatHoldsBackTheRelease() {
+        found(Release.PREVIOUS);
+        cluster.nodes.getLast().kill();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("upgrade waits for nodes [3]"));
+        cluster.call(new Admin.RemoveNode(3));
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("upgrade"));
+    }
+
+    @Test
+    void aNodeOfThePreviousReleaseCannotJoinAnUpgradedCluster() {
+        found(Release.CURRENT);
+        cluster.awaitServing();
+        TestNode late = cluster.add("");
+        late.release = Release.PREVIOUS;
+        late.start();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(cluster.status().nodes()).hasSize(3);
+    }
+
+    private void found(int releaseOfTheThird) {
+        List.of("", "", "").forEach(cluster::add);
+        cluster.nodes.getLast().release = releaseOfTheThird;
+        cluster.nodes.forEach(TestNode::start);
+        cluster.runFor(Duration.ofSeconds(1));
+        TestNode first = cluster.nodes.getFirst();
+        cluster.send(first, new Admin.Init());
+        cluster.simulator.await("the founding", Duration.ofMinutes(1), () -> first.id() == 1);
+    }
+
+    private boolean isUpgraded(TestNode node) {
+        CompletableFuture<Cluster> seen = node.node.cluster();
+        cluster.eventually("the node's services", seen::isDone);
+        return seen.join().isUpgraded();
+    }
+
+    private static int formatOf(TestNode node) {
+        return Json.fromBytes(node.disk.read(Item.IDENTITY), Identity.class).format();
+    }
+}
