@@ -7,8 +7,10 @@ import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.RoundId;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -24,36 +26,47 @@ record FoldedRounds(
     List<String> delete(String clusterId, long endedBy, Evidence evidence) {
         Set<String> going = intents.beingDeleted();
         Contents contents = manifests.readNewButLost();
-        RestorableTimes timeline = new RestorableTimes(contents.backups()).without(going);
-        RestorableTimes ended = timeline.encrypted(keys.encrypts())
-                .only(backup -> backup.clusterId().equals(clusterId) && backup.asOf() <= endedBy);
-        Set<String> ofOtherLine = timeline.encrypted(!keys.encrypts()).backupsOf(clusterId).stream()
-                .map(Manifest::id)
-                .collect(Collectors.toSet());
         long heldFrom = holds.oldest(clusterId, endedBy).map(Holds.Hold::from).orElse(Long.MAX_VALUE);
-        Set<String> heldUnderEarlierKey = timeline.backupsOf(clusterId).stream()
-                .filter(backup -> backup.asOf() > heldFrom && !Objects.equals(backup.keyId(), keys.givenId()))
-                .map(Manifest::id)
-                .collect(Collectors.toSet());
         List<String> folded = new ArrayList<>();
         Set<Manifest> replacements = new LinkedHashSet<>();
-        for (String id : destination.list(Layout.DATA)) {
-            RoundId round = RoundId.parse(id);
-            List<Manifest> wider = round == null ? List.of() : ended.replacing(round);
-            // Later plain backups may need a plain round, and nothing encrypted stands in for it. It waits for pruning.
-            if (!wider.isEmpty()
-                    && !contents.unreadable().contains(id)
-                    && !ofOtherLine.contains(id)
-                    && !heldUnderEarlierKey.contains(id)
-                    && wider.stream().allMatch(keys::opens)
-                    && timeline.chainTo(wider.getFirst()) != null
-                    && evidence.askFor(wider)) {
+        List<String> stored = destination.list(Layout.DATA).stream()
+                .filter(id -> !contents.unreadable().contains(id))
+                .toList();
+        RestorableTimes timeline = new RestorableTimes(contents.backups()).without(going);
+        replaced(stored, timeline, keys, clusterId, endedBy, heldFrom).forEach((id, wider) -> {
+            if (evidence.askFor(wider)) {
                 folded.add(id);
                 replacements.addAll(wider);
             }
-        }
+        });
         boolean erased = !folded.isEmpty()
                 && eraser.eraseInFavourOf(replacements, folded.reversed(), "fold-" + endedBy, () -> true);
         return erased ? folded : List.of();
+    }
+
+    /** Those of the ids that are rounds and may go, in the same order, each with the backups that replace it. */
+    static Map<String, List<Manifest>> replaced(
+            List<String> ids, RestorableTimes timeline, Keyring keys, String clusterId, long endedBy, long heldFrom) {
+        RestorableTimes ended = timeline.only(backup -> backup.encrypted() == keys.encrypts()
+                && backup.clusterId().equals(clusterId)
+                && backup.asOf() <= endedBy);
+        // Later plain backups may need a plain round, and nothing encrypted stands in for it. It waits for pruning.
+        Set<String> kept = timeline.backupsOf(clusterId).stream()
+                .filter(backup -> backup.encrypted() != keys.encrypts()
+                        || (backup.asOf() > heldFrom && !Objects.equals(backup.keyId(), keys.givenId())))
+                .map(Manifest::id)
+                .collect(Collectors.toSet());
+        Map<String, List<Manifest>> replaced = new LinkedHashMap<>();
+        for (String id : ids) {
+            RoundId round = RoundId.parse(id);
+            List<Manifest> wider = round == null ? List.of() : ended.replacing(round);
+            if (!wider.isEmpty()
+                    && !kept.contains(id)
+                    && wider.stream().allMatch(keys::opens)
+                    && timeline.reaches(wider.getFirst())) {
+                replaced.put(id, wider);
+            }
+        }
+        return replaced;
     }
 }

@@ -6,7 +6,6 @@ import io.stillframe.archive.format.Holds;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -57,7 +56,7 @@ record NamedDeletion(
         going.forEach(backup -> fullLeftAloneBy(backup, after).ifPresent(replacements::add));
         for (Manifest backup : backups) {
             Chain was = ids.contains(backup.id()) ? null : before.chainTo(backup);
-            if (was == null || Collections.disjoint(was.ids(), ids)) {
+            if (was == null || was.backups().stream().map(Manifest::id).noneMatch(ids::contains)) {
                 continue;
             }
             Chain becomes = after.chainTo(backup);
@@ -112,7 +111,7 @@ record NamedDeletion(
                 .filter(Manifest::startsChain)
                 .filter(full -> full.asOf() >= going.asOf() || full.asOf() > going.firstRestorable())
                 .findFirst()
-                .filter(full -> after.without(Set.of(full.id())).chainTo(full) == null);
+                .filter(full -> after.chainAround(full) == null);
     }
 
     private void requireParentStays(

@@ -27,7 +27,7 @@ record Parents(RestorableTimes timeline, Keyring keys, long hiddenEnd) {
         }
         Manifest parent = Collections.max(
                 own.reversed(), Comparator.comparingLong(Manifest::asOf).thenComparing(keys::opens));
-        if (timeline.chainTo(parent) == null) {
+        if (!timeline.reaches(parent)) {
             throw ArchiveException.refused("the collection's newest backup, " + parent.id()
                     + ", follows a gap and cannot be restored. Take a full backup first");
         }
@@ -96,9 +96,10 @@ record Parents(RestorableTimes timeline, Keyring keys, long hiddenEnd) {
         List<Manifest> lasting = timeline.reachable(clusterId).stream()
                 .filter(backup -> !RoundId.isRound(backup.id()))
                 .toList();
+        StartIndex onward = new StartIndex(lasting);
         return lasting.stream()
                 .filter(keys::opens)
-                .filter(backup -> lasting.stream().noneMatch(other -> leadsOnFrom(backup.asOf(), other)));
+                .filter(backup -> onward.furthest(backup.asOf(), backup.asOf()) == null);
     }
 
     private void requireFollowable(Manifest parent) {
@@ -107,9 +108,5 @@ record Parents(RestorableTimes timeline, Keyring keys, long hiddenEnd) {
                     + ", is not encrypted. To start encrypting, take a full backup with the key file");
         }
         keys.requireOpens(parent);
-    }
-
-    private static boolean leadsOnFrom(long timestamp, Manifest backup) {
-        return backup.firstRestorable() <= timestamp && timestamp < backup.asOf();
     }
 }

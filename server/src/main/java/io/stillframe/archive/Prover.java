@@ -24,14 +24,14 @@ import org.jspecify.annotations.Nullable;
 final class Prover {
     private final RecordedFingerprints recorded;
     private final Function<Chain, Fingerprint> hasher;
-    private final List<Manifest> backups;
+    private final RestorableTimes timeline;
     private final Map<Manifest, Fingerprint> ofFulls = new HashMap<>();
 
     /** The hasher reads a whole chain. Only these backups count as witnesses. */
     Prover(RecordedFingerprints recorded, Function<Chain, Fingerprint> hasher, Collection<Manifest> backups) {
         this.recorded = recorded;
         this.hasher = hasher;
-        this.backups = List.copyOf(backups);
+        timeline = new RestorableTimes(List.copyOf(backups));
     }
 
     /** Whether to {@link #add} each section's hash while the backup is being read anyway. */
@@ -69,18 +69,11 @@ final class Prover {
     }
 
     private @Nullable Chain chainOf(Manifest backup) {
-        return backup.startsChain()
-                ? new Chain(List.of(backup), backup.asOf())
-                : new RestorableTimes(backups).chainTo(backup);
+        return backup.startsChain() ? new Chain(List.of(backup), backup.asOf()) : timeline.chainTo(backup);
     }
 
     private @Nullable Chain chainWithout(Manifest full) {
-        return full.restoreOfAllKeysAt(full.asOf()).isPresent()
-                ? null
-                : new RestorableTimes(backups.stream()
-                                .filter(other -> !other.equals(full))
-                                .toList())
-                        .chainTo(full);
+        return full.restoreOfAllKeysAt(full.asOf()).isPresent() ? null : timeline.chainAround(full);
     }
 
     private static void requireEqual(Manifest backup, Fingerprint held, Fingerprint expected, String witness) {

@@ -7,6 +7,8 @@ import io.stillframe.archive.format.Manifest;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the backups that have aged out. They are the only way back if the full that replaces them is damaged, so they
@@ -26,19 +28,17 @@ record Pruner(Manifests manifests, Keyring keys, Ownership ownership, Holds hold
         }
         List<Manifest> ofCluster = new RestorableTimes(contents.backups()).backupsOf(retention.clusterId());
         long keepFrom = oldestNeeded(ofCluster, retention);
-        List<Manifest> bases = ofCluster.reversed().stream()
-                .filter(backup -> backup.startsChain() && backup.asOf() <= keepFrom && !going.contains(backup.id()))
-                .filter(backup -> backup.restoreOfAllKeysAt(backup.asOf()).isEmpty())
-                .filter(backup -> !Configuration.mayLackKeys(backup, keys))
-                .filter(backup -> !replacedBy(backup, contents, retention).isEmpty())
-                .toList();
-        evidence.askFor(bases.stream().limit(1).toList());
-        // A newer full may have come of age while this one was being read, and so on for ever.
-        Manifest base = bases.stream().filter(evidence::has).findFirst().orElse(null);
+        Manifest base = baseAmong(
+                ofCluster.reversed().stream()
+                        .filter(backup -> backup.asOf() <= keepFrom && !going.contains(backup.id()))
+                        .toList(),
+                full -> !Configuration.mayLackKeys(full, keys)
+                        && !replacedBy(full, ofCluster, contents, retention).isEmpty(),
+                evidence);
         if (base == null) {
             return List.of();
         }
-        List<String> expired = replacedBy(base, contents, retention);
+        List<String> expired = replacedBy(base, ofCluster, contents, retention);
         boolean erased = eraser.eraseInFavourOf(
                 List.of(base),
                 expired,
@@ -49,12 +49,27 @@ record Pruner(Manifests manifests, Keyring keys, Ownership ownership, Holds hold
         return erased ? expired : List.of();
     }
 
+    /** The test may cost a pass over the backups, so it is put to as few as can be. */
+    static @Nullable Manifest baseAmong(
+            List<Manifest> newestFirst, Predicate<Manifest> replacesSome, Evidence evidence) {
+        List<Manifest> fulls = newestFirst.stream()
+                .filter(backup -> backup.startsChain()
+                        && backup.restoreOfAllKeysAt(backup.asOf()).isEmpty())
+                .toList();
+        evidence.askFor(fulls.stream().filter(replacesSome).limit(1).toList());
+        // A newer full may have come of age while this one was being read, and so on for ever.
+        return fulls.stream()
+                .filter(evidence::has)
+                .filter(replacesSome)
+                .findFirst()
+                .orElse(null);
+    }
+
     /**
      * Newest first, so that no remaining incremental is ever without the backups it follows. No plain one can follow an
      * encrypted base, so that replaces the plain backups only once it is past them all.
      */
-    private static List<String> replacedBy(Manifest base, Contents contents, Retention retention) {
-        List<Manifest> ofCluster = new RestorableTimes(contents.backups()).backupsOf(base.clusterId());
+    static List<String> replacedBy(Manifest base, List<Manifest> ofCluster, Contents contents, Retention retention) {
         boolean outlivesPlain = base.encrypted()
                 && !contents.mayHeal()
                 && ofCluster.stream().allMatch(backup -> backup.encrypted() || backup.asOf() <= base.asOf());

@@ -17,6 +17,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * Which times a set of backups can restore, and with which of them. Everything that lists, checks, restores, extends or
  * deletes backups asks here.
  *
- * <p>A chain lies within one <i>line</i>: the plain backups of one cluster, or its encrypted ones. No key opens both
- * kinds, so a moment can be restored if either line covers it alone.
+ * <p>A chain lies within one {@link Line}. No key opens both plain and encrypted backups, so a moment can be restored if
+ * either line covers it alone. Making one of these costs a pass over the backups, so make it once for many questions.
+ * Any thread may call.
  */
 final class RestorableTimes {
     private static final int WINDOWS_SHOWN_MAX = 5;
@@ -36,6 +39,11 @@ final class RestorableTimes {
     private final Map<String, List<Manifest>> byCluster;
 
     private final List<Manifest> backups;
+
+    private record LineName(String clusterId, boolean encrypted) {}
+
+    /** Each is indexed when it is first asked for. */
+    private final Map<LineName, Line> lines = new ConcurrentHashMap<>();
 
     RestorableTimes(List<Manifest> backups) {
         this.backups = backups.stream().sorted(Manifests.OLDEST_FIRST).toList();
@@ -53,17 +61,12 @@ final class RestorableTimes {
         return new RestorableTimes(backupsOf(clusterId));
     }
 
-    /** The encrypted backups alone, or the plain ones. */
-    RestorableTimes encrypted(boolean encrypted) {
-        return only(backup -> backup.encrypted() == encrypted);
-    }
-
     RestorableTimes only(Predicate<Manifest> wanted) {
         return new RestorableTimes(backups.stream().filter(wanted).toList());
     }
 
     RestorableTimes without(Set<String> ids) {
-        return only(backup -> !ids.contains(backup.id()));
+        return ids.isEmpty() ? this : only(backup -> !ids.contains(backup.id()));
     }
 
     /** The chain to the newest backup. If that is cut off, an older state is not offered in its place. */
@@ -96,38 +99,39 @@ final class RestorableTimes {
     /** The incrementals that lead on from a time, as far as they go without a gap. Null if there is none. */
     @Nullable
     Chain following(String clusterId, long reached) {
-        return linesOf(clusterId)
-                .map(line -> followingIn(line, reached))
-                .filter(Objects::nonNull)
-                .max(Comparator.comparingLong(Chain::asOf))
-                .orElse(null);
-    }
-
-    private static @Nullable Chain followingIn(List<Manifest> line, long reached) {
-        List<Manifest> chain = new ArrayList<>();
-        Manifest next = furthestIncrementalFrom(reached, line);
-        while (next != null) {
-            chain.add(next);
-            next = furthestIncrementalFrom(next.asOf(), line);
-        }
-        return chain.isEmpty() ? null : new Chain(chain, chain.getLast().asOf());
+        List<Manifest> links = furthestOfLines(clusterId, line -> line.following(reached));
+        return links.isEmpty() ? null : new Chain(links, links.getLast().asOf());
     }
 
     /** Wider backups that together hold all of the round's window. Empty if there are none. */
     List<Manifest> replacing(RoundId round) {
-        Chain chain = only(round::mayBeReplacedBy).following(round.clusterId(), round.from());
-        return chain != null && chain.asOf() >= round.asOf() ? chain.backups() : List.of();
+        List<Manifest> wider = furthestOfLines(round.clusterId(), line -> line.widerThan(round));
+        return !wider.isEmpty() && wider.getLast().asOf() >= round.asOf() ? wider : List.of();
+    }
+
+    private List<Manifest> furthestOfLines(String clusterId, Function<Line, List<Manifest>> links) {
+        List<Manifest> plain = links.apply(line(clusterId, false));
+        List<Manifest> encrypted = links.apply(line(clusterId, true));
+        return endOf(encrypted) > endOf(plain) ? encrypted : plain;
+    }
+
+    private static long endOf(List<Manifest> links) {
+        return links.isEmpty() ? Long.MIN_VALUE : links.getLast().asOf();
     }
 
     /** Whether the line covers any moment of the window, so that an incremental of it extends a chain. */
     boolean coversPartOf(String clusterId, boolean encrypted, long from, long asOf) {
-        return coveredIn(line(clusterId, encrypted)).stream()
-                .anyMatch(window -> window.first() <= asOf && from <= window.last());
+        return line(clusterId, encrypted).covered().overlaps(from, asOf);
+    }
+
+    /** Whether the backup's time has a chain, without the cost of making it. */
+    boolean reaches(Manifest backup) {
+        return coversPartOf(backup.clusterId(), backup.encrypted(), backup.asOf(), backup.asOf());
     }
 
     /** The backups after which the cluster's unbroken cover stops, oldest first. The keys choose between equals. */
     List<Manifest> endsOfCover(String clusterId, Keyring keys) {
-        return covered(clusterId).stream()
+        return covered(clusterId).windows().stream()
                 .map(window -> Objects.requireNonNull(chainTo(clusterId, window.last(), keys)))
                 .map(chain -> chain.backups().getLast())
                 .toList();
@@ -135,12 +139,7 @@ final class RestorableTimes {
 
     /** The cluster's backups that do not follow a gap, oldest first. */
     List<Manifest> reachable(String clusterId) {
-        List<Window> plain = coveredIn(line(clusterId, false));
-        List<Window> encrypted = coveredIn(line(clusterId, true));
-        return backupsOf(clusterId).stream()
-                .filter(backup -> (backup.encrypted() ? encrypted : plain)
-                        .stream().anyMatch(cover -> cover.contains(backup.asOf())))
-                .toList();
+        return backupsOf(clusterId).stream().filter(this::reaches).toList();
     }
 
     /** The periods, with both ends, in which every moment can be restored. */
@@ -163,7 +162,7 @@ final class RestorableTimes {
 
     /** Those of the cluster's gaps that no backup spans. The others are restores, which left no state to save. */
     List<Period> uncovered(String clusterId) {
-        return between(covered(clusterId), clusterId);
+        return between(covered(clusterId).windows(), clusterId);
     }
 
     private static List<Period> between(List<Window> windows, String clusterId) {
@@ -212,7 +211,13 @@ final class RestorableTimes {
 
     @Nullable
     Chain chainTo(String clusterId, boolean encrypted, long asOf) {
-        return chainIn(line(clusterId, encrypted), asOf);
+        return line(clusterId, encrypted).chainTo(asOf);
+    }
+
+    /** The backups that give the state at a full's time without it, or null if there are none. */
+    @Nullable
+    Chain chainAround(Manifest full) {
+        return line(full.clusterId(), full.encrypted()).chainAround(full);
     }
 
     /** Of the line that the keys are for, if that has one. Otherwise of the other, which they will refuse. */
@@ -221,40 +226,12 @@ final class RestorableTimes {
         return opened != null ? opened : chainTo(clusterId, !keys.encrypts(), asOf);
     }
 
-    private List<Manifest> line(String clusterId, boolean encrypted) {
-        return backupsOf(clusterId).stream()
-                .filter(backup -> backup.encrypted() == encrypted)
-                .toList();
-    }
-
-    private Stream<List<Manifest>> linesOf(String clusterId) {
-        return Stream.of(line(clusterId, false), line(clusterId, true));
-    }
-
-    /** The newest full backup that can serve is enough to try: an older one would have to pass through its time. */
-    private static @Nullable Chain chainIn(List<Manifest> line, long asOf) {
-        Manifest last = line.reversed().stream()
-                .filter(backup -> backup.startsChain() && backup.firstRestorable() <= asOf)
-                .findFirst()
-                .orElse(null);
-        List<Manifest> chain = new ArrayList<>();
-        while (last != null) {
-            chain.add(last);
-            if (last.asOf() >= asOf) {
-                return new Chain(chain, asOf);
-            }
-            last = furthestIncrementalFrom(last.asOf(), line);
-        }
-        return null;
-    }
-
-    private static @Nullable Manifest furthestIncrementalFrom(long reached, List<Manifest> line) {
-        for (Manifest backup : line.reversed()) {
-            if (!backup.startsChain() && backup.from() <= reached && reached < backup.asOf()) {
-                return backup;
-            }
-        }
-        return null;
+    private Line line(String clusterId, boolean encrypted) {
+        return lines.computeIfAbsent(
+                new LineName(clusterId, encrypted),
+                _ -> new Line(backupsOf(clusterId).stream()
+                        .filter(backup -> backup.encrypted() == encrypted)
+                        .toList()));
     }
 
     private Chain require(@Nullable Chain chain, long asOf) {
@@ -274,6 +251,7 @@ final class RestorableTimes {
 
     private Optional<RestoreNote> restoreOfAllKeysAt(Chain chain) {
         return backupsOf(chain.backups().getFirst().clusterId()).reversed().stream()
+                .filter(backup -> !backup.restoresRunning().isEmpty())
                 .flatMap(backup -> backup.restoreOfAllKeysAt(chain.asOf()).stream())
                 .findFirst();
     }
@@ -287,18 +265,18 @@ final class RestorableTimes {
     }
 
     private List<Window> restorableOf(String clusterId) {
-        List<Window> windows = covered(clusterId);
+        List<Window> holes = new ArrayList<>();
         for (Manifest backup : backupsOf(clusterId)) {
             for (RestoreNote restore : backup.restoresRunning()) {
                 if (restore.leavesNoState()) {
-                    windows = without(windows, restore.first(), restore.last());
+                    holes.add(new Window(restore.first(), restore.last()));
                 }
             }
             if (isEmptyPast(backup)) {
-                windows = without(windows, backup.firstRestorable(), backup.asOf());
+                holes.add(new Window(backup.firstRestorable(), backup.asOf()));
             }
         }
-        return windows;
+        return covered(clusterId).without(Moments.of(holes.stream())).windows();
     }
 
     /**
@@ -311,10 +289,6 @@ final class RestorableTimes {
                 && !backup.encrypted()
                 && Layout.startedAfter(backup.id(), backup.asOf())
                 && !Configuration.hasSoundPast(backup, null);
-    }
-
-    private static List<Window> without(List<Window> windows, long first, long last) {
-        return windows.stream().flatMap(window -> window.without(first, last)).toList();
     }
 
     private String coverage() {
@@ -333,39 +307,9 @@ final class RestorableTimes {
                 + String.join("; ", windows.subList(hidden, windows.size()));
     }
 
-    private List<Window> covered(String clusterId) {
-        List<Window> windows = new ArrayList<>();
-        linesOf(clusterId)
-                .flatMap(line -> coveredIn(line).stream())
-                .sorted(Comparator.comparingLong(Window::first))
-                .forEach(window -> windows.add(joinedToLast(windows, window)));
-        return windows;
-    }
-
-    /** Takes the last window out of the list if this one, which starts no earlier, continues it. */
-    private static Window joinedToLast(List<Window> windows, Window window) {
-        if (windows.isEmpty() || !windows.getLast().contains(window.first())) {
-            return window;
-        }
-        Window earlier = windows.removeLast();
-        return new Window(earlier.first(), Math.max(earlier.last(), window.last()));
-    }
-
-    private static List<Window> coveredIn(List<Manifest> line) {
-        List<Window> windows = new ArrayList<>();
-        List<Manifest> fulls = line.stream()
-                .filter(Manifest::startsChain)
-                .sorted(Comparator.comparingLong(Manifest::firstRestorable))
-                .toList();
-        for (Manifest full : fulls) {
-            Window window = joinedToLast(windows, new Window(full.firstRestorable(), full.asOf()));
-            Manifest next;
-            while ((next = furthestIncrementalFrom(window.last(), line)) != null) {
-                window = new Window(window.first(), next.asOf());
-            }
-            windows.add(window);
-        }
-        return windows;
+    private Moments covered(String clusterId) {
+        return Moments.of(Stream.of(line(clusterId, false), line(clusterId, true))
+                .flatMap(line -> line.covered().windows().stream()));
     }
 
     static String describe(long timestamp) {

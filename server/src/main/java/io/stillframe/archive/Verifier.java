@@ -34,6 +34,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,10 +144,11 @@ final class Verifier {
     private Verification result(
             Collection<Manifest> read, Contents atEnd, List<Period> gaps, List<String> withoutManifest) {
         RestorableTimes timeline = new RestorableTimes(atEnd.backups());
-        read.stream().filter(backup -> timeline.chainTo(backup) == null).forEach(this::reportCutOff);
-        timeline.beforeRecovery().stream().filter(read::contains).forEach(this::reportBeforeRecovery);
+        read.stream().filter(backup -> !timeline.reaches(backup)).forEach(this::reportCutOff);
+        timeline.beforeRecovery().stream().filter(Set.copyOf(read)::contains).forEach(this::reportBeforeRecovery);
         Set<String> listed = new HashSet<>(manifests.ids());
         problems.values().retainAll(listed);
+        Set<String> proved = proofs.stream().map(Proof::backup).collect(Collectors.toSet());
         return new Verification(
                 read.stream().map(Manifest::id).filter(listed::contains).toList(),
                 fileCount,
@@ -159,8 +161,7 @@ final class Verifier {
                 read.stream()
                         .filter(backup -> listed.contains(backup.id()) && Configuration.mayLackKeys(backup, keys))
                         .map(Manifest::id)
-                        .filter(id -> proofs.stream()
-                                .noneMatch(proof -> proof.backup().equals(id)))
+                        .filter(id -> !proved.contains(id))
                         .toList());
     }
 

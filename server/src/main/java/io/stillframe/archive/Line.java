@@ -1,0 +1,106 @@
+package io.stillframe.archive;
+
+import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.RoundId;
+import io.stillframe.archive.format.Window;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The plain backups of one cluster, or its encrypted ones: those that one chain may be made of. Each link of a chain
+ * costs one search. Any thread may call.
+ */
+final class Line {
+    private final List<Manifest> allIncrementals;
+    private final StartIndex fulls;
+    private final StartIndex incrementals;
+    private final Moments covered;
+
+    /** By a round's level, the incrementals that may replace it. */
+    private final Map<Integer, StartIndex> above = new ConcurrentHashMap<>();
+
+    Line(List<Manifest> oldestFirst) {
+        List<Manifest> allFulls =
+                oldestFirst.stream().filter(Manifest::startsChain).toList();
+        allIncrementals =
+                oldestFirst.stream().filter(backup -> !backup.startsChain()).toList();
+        fulls = new StartIndex(allFulls);
+        incrementals = new StartIndex(allIncrementals);
+        covered = coveredFrom(allFulls);
+    }
+
+    /** Exactly the moments that {@link #chainTo} has a chain for. */
+    Moments covered() {
+        return covered;
+    }
+
+    /** The newest full backup that can serve is enough to try: an older one would have to pass through its time. */
+    @Nullable
+    Chain chainTo(long asOf) {
+        return chainFrom(fulls.lastStartingBy(asOf), asOf);
+    }
+
+    /** The chain to a full's time that does without it. */
+    @Nullable
+    Chain chainAround(Manifest full) {
+        return chainFrom(fulls.lastBesides(full), full.asOf());
+    }
+
+    /** The incrementals that lead on from a time, as far as they go without a gap. */
+    List<Manifest> following(long reached) {
+        return follow(incrementals, reached, Long.MAX_VALUE);
+    }
+
+    /** The same from a round's start, with only the incrementals that overlap it and are of a higher level. */
+    List<Manifest> widerThan(RoundId round) {
+        StartIndex wider = above.computeIfAbsent(
+                round.level(),
+                level -> new StartIndex(allIncrementals.stream()
+                        .filter(backup -> RoundId.levelOf(backup.id()) > level)
+                        .toList()));
+        return follow(wider, round.from(), round.asOf() - 1);
+    }
+
+    private static List<Manifest> follow(StartIndex index, long from, long latestStart) {
+        List<Manifest> links = new ArrayList<>();
+        long reached = from;
+        Manifest next;
+        while ((next = index.furthest(Math.min(reached, latestStart), reached)) != null) {
+            links.add(next);
+            reached = next.asOf();
+        }
+        return links;
+    }
+
+    private @Nullable Chain chainFrom(@Nullable Manifest full, long asOf) {
+        List<Manifest> links = new ArrayList<>();
+        for (Manifest last = full; last != null; last = incrementals.furthest(last.asOf(), last.asOf())) {
+            links.add(last);
+            if (last.asOf() >= asOf) {
+                return new Chain(links, asOf);
+            }
+        }
+        return null;
+    }
+
+    /** Each walk goes on from where the last one ended, so no incremental is passed twice. */
+    private Moments coveredFrom(List<Manifest> allFulls) {
+        List<Window> windows = new ArrayList<>();
+        allFulls.stream()
+                .sorted(Comparator.comparingLong(Manifest::firstRestorable))
+                .forEach(full -> {
+                    Window window = Moments.joinedToLast(windows, new Window(full.firstRestorable(), full.asOf()));
+                    List<Manifest> onward = following(window.last());
+                    windows.add(
+                            onward.isEmpty()
+                                    ? window
+                                    : new Window(
+                                            window.first(), onward.getLast().asOf()));
+                });
+        return new Moments(windows);
+    }
+}
