@@ -67,3 +67,15 @@ retained also heals gaps from other causes, such as a lost manifest. The row onl
 A chain is right whatever else is unreadable, so only "the newest" is in doubt. Ids begin with their job's start, so a
 damaged manifest that was started before both the start and the time of the newest readable one is passed over, and any other makes `restore` ask for
 a time.
+
+## No more encrypting in place
+
+Thirteen bugs came from giving a plain collection a key, and one could not be closed: no check stops an upload to S3 that
+has begun. Since 0.7.0 the first identity decides for good whether a collection is encrypted, so a plain and an encrypted
+first backup race for one file, before either writes data. That removed the search for plain leftovers, the stopping of
+uploads and two of a plain file's three checks.
+
+| Kept | Why |
+|---|---|
+| One check before each plain file | The remedy is a new collection, and an operator may start it at the old location while a plain job still runs |
+| Two lines of backups, and the full that bridges them | A collection may have got its key from 0.6.0 just before the upgrade. The tests and seeds now make that state by writing the identity |

@@ -3,6 +3,7 @@ package io.stillframe.cli;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Contents;
+import io.stillframe.archive.Ownership;
 import io.stillframe.archive.Period;
 import io.stillframe.archive.Proof;
 import io.stillframe.archive.Verification;
@@ -313,6 +314,10 @@ final class BackupCommands extends Helpful {
 
         @Override
         void run() {
+            if (collection.keyFile() == null) {
+                // Here too, since a metadata leader of 0.6.0 would give a plain collection a key.
+                throw new Failure(Ownership.NO_FIRST_KEY + ".");
+            }
             String path = newKeyFile.toAbsolutePath().toString();
             cluster().call(new ScheduleCalls.ChangeKey(collection.uri(), collection.keyFile(), path));
             answer(Map.of("key_file", path), () -> "The collection's key is now the one in " + path + ".");

@@ -69,6 +69,7 @@ class CollectionCommandsTest {
         cli.json("backup", "new-key", "old.key");
         cli.json("backup", "new-key", "new.key");
         backUp("rekeyed", "--key-file", "old.key");
+        assertRefused(cli.run("backup", "change-key", "rekeyed", "--new-key-file", "new.key"), "a new collection");
 
         cli.json("backup", "change-key", "rekeyed", "--key-file", "old.key", "--new-key-file", "new.key");
 

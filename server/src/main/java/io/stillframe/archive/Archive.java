@@ -91,7 +91,7 @@ public final class Archive implements AutoCloseable {
     }
 
     public Ownership ownership() {
-        return new Ownership(destination, identities, keys, manifests);
+        return new Ownership(identities, keys, manifests);
     }
 
     /** False where no backup or schedule has ever been started, as under the mount point of a share that is not mounted. */
@@ -421,7 +421,7 @@ public final class Archive implements AutoCloseable {
     }
 
     /**
-     * Deletes backups, unless another needs one of them or a reader holds one. Plain leftovers go with the last plain one.
+     * Deletes backups, unless another needs one of them or a reader holds one.
      * Returns the ids, without those that an interrupted attempt had deleted already.
      */
     public Set<String> delete(Set<String> named, long now, Executor executor) {
@@ -436,9 +436,6 @@ public final class Archive implements AutoCloseable {
         });
         if (!halfErased.isEmpty()) {
             eraser().erase(halfErased);
-        }
-        if (ownership().hasKey()) {
-            deletePlainLeftovers(now);
         }
         return left;
     }
@@ -490,13 +487,6 @@ public final class Archive implements AutoCloseable {
         eraser().finishDeleting();
     }
 
-    /** Once no plain backup is left in the cluster's encrypted collection, deletes the plain files of unfinished ones. */
-    public void deletePlainLeftovers(String clusterId, long now) {
-        if (keys.encrypts() && !ownership().wasTakenFrom(clusterId)) {
-            deletePlainLeftovers(now);
-        }
-    }
-
     /** Deletes a complete backup's files that its manifest does not name, and counts them. */
     public int removeLeftovers(String backupId) {
         return eraser().removeLeftovers(backupId);
@@ -533,12 +523,6 @@ public final class Archive implements AutoCloseable {
         }
         reads.awaitAll();
         return results;
-    }
-
-    private void deletePlainLeftovers(long now) {
-        new PlainLeftovers(destination, markOf(null))
-                .among(unfinished(), manifests.readNewButLost())
-                .forEach(id -> deleteUnfinished(id, now));
     }
 
     private static long timeOf(String id, List<Manifest> backups) {
@@ -609,10 +593,6 @@ public final class Archive implements AutoCloseable {
     }
 
     private byte[] mark() {
-        return markOf(keys.givenId());
-    }
-
-    private static byte[] markOf(@Nullable String keyId) {
-        return ("key " + Objects.requireNonNullElse(keyId, "none") + "\n").getBytes(UTF_8);
+        return ("key " + Objects.requireNonNullElse(keys.givenId(), "none") + "\n").getBytes(UTF_8);
     }
 }

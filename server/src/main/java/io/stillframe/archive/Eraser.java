@@ -216,7 +216,6 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
             folder.deleteRest();
             destination.delete(List.of(tombstone));
         }
-        destination.stopUploads(Set.copyOf(ids)::contains);
     }
 
     /**
@@ -233,7 +232,6 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
     }
 
     private int deleteDrafts(String id) {
-        destination.stopUploads(id::equals);
         List<String> drafts = destination.list(Layout.MANIFESTS).stream()
                 .map(name -> Layout.MANIFESTS + "/" + name)
                 .filter(name -> Layout.isManifestDraft(id, name))

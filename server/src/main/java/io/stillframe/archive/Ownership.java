@@ -1,7 +1,6 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
-import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.EncryptionKey;
@@ -24,18 +23,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * Who may write to a collection, and with which key.
  *
- * <p>The first writer fixes both. From then on another cluster, another key or a forgotten one is refused before a byte
+ * <p>The first writer fixes both, and a plain collection stays plain. From then on another cluster, another key or a forgotten one is refused before a byte
  * is written, and again before a manifest is, since the owner may have changed during the job. A collection from before
  * identities gets the one that its backups imply. journal/collection-identity.md has the options that lost.
  */
 public final class Ownership {
-    private final Destination destination;
+    private static final String TO_ENCRYPT =
+            "To start encrypting, back up to a new collection with --key-file, and delete the plain one when it is no longer needed";
+
+    /** Why a change of key needs the present one. */
+    public static final String NO_FIRST_KEY =
+            "give the present key with --key-file. A collection without a key cannot be given one. " + TO_ENCRYPT;
+
     private final Identities identities;
     private final Keyring keys;
     private final Manifests manifests;
 
-    Ownership(Destination destination, Identities identities, Keyring keys, Manifests manifests) {
-        this.destination = destination;
+    Ownership(Identities identities, Keyring keys, Manifests manifests) {
         this.identities = identities;
         this.keys = keys;
         this.manifests = manifests;
@@ -100,31 +104,23 @@ public final class Ownership {
 
     /** Afterwards the new key alone opens every encrypted backup. It may be repeated. Returns the collection's id. */
     public String changeKey(String clusterId, EncryptionKey next, @Nullable String nextFile, RandomGenerator random) {
-        String id = change(clusterId, random, identity -> {
+        EncryptionKey old = keys.given();
+        if (old == null) {
+            throw ArchiveException.refused(NO_FIRST_KEY);
+        }
+        return change(clusterId, random, identity -> {
             requireOwner(identity, clusterId);
-            EncryptionKey old = keys.given();
             boolean changed = next.id().equals(identity.keyId());
             if (!changed) {
                 requireKey(identity);
-            } else if (old == null || identity.hadKey(old.id())) {
+            } else if (identity.hadKey(old.id())) {
                 return identity;
             }
-            Map<String, EncryptionKey> earlier = new TreeMap<>();
-            if (old != null) {
-                earlier.put(old.id(), old);
-                identity.openEarlierKeys(changed ? next : old).forEach(key -> earlier.put(key.id(), key));
-            }
+            Map<String, EncryptionKey> earlier = new TreeMap<>(Map.of(old.id(), old));
+            identity.openEarlierKeys(changed ? next : old).forEach(key -> earlier.put(key.id(), key));
             earlier.remove(next.id());
             return identity.withKeys(next, nextFile, earlier.values());
         });
-        // Only plain uploads can be stopped. One that begins later sees the key.
-        destination.stopUploads(_ -> true);
-        return id;
-    }
-
-    boolean hasKey() {
-        Identity identity = identities.newest().identity();
-        return identity != null && identity.keyId() != null;
     }
 
     /** Whether new backups are to be encrypted with the given key. */
@@ -222,8 +218,7 @@ public final class Ownership {
             return;
         }
         if (identity.keyId() == null) {
-            throw ArchiveException.refused("the collection is not encrypted. Leave out the key file or, to start"
-                    + " encrypting, run: stillframe backup change-key URI --new-key-file FILE");
+            throw ArchiveException.refused("the collection is not encrypted, so leave out the key file. " + TO_ENCRYPT);
         }
         throw ArchiveException.refused("the collection is encrypted with key " + identity.keyId()
                 + (given == null ? "" : ", not with the given key " + given) + ". Give its key file with --key-file");

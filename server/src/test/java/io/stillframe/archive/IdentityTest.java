@@ -64,8 +64,7 @@ class IdentityTest {
 
     @Test
     void aBackupThatBeganUnderTheOldKeyCompletesButAPlainOneDoesNot() {
-        claim(null);
-        with(null).ownership().changeKey(History.CLUSTER, History.KEY, null, random);
+        claim(History.KEY);
         assertThatThrownBy(() -> history.backUp(with(null), History.full(50))).isInstanceOf(BackupRejected.class);
 
         with(History.KEY).ownership().changeKey(History.CLUSTER, SECOND, null, random);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Contents;
+import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.Period;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.EncryptionKey;
@@ -68,6 +69,11 @@ final class CollectionModel {
                 .filter(number -> identity != null && key(number).id().equals(identity.keyId()))
                 .findFirst()
                 .orElse(PLAIN);
+    }
+
+    /** Makes it a mixed collection, as version 0.6.0 could. */
+    void giveFirstKey() {
+        MixedCollections.giveFirstKey(files, KeyFiles.path(0));
     }
 
     Archive withPresentKey() {

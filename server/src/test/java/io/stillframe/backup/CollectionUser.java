@@ -3,6 +3,7 @@ package io.stillframe.backup;
 import static io.stillframe.backup.CollectionModel.PLAIN;
 import static io.stillframe.backup.TestCluster.URI;
 import static io.stillframe.backup.api.JobCalls.NEWEST;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.backup.api.JobCalls;
@@ -191,6 +192,12 @@ final class CollectionUser {
         int key = model.presentKey();
         if (key + 1 < KeyFiles.COUNT && simulator.chance(0.5)) {
             ask(new ScheduleCalls.ChangeKey(URI, keyFile(key), KeyFiles.path(key + 1)));
+            if (key == PLAIN && model.isOwnedBy(clusterId)) {
+                assertThat(model.presentKey())
+                        .as("the key of a plain collection")
+                        .isEqualTo(PLAIN);
+                model.giveFirstKey();
+            }
         }
     }
 

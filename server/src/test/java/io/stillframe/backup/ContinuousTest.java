@@ -3,6 +3,7 @@ package io.stillframe.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.Archive;
+import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
@@ -292,7 +293,7 @@ class ContinuousTest extends ClusterFixture {
         long between = now();
         cluster.write(List.of(TestCluster.key(1)), -1);
 
-        cluster.call(new ScheduleCalls.ChangeKey(TestCluster.URI, null, key.toString()));
+        MixedCollections.giveFirstKey(destination.withoutFaults(), key.toString());
         pass(20);
 
         long recent = now() - PROMISE_NANOS;

@@ -2,15 +2,16 @@ package io.stillframe.backup;
 
 import static io.stillframe.backup.TestCluster.URI;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
+import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
-import io.stillframe.archive.format.RoundId;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobKind;
@@ -23,13 +24,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +79,12 @@ class KeyChangeTest {
         String clusterId = cluster.status().clusterId();
         AtomicInteger left = new AtomicInteger(call);
         destination.beforeEachCall((_, _) -> {
-            if (left.getAndDecrement() == 0) {
+            if (left.getAndDecrement() != 0) {
+                return;
+            }
+            if (first) {
+                MixedCollections.giveFirstKey(destination.withoutFaults(), newKey);
+            } else {
                 with(before).ownership().changeKey(clusterId, key(newKey), newKey, new Random(1));
             }
         });
@@ -103,7 +105,7 @@ class KeyChangeTest {
         cluster.set("export.rate", "1KiB");
         pass(10);
 
-        cluster.call(new ScheduleCalls.ChangeKey(URI, null, newKey));
+        MixedCollections.giveFirstKey(destination.withoutFaults(), newKey);
         cluster.set("export.rate", "unlimited");
         pass(40);
 
@@ -115,7 +117,7 @@ class KeyChangeTest {
     void aPauseAndAFullByHandAfterTheFirstKeyLeaveNoGap() {
         begin(null, false);
         cluster.call(new ScheduleCalls.PauseSchedule(1));
-        cluster.call(new ScheduleCalls.ChangeKey(URI, null, newKey));
+        MixedCollections.giveFirstKey(destination.withoutFaults(), newKey);
         pass(40);
 
         cluster.completed(cluster.call(new JobCalls.CreateBackup(9, URI, newKey, false, JobCalls.NEWEST, false)));
@@ -129,7 +131,7 @@ class KeyChangeTest {
     void aScheduleMendsACollectionWhoseEncryptedIncrementalsFollowAPlainChain() {
         begin(null, false);
         cluster.call(new ScheduleCalls.PauseSchedule(1));
-        cluster.call(new ScheduleCalls.ChangeKey(URI, null, newKey));
+        MixedCollections.giveFirstKey(destination.withoutFaults(), newKey);
         Manifest plain = listing.list().getLast();
         BackupSpec stranded =
                 new BackupSpec("stranded", plain.clusterId(), Kind.INCREMENTAL, plain.asOf(), now(), List.of());
@@ -166,50 +168,21 @@ class KeyChangeTest {
         assertThat(listing.unfinished()).isEmpty();
     }
 
-    /** One round was cut short by the key. The other's file landed after its folder had been deleted. */
     @Test
-    void plainFilesOfUnfinishedRoundsGoWithThePlainBackups() {
+    void aPlainCollectionIsRefusedAKeyAndItsScheduleGoesOn() {
         begin(null, true);
-        Manifest newest = listing.list().getLast();
-        String cutShort = new RoundId(newest.clusterId(), 0, newest.asOf(), newest.asOf() + 1).toString();
-        String late = new RoundId(newest.clusterId(), 0, newest.asOf(), newest.asOf() + 2).toString();
-        History history = History.random(1, 100, 20);
-        listing.mark(cutShort);
-        history.export(listing, cutShort, history.stateAt(100));
-        history.export(listing, late, history.stateAt(100));
-        cluster.call(new ScheduleCalls.ChangeKey(URI, null, newKey));
-        with(newKey).mark("running");
-        history.export(with(newKey), "running", history.stateAt(100));
-        history.export(with(newKey), "manifest-looks-absent", history.stateAt(100));
-        pass(30);
-        assertThat(listing.unfinished()).contains(cutShort, late);
 
-        Set<String> plain = listing.list().stream()
-                .filter(backup -> !backup.encrypted())
-                .map(Manifest::id)
-                .collect(Collectors.toSet());
-        with(newKey).delete(plain, now(), Runnable::run);
-        pass(30);
+        assertThatThrownBy(() -> cluster.call(new ScheduleCalls.ChangeKey(URI, null, newKey)))
+                .hasMessageContaining("back up to a new collection");
+        assertThatThrownBy(() -> cluster.call(new ScheduleCalls.ChangeKey(URI, oldKey, newKey)))
+                .hasMessageContaining("back up to a new collection");
+        assertThatThrownBy(() -> cluster.call(new JobCalls.CreateBackup(9, URI, newKey, false, JobCalls.NEWEST, false)))
+                .hasMessageContaining("back up to a new collection");
+        pass(20);
 
-        assertThat(listing.unfinished()).doesNotContain(cutShort, late).contains("running", "manifest-looks-absent");
-        assertGoesOnWith(newKey);
-    }
-
-    @Test
-    void withoutAScheduleAPlainUploadThatLandsLateGoesAfterTheNextBackup() {
-        String plain = cluster.completed(cluster.startFull()).id();
-        Map<String, byte[]> onItsWay = new HashMap<>(destination.files());
-        onItsWay.keySet().removeIf(name -> !name.endsWith(".data"));
-        cluster.call(new ScheduleCalls.ChangeKey(URI, null, newKey));
-        listing.delete(Set.of(plain), now(), Runnable::run);
-        pass(30);
-        destination.files().putAll(onItsWay);
-        assertThat(listing.unfinished()).containsExactly(plain);
-
-        cluster.completed(cluster.call(new JobCalls.CreateBackup(100, URI, newKey, false, JobCalls.NEWEST, false)));
-        pass(30);
-
-        assertThat(listing.unfinished()).isEmpty();
+        assertThat(listing.list()).noneMatch(Manifest::encrypted);
+        assertThat(listing.list().getLast().asOf())
+                .isGreaterThan(now() - Duration.ofSeconds(10).toNanos());
     }
 
     /** Returns just after an incremental. */

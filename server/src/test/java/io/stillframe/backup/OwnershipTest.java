@@ -5,6 +5,7 @@ import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
@@ -199,7 +200,7 @@ class OwnershipTest extends ClusterFixture {
         JobInfo plain = startSlowFull();
         cluster.call(new JobCalls.PauseJob(plain.job()));
         pass(5);
-        cluster.call(new ScheduleCalls.ChangeKey(URI, null, key.toString()));
+        MixedCollections.giveFirstKey(destination.withoutFaults(), key.toString());
         Set<String> before = Set.copyOf(destination.files().keySet());
         Set<String> seen = new HashSet<>(before);
         destination.beforeEachCall((_, _) -> seen.addAll(destination.files().keySet()));
@@ -215,7 +216,7 @@ class OwnershipTest extends ClusterFixture {
     void aPlainExportThatIsRunningWhenEncryptionBeginsUploadsNoMore() throws IOException {
         Path key = Files.writeString(folder.resolve("key"), "a".repeat(64));
         JobInfo plain = startSlowFull();
-        cluster.call(new ScheduleCalls.ChangeKey(URI, null, key.toString()));
+        MixedCollections.giveFirstKey(destination.withoutFaults(), key.toString());
         List<String> written = new ArrayList<>();
         destination.beforeEachCall((operation, name) -> {
             if (operation == MemoryDestination.Operation.PUT) {

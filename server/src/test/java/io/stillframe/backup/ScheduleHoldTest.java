@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
+import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.destination.MemoryDestination.Operation;
@@ -217,7 +218,7 @@ class ScheduleHoldTest extends ClusterFixture {
         String key = KeyFiles.path(0);
         loseTheFirstIncrementalsManifest();
         cluster.call(new ScheduleCalls.PauseSchedule(1));
-        cluster.call(new ScheduleCalls.ChangeKey(URI, null, key));
+        MixedCollections.giveFirstKey(destination.withoutFaults(), key);
         cluster.load(100, 300);
         long between = secondsAgo(0);
         cluster.load(100, 200);
@@ -307,7 +308,7 @@ class ScheduleHoldTest extends ClusterFixture {
     @Test
     void aScheduledFullGetsPastANewerManifestThatCannotBeRead() {
         cluster.completed(cluster.startFull());
-        pass(2);
+        pass(1);
         String lost = cluster.completed(cluster.startIncremental()).id() + ".manifest";
         pass(2);
         cluster.call(new CreateSchedule(1, URI, null, "*/20 * * * * *", OFTEN, 0));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.Period;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
@@ -53,7 +54,7 @@ class ScheduleTest extends ClusterFixture {
         }
         Path key = Files.writeString(folder.resolve("key"), "a".repeat(64));
 
-        cluster.call(new ScheduleCalls.ChangeKey(TestCluster.URI, null, key.toString()));
+        MixedCollections.giveFirstKey(destination.withoutFaults(), key.toString());
         pass(110);
 
         assertThat(archive.list().getLast().keyId()).isNotNull();

@@ -2,6 +2,7 @@ package io.stillframe.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
@@ -157,7 +158,11 @@ class StandbyKeyTest extends ClusterFixture {
 
     private void changeKey(@Nullable String old) throws IOException {
         next = keyFile("next", "b");
-        cluster.call(new ScheduleCalls.ChangeKey(TestCluster.URI, old, next.toString()));
+        if (old == null) {
+            MixedCollections.giveFirstKey(destination.withoutFaults(), next.toString());
+        } else {
+            cluster.call(new ScheduleCalls.ChangeKey(TestCluster.URI, old, next.toString()));
+        }
         cluster.load(20, 30);
         pass(10);
     }

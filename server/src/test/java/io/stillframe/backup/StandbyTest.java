@@ -4,6 +4,7 @@ import static io.stillframe.backup.TestCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.backup.api.JobCalls;
@@ -151,7 +152,7 @@ class StandbyTest extends ClusterFixture {
         loseAFileOf(changeAndBackUp(0));
         JobInfo next = cluster.completed(cluster.startFull());
         Path key = Files.writeString(folder.resolve("key"), "a".repeat(64));
-        cluster.call(new ScheduleCalls.ChangeKey(TestCluster.URI, null, key.toString()));
+        MixedCollections.giveFirstKey(destination.withoutFaults(), key.toString());
 
         standby.call(new JobCalls.ResumeJob(job.job()));
 

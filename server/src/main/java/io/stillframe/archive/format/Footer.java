@@ -25,15 +25,6 @@ public record Footer(byte[] salt, int indexRawBytes, boolean encrypted) {
                 .array();
     }
 
-    /** False also for bytes that are no footer. */
-    public static boolean isOfPlainSection(byte[] tail) {
-        try {
-            return tail.length >= BYTES && !atEndOf(tail, "a file").encrypted();
-        } catch (ArchiveException other) {
-            return false;
-        }
-    }
-
     static Footer atEndOf(byte[] tail, String name) {
         ByteBuffer in = ByteBuffer.wrap(tail, tail.length - BYTES, BYTES);
         byte[] salt = new byte[SALT_BYTES];

@@ -26,15 +26,8 @@ public final class Identities {
     }
 
     public Generation newest() {
-        return newestSince(new Generation(0, null));
-    }
-
-    /** Costs only a listing if nothing has changed. */
-    Generation newestSince(Generation known) {
         List<Long> numbers = numbers();
-        return numbers.isEmpty() || numbers.getLast() == known.number()
-                ? known
-                : new Generation(numbers.getLast(), read(numbers.getLast()));
+        return numbers.isEmpty() ? new Generation(0, null) : new Generation(numbers.getLast(), read(numbers.getLast()));
     }
 
     /** False if another change came first. */

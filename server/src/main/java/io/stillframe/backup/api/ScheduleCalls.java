@@ -51,7 +51,7 @@ public final class ScheduleCalls {
     /**
      * Gives a collection, and the schedule that writes to it, a new key.
      *
-     * @param keyFile the present key; null to start encrypting
+     * @param keyFile the present key, without which the call is refused
      */
     public record ChangeKey(String uri, @Nullable String keyFile, String newKeyFile) implements Call<Call.Ok> {}
 

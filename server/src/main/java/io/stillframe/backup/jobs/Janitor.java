@@ -93,25 +93,21 @@ final class Janitor {
         Location location = job.succeeds()
                 ? job.order().collection()
                 : job.order().collection().withKeyFile(null);
-        String clusterId = term.cluster().clusterId();
-        long now = term.time();
-        term.archives()
-                .run(location, archive -> sweep(archive, job, clusterId, now))
-                .whenComplete((_, failure) -> {
-                    urisBeingSwept.remove(uri);
-                    Trouble trouble = failure == null ? null : Trouble.of(failure);
-                    if (trouble != null) {
-                        LOG.info("The leftovers of job {} could not be deleted: {}", job.id(), trouble.reason());
-                    }
-                    if ((trouble == null || trouble.fatal()) && store.find(job.id()) == job) {
-                        sweepAtNanos.remove(job.id());
-                        store.put(job.afterSweep(), term.leader().changes()).commit();
-                    }
-                });
+        term.archives().run(location, archive -> sweep(archive, job)).whenComplete((_, failure) -> {
+            urisBeingSwept.remove(uri);
+            Trouble trouble = failure == null ? null : Trouble.of(failure);
+            if (trouble != null) {
+                LOG.info("The leftovers of job {} could not be deleted: {}", job.id(), trouble.reason());
+            }
+            if ((trouble == null || trouble.fatal()) && store.find(job.id()) == job) {
+                sweepAtNanos.remove(job.id());
+                store.put(job.afterSweep(), term.leader().changes()).commit();
+            }
+        });
     }
 
     /** Only the job's own row can say that none of its files is needed. A manifest may merely look absent. */
-    private static void sweep(Archive archive, Job job, String clusterId, long now) {
+    private static void sweep(Archive archive, Job job) {
         String collectionId = job.plan().collectionId();
         if (collectionId != null && !archive.hasStarted(job.name())) {
             // Another collection may have been started under the bare mount point.
@@ -119,10 +115,6 @@ final class Janitor {
         }
         if (job.succeeds()) {
             archive.removeLeftovers(job.name());
-            if (job.order().schedule() == Order.BY_OPERATOR) {
-                // A schedule does this as it prunes, but the collection may have none.
-                archive.deletePlainLeftovers(clusterId, now);
-            }
         } else {
             archive.discard(job.name());
         }

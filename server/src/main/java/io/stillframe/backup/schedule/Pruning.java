@@ -96,7 +96,6 @@ final class Pruning {
                     }
                     archive.finishDeleting();
                     archive.unfinished().stream().filter(abandoned::contains).forEach(archive::discard);
-                    archive.deletePlainLeftovers(clusterId, now);
                     return new Findings(
                             archive.ownership().collectionId(),
                             archive.contents().damaged().values(),

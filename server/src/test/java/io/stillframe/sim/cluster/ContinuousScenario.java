@@ -3,6 +3,7 @@ package io.stillframe.sim.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.Archive;
+import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
@@ -169,6 +170,12 @@ public final class ContinuousScenario {
         if (key + 1 == KeyFiles.COUNT) {
             return;
         }
+        if (key == PLAIN) {
+            // As a metadata leader of 0.6.0 can, until it is upgraded.
+            MixedCollections.giveFirstKey(world.scheduleDestination().withoutFaults(), KeyFiles.path(++key));
+            simulator.count("starts of encryption");
+            return;
+        }
         ScheduleCalls.ChangeKey call = new ScheduleCalls.ChangeKey(Schedules.URI, keyFile(key), KeyFiles.path(key + 1));
         while (!tryCall(call)) {
             if (watch.hasKey(KeyFiles.path(key + 1)) && simulator.chance(0.5)) {
@@ -177,7 +184,7 @@ public final class ContinuousScenario {
             }
             simulator.runFor(Duration.ofMillis(300));
         }
-        simulator.count(key == PLAIN ? "starts of encryption" : "changes of key");
+        simulator.count("changes of key");
         key++;
     }
 
