@@ -27,6 +27,10 @@ final class Members {
     /** How late a report may be before its node counts as down. */
     private static final long GRACE_NANOS = Duration.ofSeconds(3).toNanos();
 
+    /** Of a longer gap between two reviews, the leader was frozen or had no lease for the rest. */
+    private static final long REVIEW_GAP_NANOS_MAX =
+            Fitness.REVIEW_PERIOD.multipliedBy(2).toNanos();
+
     private final Rows rows;
     private final Loop loop;
     private final MetaTable<Member> table;
@@ -34,13 +38,18 @@ final class Members {
     private final TreeMap<Long, Member> byVersion = new TreeMap<>();
     private final Map<Integer, Heard> heard = new HashMap<>();
     private final long termStartNanos;
+    private long reviewedNanos;
 
-    private record Heard(long lastNanos, Internal.NodeFigures figures) {}
+    /** How long this leader had listened for reports in this term, as of {@link #reviewedNanos}. */
+    private long listenedNanos;
+
+    private record Heard(long lastNanos, long listenedNanos, Internal.NodeFigures figures) {}
 
     Members(Rows rows, Loop loop) {
         this.rows = rows;
         this.loop = loop;
         termStartNanos = loop.nanoTime();
+        reviewedNanos = termStartNanos;
         table = rows.table("meta.nodes", Member.class);
         table.rows().values().forEach(this::index);
     }
@@ -73,7 +82,7 @@ final class Members {
         }
         int id = byId.lastKey() + 1;
         settleAt(new Member(id, request.token(), request.address(), request.zone(), NodeStatus.State.ACTIVE, 0));
-        heard.put(id, new Heard(loop.nanoTime(), Internal.NodeFigures.NONE));
+        heard.put(id, new Heard(loop.nanoTime(), listenedNanos(), Internal.NodeFigures.NONE));
         return get(id);
     }
 
@@ -95,7 +104,7 @@ final class Members {
         } else if (known.dead()) {
             save(known.withDead(false));
         }
-        heard.put(known.id(), new Heard(loop.nanoTime(), report.figures()));
+        heard.put(known.id(), new Heard(loop.nanoTime(), listenedNanos(), report.figures()));
     }
 
     void setState(int id, NodeStatus.State state) {
@@ -104,9 +113,11 @@ final class Members {
 
     /** Every node keeps this on disk, since after a power cut a dead node and a late one are equally silent. */
     void noteDeaths(Duration deadAfter) {
+        listenedNanos = listenedNanos();
+        reviewedNanos = loop.nanoTime();
         List<Member> died = all().stream()
                 .filter(member -> member.state().mayReturn() && !member.dead())
-                .filter(member -> !isLive(member.id()) && silentNanos(member.id()) > deadAfter.toNanos())
+                .filter(member -> !isLive(member.id()) && isMissedFor(member.id(), deadAfter))
                 .toList();
         died.forEach(member -> save(member.withDead(true)));
     }
@@ -116,6 +127,20 @@ final class Members {
         return member != null
                 && member.state().mayReturn()
                 && silentNanos(id) < ReportPeriod.nanos(byId.size()) + GRACE_NANOS;
+    }
+
+    /** Whether the node has been given up on, for now or for good. */
+    boolean isLost(int id) {
+        Member member = get(id);
+        return member.dead() || !member.state().mayReturn();
+    }
+
+    /** How many of the nodes are in this one's zone, and not lost. */
+    long inZoneOf(int id, List<Integer> nodes) {
+        String zone = get(id).zone();
+        return nodes.stream()
+                .filter(other -> !isLost(other) && get(other).zone().equals(zone))
+                .count();
     }
 
     /** The ids of the live nodes, for a caller that asks about every range. */
@@ -145,7 +170,7 @@ final class Members {
         int id = member.id();
         Internal.NodeFigures figures = figures(id);
         boolean leaving = member.state() != NodeStatus.State.ACTIVE
-                || silentNanos(id) > deadAfter.toNanos()
+                || isMissedFor(id, deadAfter)
                 || figures.disk().full();
         boolean willing = !leaving && figures.takesLeases();
         return new Topology.Node(
@@ -154,6 +179,7 @@ final class Members {
                 isLive(id),
                 leaving,
                 willing && !figures.disk().nearlyFull(),
+                willing && figures.disk().nearlyFull(),
                 willing ? ramp.leasesMax(id) : 0,
                 ramp.leasesKept(id));
     }
@@ -180,6 +206,16 @@ final class Members {
                 ErrorCode.OVERLOADED,
                 "node %d was running at %s a moment ago; two nodes cannot share an address or a data directory"
                         .formatted(member.id(), member.address()));
+    }
+
+    /** A leader that was absent itself cannot hold that time against the others. */
+    private boolean isMissedFor(int id, Duration duration) {
+        Heard last = heard.get(id);
+        return listenedNanos() - (last == null ? 0 : last.listenedNanos()) > duration.toNanos();
+    }
+
+    private long listenedNanos() {
+        return listenedNanos + Math.min(loop.nanoTime() - reviewedNanos, REVIEW_GAP_NANOS_MAX);
     }
 
     private long silentNanos(int id) {

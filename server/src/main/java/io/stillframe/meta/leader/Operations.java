@@ -186,7 +186,10 @@ final class Operations {
                 .thenCompose(_ -> stepMerge(rightId, boundary));
     }
 
-    /** Adds a voter before it removes one, so that the range never has fewer copies than it should. */
+    /**
+     * Adds a voter before it removes one, so that the range never has fewer copies than it should. It adds in the
+     * emptiest zone and removes in the fullest, so that no stage is spread worse than both the first and the last.
+     */
     private CompletableFuture<Void> stepRelocate(long rangeId, List<Integer> target) {
         DirectoryEntry state = existing(rangeId);
         List<Integer> learners = state.range().learners();
@@ -203,18 +206,23 @@ final class Operations {
         } else if (state.voters().size() > votersMin) {
             next = shed(state, surplus, target, votersMin);
         } else if (!missing.isEmpty()) {
-            next = new RangeChange.AddReplica(missing.getFirst());
+            next = new RangeChange.AddReplica(
+                    Collections.min(missing, Comparator.comparingLong(node -> members.inZoneOf(node, state.voters()))));
         } else {
             return done();
         }
         return change(state, next).thenCompose(_ -> notYet("range " + rangeId + " is still moving"));
     }
 
-    /** Removes a voter that does not count if there is one, and the leader last, once its lease has moved. */
+    /** Removes a voter that does not count if it can, and the leader last, once its lease has moved. */
     private RangeChange shed(DirectoryEntry state, List<Integer> surplus, List<Integer> target, int votersMin) {
+        // Zones decide only while a copy is still to come. Otherwise all that are surplus go within moments.
+        boolean copyFollows = !state.voters().containsAll(target);
         int leaver = Collections.min(
                 surplus,
-                Comparator.comparing(members::isLive)
+                Comparator.<Integer, Boolean>comparing(node -> !members.isLost(node))
+                        .thenComparingLong(node -> copyFollows ? -members.inZoneOf(node, state.voters()) : 0)
+                        .thenComparing(members::isLive)
                         .thenComparing(fitness.counted(state)::contains)
                         .thenComparing(node -> node == state.leader()));
         if (leaver != state.leader()) {

@@ -213,6 +213,8 @@ final class Placer {
         } else if (!current.commanded() && round.isUnwelcome(state, current.move())) {
             // Such moves would wait, and all land on the node in the moment that it came back.
             current.end("range " + rangeId + " was moving its lease to a node that is not ready for it");
+        } else if (!current.commanded() && round.lowersSpread(state, current.move())) {
+            current.end("range " + rangeId + " was moving to nodes that are now worse spread over zones than its own");
         } else {
             round.expect(state, current.move());
         }

@@ -161,12 +161,15 @@ final class RangeCommands {
         return operations.run(directory.metaGroup(), new Move.MoveLease(node));
     }
 
-    /** The new node takes the place of a voter in its own zone if there is one, and otherwise of the fullest. */
+    /** The new node takes the place of a dead voter, or else of one in the zone that would have the most. */
     private List<Integer> votersWith(DirectoryEntry state, Member added) {
+        List<Integer> all =
+                Stream.concat(state.voters().stream(), Stream.of(added.id())).toList();
         int dropped = Collections.max(
                 state.voters(),
-                Comparator.<Integer, Boolean>comparing(node -> !members.isLive(node))
-                        .thenComparing(node -> members.get(node).zone().equals(added.zone()))
+                Comparator.comparing(members::isLost)
+                        .thenComparingLong(node -> members.inZoneOf(node, all))
+                        .thenComparing(node -> !members.isLive(node))
                         .thenComparingInt(
                                 node -> directory.holdings(node).rangeIds().size()));
         return state.voters().stream()

@@ -23,10 +23,12 @@ final class Copysets {
 
     private final Map<Integer, List<List<Integer>>> byNode = new HashMap<>();
     private final List<Integer> nodes;
+    private final List<String> zones;
     private final int size;
 
     Copysets(Topology topology, Directory directory, int size) {
         this.nodes = topology.staying();
+        this.zones = zonesIn(topology);
         this.size = size;
         Deque<List<Integer>> inUse = new ArrayDeque<>();
         for (List<Integer> set : mostUsedFirst(directory)) {
@@ -45,7 +47,11 @@ final class Copysets {
     }
 
     boolean isFor(Topology topology, int wantedSize) {
-        return size == wantedSize && nodes.equals(topology.staying());
+        return size == wantedSize && nodes.equals(topology.staying()) && zones.equals(zonesIn(topology));
+    }
+
+    private static List<String> zonesIn(Topology topology) {
+        return topology.all().stream().map(Topology.Node::zone).toList();
     }
 
     List<List<Integer>> of(int node) {

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class PlanningRound {
     private final NodeTally leases;
     private final Overlaps overlaps;
     private final Repairs repairs;
+    private final MoveRule rule;
     private final long splitLoadMin;
     private final long replicaCountMin;
     private final SequencedSet<Integer> emptiestFirst;
@@ -72,11 +74,12 @@ public final class PlanningRound {
         coolestFirst = receiversBy(replicas::load);
         replicaCountMin = emptiestFirst.isEmpty() ? 0 : replicas.count(emptiestFirst.getFirst());
         repairs = new Repairs(topology, copysets, replicas, policy);
+        rule = new MoveRule(topology);
         splitLoadMin = (long) live.stream().mapToLong(leases::load).average().orElse(0) / BUSY_RANGES_PER_NODE;
     }
 
     /**
-     * What to do about a range.
+     * What to do about a range: the most urgent move that the {@link MoveRule} permits.
      *
      * @param resting whether it was moved a short while ago, so that it must not move again only for balance
      */
@@ -84,19 +87,56 @@ public final class PlanningRound {
         if (!topology.node(state.leader()).live() || !topology.hasLiveMajority(state.voters())) {
             return null;
         }
-        List<Integer> repaired = repairs.votersFor(state);
-        if (repaired != null) {
-            return new Move.Relocate(repaired, true);
+        boolean holdsKeys = state.range().holdsKeys();
+        boolean balances = holdsKeys && policy.balance() && !resting;
+        // A slow or hot node sheds leases first, since copies are slow and few may run at once.
+        List<Supplier<@Nullable Move>> byUrgency = List.of(
+                () -> repair(state),
+                () -> holdsKeys ? split(state) : null,
+                () -> balances ? relief(state) : null,
+                () -> balances && isWhole(state) ? merge(state) : null,
+                () -> balances && isWhole(state) ? rebalance(state) : null,
+                () -> balances ? betterLeaseholder(state) : null);
+        for (Supplier<@Nullable Move> idea : byUrgency) {
+            Move move = idea.get();
+            if (move != null && isPermitted(state, move)) {
+                return move;
+            }
         }
-        if (!state.range().holdsKeys()) {
-            return null;
-        }
+        return null;
+    }
+
+    private boolean isPermitted(DirectoryEntry state, Move move) {
+        List<Integer> target = targetOf(move);
+        return target.isEmpty() || rule.permits(state.voters(), target, repairs.sizeOf(state.range()));
+    }
+
+    /** The voters that a move leads to, or none if it leaves them as they are. */
+    private static List<Integer> targetOf(Move move) {
+        return switch (move) {
+            case Move.Relocate(List<Integer> voters, boolean _) -> voters;
+            case Move.MergeLeft(List<Integer> voters) -> voters;
+            case Move.MoveLease _, Move.Split _ -> List.of();
+        };
+    }
+
+    private @Nullable Move repair(DirectoryEntry state) {
+        List<Integer> voters = repairs.votersFor(state);
+        return voters == null ? null : new Move.Relocate(voters, true);
+    }
+
+    private @Nullable Move split(DirectoryEntry state) {
         RangeFigures figures = state.figures();
         boolean tooBusy = policy.balance() && figures.load() > splitLoadMin;
-        if (figures.splitKey() != null && (figures.bytes() > policy.rangeBytesMax() || tooBusy)) {
-            return new Move.Split(figures.splitKey());
-        }
-        return policy.balance() && !resting ? balance(state) : null;
+        return figures.splitKey() != null && (figures.bytes() > policy.rangeBytesMax() || tooBusy)
+                ? new Move.Split(figures.splitKey())
+                : null;
+    }
+
+    /** Whether a move under way would now cost the range a zone, as when the dead node that it replaces has returned. */
+    public boolean lowersSpread(DirectoryEntry state, Move move) {
+        List<Integer> target = targetOf(move);
+        return !target.isEmpty() && !rule.keepsSpread(state.voters(), target, repairs.sizeOf(state.range()));
     }
 
     /**
@@ -104,11 +144,7 @@ public final class PlanningRound {
      * never end, since they take no lease.
      */
     public boolean isOutdated(DirectoryEntry state, Move move) {
-        long leaving = switch (move) {
-            case Move.Relocate(List<Integer> voters, boolean _) -> countLeaving(voters);
-            case Move.MergeLeft(List<Integer> voters) -> countLeaving(voters);
-            case Move.MoveLease _, Move.Split _ -> 0;
-        };
+        long leaving = countLeaving(targetOf(move));
         List<Integer> better = leaving == 0 ? null : repairs.votersFor(state);
         return better != null && countLeaving(better) < leaving;
     }
@@ -146,25 +182,6 @@ public final class PlanningRound {
         }
     }
 
-    /** A slow or hot node sheds leases first, since copies are slow and few may run at once. */
-    private @Nullable Move balance(DirectoryEntry state) {
-        Move relief = relief(state);
-        if (relief != null) {
-            return relief;
-        }
-        if (isWhole(state)) {
-            DirectoryEntry left = mergePartner(state);
-            if (left != null) {
-                return new Move.MergeLeft(left.voters());
-            }
-            List<Integer> voters = betterCopyset(state);
-            if (voters != null) {
-                return new Move.Relocate(voters, false);
-            }
-        }
-        return betterLeaseholder(state);
-    }
-
     private @Nullable Move relief(DirectoryEntry state) {
         int leader = state.leader();
         if (leases.count(leader) <= topology.node(leader).leasesKept()) {
@@ -187,12 +204,14 @@ public final class PlanningRound {
         return state.figures().lagging().isEmpty() && state.range().learners().isEmpty();
     }
 
-    private @Nullable DirectoryEntry mergePartner(DirectoryEntry right) {
+    private @Nullable Move merge(DirectoryEntry right) {
         if (right.range().pinned() || !isSmallAndCold(right)) {
             return null;
         }
         DirectoryEntry left = directory.endingAt(right.span().start());
-        return left != null && isSmallAndCold(left) && isWhole(left) && canMove(right, left.voters()) ? left : null;
+        return left != null && isSmallAndCold(left) && isWhole(left) && canMove(right, left.voters())
+                ? new Move.MergeLeft(left.voters())
+                : null;
     }
 
     /** Two such ranges make one that is well short of splitting again. */
@@ -203,7 +222,7 @@ public final class PlanningRound {
                 && nowNanos - state.settledSinceNanos() >= policy.mergeAfter().toNanos();
     }
 
-    private @Nullable List<Integer> betterCopyset(DirectoryEntry state) {
+    private @Nullable Move rebalance(DirectoryEntry state) {
         Search search = new Search(state.voters(), state.figures().load());
         if (emptiestFirst.isEmpty() || fruitless.contains(search)) {
             return null;
@@ -214,8 +233,9 @@ public final class PlanningRound {
         }
         if (best == null) {
             fruitless.add(search);
+            return null;
         }
-        return best;
+        return new Move.Relocate(best, false);
     }
 
     private @Nullable List<Integer> searchCopysets(DirectoryEntry state) {

@@ -30,11 +30,16 @@ public final class Repairs {
         this.metaVoters = topology.staying().size() >= NODES_FOR_FIVE_META_VOTERS ? 5 : policy.replicas();
     }
 
+    /** How many voters the range should have. */
+    int sizeOf(RangeDescriptor range) {
+        return range.holdsKeys() ? dataVoters : metaVoters;
+    }
+
     /** Null if the range is sound, or if there are no nodes that would make it better. */
     @Nullable
     List<Integer> votersFor(DirectoryEntry state) {
         RangeDescriptor range = state.range();
-        int size = range.holdsKeys() ? dataVoters : metaVoters;
+        int size = sizeOf(range);
         if (isSound(range, size) || (range.voters().size() > size && topology.counted(state) == null)) {
             return null;
         }

@@ -26,6 +26,7 @@ public final class Topology {
      * One node.
      *
      * @param leaving whether its replicas belong elsewhere: it is draining, removed, long dead or useless, or out of disk space
+     * @param cramped whether it is well, but has no room for more replicas
      * @param leasesMax the number of leases up to which balancing may give it more
      * @param leasesKept the number above which it is too slow, so that balancing takes them away
      */
@@ -35,8 +36,25 @@ public final class Topology {
             boolean live,
             boolean leaving,
             boolean takesReplicas,
+            boolean cramped,
             long leasesMax,
-            long leasesKept) {}
+            long leasesKept) {
+        public Node(
+                int id,
+                String zone,
+                boolean live,
+                boolean leaving,
+                boolean takesReplicas,
+                long leasesMax,
+                long leasesKept) {
+            this(id, zone, live, leaving, takesReplicas, false, leasesMax, leasesKept);
+        }
+
+        /** Whether it is down, stopping, out of step, cut off or yet to be heard from, and has not been given up on. */
+        boolean isAway() {
+            return !leaving && !takesReplicas && !cramped;
+        }
+    }
 
     /** Takes every node that was ever a member, since a range may still list one that is long gone. */
     public Topology(List<Node> all) {
@@ -92,10 +110,10 @@ public final class Topology {
         return receivers;
     }
 
-    /** Whether the nodes are spread over zones as well as the receivers allow. */
+    /** Whether the nodes are spread over zones as well as can be. A node that is away does not lower the bar. */
     boolean isDiverse(List<Integer> set) {
         int least = leastCrowdingBySize.computeIfAbsent(set.size(), size -> {
-            List<Integer> best = spread(List.of(), receivers, size, Comparator.naturalOrder());
+            List<Integer> best = spread(List.of(), staying(), size, Comparator.naturalOrder());
             return best.size() < size ? Integer.MAX_VALUE : crowding(best);
         });
         return crowding(set) <= least;
@@ -112,7 +130,8 @@ public final class Topology {
         return chosen.stream().sorted().toList();
     }
 
-    private int crowding(List<Integer> set) {
+    /** Of two sets of one size, the one that is spread more evenly over zones has less of this. */
+    int crowding(List<Integer> set) {
         int crowding = 0;
         for (int id : set) {
             crowding += inZoneOf(id, set);

@@ -6,13 +6,18 @@ import io.stillframe.range.TimelinePort;
 import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.Standing;
 import io.stillframe.range.clock.WallLead;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -63,12 +68,22 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, NavigableMap<Integer,
                 || standings().anyMatch(standing -> standing.established() == established && standing.contradicted());
     }
 
-    /** Spread evenly over the ids, since nodes that were started together tend to fail together. */
-    List<Integer> chooseMembers() {
-        List<Integer> all = answering();
-        int count = Math.min(Charter.MEMBERS_MAX, all.size());
-        return IntStream.range(0, count)
-                .mapToObj(i -> all.get(i * all.size() / count))
+    /** Spread evenly over the zones, and in each over the ids, since nodes that were started together tend to fail together. */
+    List<Integer> chooseMembers(IntFunction<String> zoneOf) {
+        Collection<List<Integer>> zones = answering().stream()
+                .collect(Collectors.groupingBy(zoneOf::apply, LinkedHashMap::new, Collectors.toList()))
+                .values();
+        List<List<Integer>> seats = IntStream.range(0, Charter.MEMBERS_MAX)
+                .boxed()
+                .flatMap(round -> zones.stream().filter(zone -> zone.size() > round))
+                .limit(Charter.MEMBERS_MAX)
+                .toList();
+        return zones.stream()
+                .flatMap(zone -> {
+                    int count = Collections.frequency(seats, zone);
+                    return IntStream.range(0, count).mapToObj(i -> zone.get(i * zone.size() / count));
+                })
+                .sorted()
                 .toList();
     }
 

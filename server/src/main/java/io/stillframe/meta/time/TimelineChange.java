@@ -20,6 +20,7 @@ import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -103,7 +104,10 @@ final class TimelineChange {
         // Of two at once the higher id stays. If that were a provisional one, the other would make its time final.
         long half = 1L << (RANDOM_ID_BITS - 1);
         long id = ((count + 1) << RANDOM_ID_BITS) + (before.settlesTime() ? half : 0) + random.nextLong(1, half);
-        Charter charter = new Charter(id, before.chooseMembers());
+        Charter charter = new Charter(
+                id,
+                before.chooseMembers(
+                        node -> Objects.requireNonNull(roster.member(node)).zone()));
         giveWayToRivals(charter, before);
         return setMembersClocks(charter, before)
                 .thenCompose(_ -> askAll(before.answering(), new MeasureTimeline(charter)))

@@ -84,6 +84,10 @@ public final class ClusterScenario {
         schedules.ifPresent(Schedules::finish);
         operator.finish();
         restartEveryNode();
+        if (zoned) {
+            new ShortAbsences(world, terminal, hosts).play();
+            requireService();
+        }
         replicas.requireNoMismatchFound();
         world.history().check(Keyspace.CLIENT_SPANS);
     }
