@@ -16,7 +16,8 @@ about ten ranges and are read twice, so it was twenty requests.
 The first needs no new message. A node of the first release redirects a get that leaves its range, and the client then
 goes range by range. It gains nothing once a cluster has many more nodes than the request has keys.
 
-Since 0.6.0, a multi-get that meets a recent version [reads again as of it](bugs/two-multi-gets-disagree-on-the-order.md), range by range.
+In 0.6.0, a multi-get that met a recent version [read again as of it](bugs/two-multi-gets-disagree-on-the-order.md), range by range.
+Since 0.7.0 [most take one round](one-order.md).
 
 Gets of several keys, and of the past, also bypassed the cache and always went to a reader thread. They now try each
 key's newest version first. Reads of the past went from 578,000 to 885,000 and 933,000 a second.

@@ -11,7 +11,7 @@ will fail is not known until it is applied.
 
 **Fix.** The watch waits for those outcomes, and is sent back only if one may have written. Meanwhile the leader holds back later
 writes that could create the key. Writes take their turns in the order in which they became ready, so two watches cannot wait
-for each other. Nothing in the log changed.
+for each other. Nothing in the log changed. Since 0.7.0 the watch [reserves its keys](../one-order.md#watches), to the same effect.
 
 **Tests.** `WatchTest.aWriteOfTheKeyThatIsBoundToFailDoesNotDelayIt`, `laterWritesOfTheKeyWaitForTheirTurn` and
 `twoThatWaitAndWriteTheKeyDoNotHoldEachOtherUp`.

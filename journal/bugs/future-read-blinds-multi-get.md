@@ -11,6 +11,6 @@ multi-get looks at the shared one.
 
 **Fix.** A connection tells both.
 
-**Tests.** `ClientReadTest.aSuspendedClientDoesNotTrustTwoRoundsThatAgree`.
+**Tests.** Since 0.7.0 no multi-get trusts two rounds that agree, and the test has gone with that code. See [one order](../one-order.md).
 
 **Cost.** One more look at the clock for each answer.

@@ -10,8 +10,8 @@
 
 **Tests.** `OverdueWriteTest.aStreamOfWritesThatAllBecomeOverdueStarvesNoRead`.
 
-**Still open** if a commit takes over 400 ms, as the fifth tester of the fixes to the core showed with followers 600 ms away. The read is then sent away, and its
-retry waits for newer writes. `evenIfACommitTakesLongerThanARequestWaits` is expected to fail. No cure was tried. A longer wait would only move the limit, and a read
-that carried its first time would change the protocol. The wait itself stays, since without it a read can give a wrong answer.
+**That was not enough** if a commit took over 400 ms, as the fifth tester of the fixes to the core showed with followers 600 ms away. The read was then sent away, and its
+retry waited for newer writes. Since 0.7.0 a read waits [only for its own keys' earlier writes](../one-order.md), and for up to 4 s.
+`readsAreNotStarvedEvenIfACommitTakesLongerThanARequestWaitsForALeader` shows it. A key whose every commit takes over 4 s still cannot be read while it is being written.
 
-**Cost.** None. Beside such a writer, a read still waits for up to one commit.
+**Cost.** None. A read of the written key still waits for up to one commit.

@@ -10,7 +10,7 @@ Both rounds saw no version of it, and the answer was a state that had never exis
 **Fix.** The second is measured in cluster time, which each answer carries. The slow path now asks only the keys' own ranges
 for the time, where it asked every range between them.
 
-**Test.** `ClientReadTest.aSuspendedClientDoesNotTrustTwoRoundsThatAgree`.
+**Test.** Since 0.7.0 no multi-get trusts two rounds that agree, and the test has gone with that code. See [one order](../one-order.md).
 
 **An option that lost.** Taking the slow path whenever a key has no version needs no clock, but logs an entry in every range
 for each such multi-get.

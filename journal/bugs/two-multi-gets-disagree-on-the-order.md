@@ -14,13 +14,11 @@ If that moment is too old or was inside a restore, the multi-get takes the range
 
 **Rejected.** Rounds until two agree never end on hot keys.
 
-**Still open.** Multi-gets and scans now agree with each other, but not always with single gets, which show writes in the order in which they are applied.
-That tester's checker [still finds this](../checking-every-promise.md#runs-for-060), and `OrderOfReadsTest` is expected to fail. The manual used to call a multi-get "one instant", and
-now calls it one timestamp's state. The cure that is left is for every get to wait for its key's writes in flight. It would stall reads whenever writes stall, and was not tried.
+**Gets still disagreed in 0.6.0,** since they showed writes in the order in which they were applied. Since 0.7.0 every get waits for its key's
+writes in flight, and the nodes tell a multi-get whether it must read again. See [one order](../one-order.md).
 
-**Tests.** `ClientReadTest.aMultiGetShowsAWriteThatIsStampedBelowItsNewestVersionButNotYetApplied` and `aMultiGetGoesOnIfItsNewestVersionsMomentCannotBeRead`.
-The simulator now demands one timestamp of every multi-get. The fault test still accepts one instant too, which nodes and clients of 0.5.0 give during an upgrade.
+**Tests.** `OrderOfReadsTest`, `ClientReadTest.aMultiGetReadsAgainOnlyWhatMayHaveChangedBeforeItsNewestVersion` and `aMultiGetGoesOnIfItsNewestVersionsMomentCannotBeRead`.
 
-**Cost.** A multi-get of recently written keys takes a second round even on one node, and that goes range by range. A quiet range logs an entry for it.
+**Cost in 0.6.0.** A multi-get of recently written keys takes a second round even on one node, and that goes range by range. A quiet range logs an entry for it.
 So a range that can log nothing, as on full disks, now also stops multi-gets that include a newer key of another range.
 A mix of multi-gets and puts [ran 24% to 43% slower](../measurements.md#a-backup-under-load-in-versions-050-and-060) than on 0.5.0.

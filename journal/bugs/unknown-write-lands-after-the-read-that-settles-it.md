@@ -12,7 +12,8 @@ which a read passed, and an interrupt, which ended the wait but not the write.
 **Fix.** The client dates `issuedAt` back so that the write expires at its own deadline, by a clock that never gains on the
 cluster's. That needs no change of protocol, and holds against 0.5.0's nodes and for the gateway. A refused retry no longer
 ends a write early, and neither does an interrupt. A leader that has logged a write which has since expired answers no
-read of the newest state until it has applied that.
+read of the newest state until it has applied that. Since 0.7.0 that needs no rule of its own: [every read waits](../one-order.md)
+for the logged writes of its keys.
 
 **Tests.** `EndedWriteTest`, `OverdueWriteTest`, `StillframeClientTest`.
 

@@ -8,7 +8,7 @@
 delete that were ahead in the log.
 
 **Fix.** The leader logs the write only if it still leads in the term of its read, and no entry in between could have written
-such a key (`WritesInFlight`). Otherwise the client tries again. Log entries are unchanged, so old and new nodes agree.
+such a key. Otherwise the client tried again; since 0.7.0 [the leader looks again](../one-order.md#watches). Log entries are unchanged, so old and new nodes agree.
 
 **Tests.** `WatchTest`. Simulated clients now delete watched keys, and one node's writer may lag.
 

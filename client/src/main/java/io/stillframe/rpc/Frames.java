@@ -38,12 +38,20 @@ public final class Frames {
     public static byte[] request(long id, Request request) {
         ByteWriter out =
                 Codec.writeRequest(FrameKind.REQUEST.start(HEADER_BYTES).writeVarint(id), request);
-        return (request instanceof Request.Attempt attempt ? out.writeLong(attempt.firstSentAt()) : out).toBytes();
+        if (request instanceof Request.Attempt attempt) {
+            out.writeLong(attempt.firstSentAt());
+        } else if (request instanceof Request.Get get && get.inMultiGet()) {
+            out.writeBoolean(true);
+        }
+        return out.toBytes();
     }
 
     /** Reads what follows a request's id. */
     public static Request readRequest(ByteReader in) {
         Request request = Codec.readRequest(in);
+        if (request instanceof Request.Get get && in.hasMore()) {
+            return new Request.Get(get.keys(), get.asOf(), in.readBoolean());
+        }
         return request instanceof Request.Attempt attempt && in.hasMore()
                 ? attempt.withFirstSentAt(in.readLong())
                 : request;

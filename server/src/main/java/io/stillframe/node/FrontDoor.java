@@ -10,6 +10,7 @@ import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.Ranges;
+import io.stillframe.range.ReadTimer;
 import io.stillframe.range.WriteTrace;
 import io.stillframe.range.state.FenceToken;
 import io.stillframe.runtime.Loop;
@@ -59,7 +60,7 @@ final class FrontDoor {
                 && (write.session() + write.sequence()) % TIMED_ONE_IN == 0) {
             ranges.serve(request, traced(write, reply));
         } else if (request instanceof Request.Get get && get.keys().size() == 1 && isMomentToTimeAGet()) {
-            ranges.serve(request, timed(reply));
+            ranges.serve(request, new ReadTimer(loop::nanoTime, reply, governor::recordRead));
         } else {
             ranges.serve(request, reply);
         }
@@ -109,16 +110,6 @@ final class FrontDoor {
     /** A get has no number to choose by, and a counter would be shared by all the network's threads. */
     private boolean isMomentToTimeAGet() {
         return TimeUnit.NANOSECONDS.toMicros(loop.nanoTime()) % TIMED_ONE_IN == 0;
-    }
-
-    private Consumer<Response> timed(Consumer<Response> reply) {
-        long startNanos = loop.nanoTime();
-        return response -> {
-            reply.accept(response);
-            if (response instanceof Response.Values) {
-                governor.recordRead(loop.nanoTime() - startNanos);
-            }
-        };
     }
 
     /** A full leader is about to hand its lease over, so the client should retry, unless a majority is full too. */

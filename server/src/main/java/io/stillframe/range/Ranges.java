@@ -41,7 +41,7 @@ public interface Ranges {
     @Nullable
     Route route(Key key);
 
-    /** The spans whose leases this node holds, and a timestamp at or after every write acknowledged in them. */
+    /** The spans whose leases this node holds, and a timestamp at or after every write logged in them. */
     LeaseTime leaseTime();
 
     /** Which of this node's leases may have versions in {@code (from, to]}. It logs nothing. */

@@ -1,6 +1,5 @@
 package io.stillframe.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.protocol.ErrorCode;
@@ -9,6 +8,7 @@ import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Validity;
 import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
@@ -94,18 +94,16 @@ class ClientReadTest extends ModelTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aMultiGetOfUnchangedKeysSealsNothing(boolean oneIsSet) {
+    void aMultiGetOfUnchangedKeysTakesOneRound(boolean oneIsSet) {
         cluster.split("m", 2);
         if (oneIsSet) {
             cluster.put("a", "old");
-            letWritesInFlightExpire();
         }
+        await(client.fetchAllRoutes());
+
         await(client.multiGet(keys("a", "z")));
 
-        assertThat(cluster.received)
-                .filteredOn(Request.Get.class::isInstance)
-                .isNotEmpty()
-                .allMatch(request -> ((Request.Get) request).asOf() == Request.LATEST);
+        assertThat(cluster.received).containsExactlyInAnyOrder(firstRound("a"), firstRound("z"));
     }
 
     @Test
@@ -147,20 +145,48 @@ class ClientReadTest extends ModelTestBase {
     }
 
     @Test
-    void aMultiGetShowsAWriteThatIsStampedBelowItsNewestVersionButNotYetApplied() {
-        cluster.split("m", 2);
-        Version applied = new Version(Key.of("a"), cluster.put("a", "applied"), "applied".getBytes(UTF_8));
-        cluster.put("a", "in flight");
-        cluster.put("z", "later");
-        cluster.interceptor = (node, request, reply) -> reply.accept(
-                request.equals(new Request.Get(keys("a"), Request.LATEST))
-                        ? new Response.Values(List.of(applied))
-                        : cluster.answer(node, request));
-        await(client.fetchAllRoutes());
+    void aMultiGetReadsAgainOnlyWhatMayHaveChangedBeforeItsNewestVersion() {
+        Version outdated = new Version(Key.of("a"), cluster.put("a", "old"), bytes("old"));
+        cluster.put("a", "new");
+        long newest = cluster.put("z", "later");
+        answerFirst("a", outdated, new Validity(outdated.timestamp(), outdated.timestamp(), ModelCluster.TIMELINE));
 
         assertThat(await(client.multiGet(keys("a", "z"))))
                 .map(ModelTestBase::text)
-                .containsExactly("in flight", "later");
+                .containsExactly("new", "later");
+        assertThat(cluster.received)
+                .containsExactlyInAnyOrder(firstRound("a"), firstRound("z"), new Request.Get(keys("a"), newest, true));
+    }
+
+    /** After a power cut, a write can be stamped below a time that had passed before it. */
+    @Test
+    void aMultiGetDoesNotCompareTheTimesOfTwoTimelines() {
+        Version outdated = new Version(Key.of("a"), cluster.put("a", "old"), bytes("old"));
+        cluster.put("a", "new");
+        long newest = cluster.put("z", "later");
+        answerFirst("a", outdated, new Validity(outdated.timestamp(), newest, ModelCluster.TIMELINE - 1));
+
+        assertThat(await(client.multiGet(keys("a", "z"))))
+                .map(ModelTestBase::text)
+                .containsExactly("new", "later");
+    }
+
+    /** The first round finds no trace of the delete. The second goes to a new leader, which has yet to collect it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMultiGetDoesNotReadAgainAsOfATimeBeforeACollectedDelete(boolean nodesStateValidity) {
+        cluster.statesValidity = nodesStateValidity;
+        cluster.put("a", "deleted since");
+        cluster.put("z", "kept");
+        long threshold = await(client.delete(Key.of("a")));
+        answerFirst(
+                "a",
+                Version.absent(Key.of("a")),
+                nodesStateValidity ? new Validity(threshold, 0, ModelCluster.TIMELINE) : null);
+
+        assertThat(await(client.multiGet(keys("a", "z"))))
+                .map(ModelTestBase::text)
+                .containsExactly(null, "kept");
     }
 
     @ParameterizedTest
@@ -168,51 +194,51 @@ class ClientReadTest extends ModelTestBase {
             value = ErrorCode.class,
             names = {"TOOOLD", "RESTORING"})
     void aMultiGetGoesOnIfItsNewestVersionsMomentCannotBeRead(ErrorCode refusal) {
-        cluster.split("m", 2);
-        cluster.put("a", "1");
+        Version first = new Version(Key.of("a"), cluster.put("a", "1"), bytes("1"));
         long newest = cluster.put("z", "2");
-        cluster.interceptor = (node, request, reply) -> reply.accept(
-                request instanceof Request.Get get && get.asOf() == newest
-                        ? new Response.Failure(refusal, "not at that moment")
-                        : cluster.answer(node, request));
-
-        assertThat(await(client.multiGet(keys("a", "z"))))
-                .map(ModelTestBase::text)
-                .containsExactly("1", "2");
-    }
-
-    private void letWritesInFlightExpire() {
-        cluster.clockOffsetNanos += 2 * Limits.RETRY_WINDOW_NANOS;
-        await(client.get(Key.of("a")));
-    }
-
-    /** A suspension shows only as a jump of the cluster's clock. A key may have come, gone and been collected in it. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aSuspendedClientDoesNotTrustTwoRoundsThatAgree(boolean afterReadsOfTheFuture) {
-        cluster.split("m", 2);
-        cluster.put("z", "held");
-        letWritesInFlightExpire();
-        await(client.multiGet(keys("a", "z")));
-        if (afterReadsOfTheFuture) {
-            long future = cluster.now() + Duration.ofHours(1).toNanos();
-            keys("a", "z")
-                    .forEach(key ->
-                            assertThat(refusalOf(client.getAsOf(key, future))).isEqualTo(ErrorCode.FUTURE));
-        }
-        cluster.received.clear();
+        answerFirst("a", first, new Validity(first.timestamp(), first.timestamp(), ModelCluster.TIMELINE));
+        ModelCluster.Interceptor otherwise = cluster.interceptor;
         cluster.interceptor = (node, request, reply) -> {
-            if (cluster.received.size() == 3) {
-                cluster.clockOffsetNanos += Duration.ofSeconds(29).toNanos();
+            if (request instanceof Request.Get get && get.asOf() == newest) {
+                reply.accept(new Response.Failure(refusal, "not at that moment"));
+            } else {
+                otherwise.serve(node, request, reply);
             }
-            reply.accept(cluster.answer(node, request));
         };
 
         assertThat(await(client.multiGet(keys("a", "z"))))
                 .map(ModelTestBase::text)
-                .containsExactly(null, "held");
+                .containsExactly("1", "2");
+        assertThat(cluster.received).contains(new Request.Get(keys("a"), newest, true));
+    }
 
-        assertThat(((Request.Get) cluster.received.getLast()).asOf()).isGreaterThan(cluster.clockOffsetNanos);
+    @Test
+    void aMultiGetReadsNodesOfThePreviousReleaseAsOfTheirRangesTime() {
+        cluster.statesValidity = false;
+        cluster.split("m", 2);
+        long written = cluster.put("z", "held");
+
+        assertThat(await(client.multiGet(keys("a", "z"))))
+                .map(ModelTestBase::text)
+                .containsExactly(null, "held");
+        assertThat((Request.Get) cluster.received.getLast())
+                .matches(get -> get.asOf() > written && !get.inMultiGet(), "is to be sealed");
+    }
+
+    /** Puts the key in a range of its own, whose first answer to a multi-get is this. */
+    private void answerFirst(String key, Version version, Validity validity) {
+        cluster.split("m", 2);
+        await(client.fetchAllRoutes());
+        await(client.get(Key.of("z")));
+        cluster.received.clear();
+        cluster.interceptor = (node, request, reply) -> reply.accept(
+                request.equals(firstRound(key))
+                        ? new Response.Values(List.of(version), validity)
+                        : cluster.answer(node, request));
+    }
+
+    private static Request firstRound(String key) {
+        return new Request.Get(keys(key), Request.LATEST, true);
     }
 
     @Test

@@ -18,6 +18,7 @@ import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StepResult;
+import io.stillframe.protocol.Validity;
 import io.stillframe.protocol.Version;
 import io.stillframe.rpc.Self;
 import io.stillframe.rpc.server.RpcServer;
@@ -38,6 +39,7 @@ import java.util.stream.Stream;
 /** Three simulated nodes over one shared store. They keep the protocol's rules, and a test moves the ranges by hand. */
 final class ModelCluster {
     static final Map<Integer, String> ADDRESSES = new TreeMap<>(Map.of(1, "n1:7000", 2, "n2:7000", 3, "n3:7000"));
+    static final long TIMELINE = 1;
 
     /** Stands between a node and a request. It calls {@link #answer} for the usual behaviour. */
     interface Interceptor {
@@ -52,6 +54,9 @@ final class ModelCluster {
 
     Interceptor interceptor = (node, request, reply) -> reply.accept(answer(node, request));
     boolean directoryUp = true;
+
+    /** Nodes of 0.6.0 do not. */
+    boolean statesValidity = true;
 
     /** Nodes that answer, but know only their own address. */
     Set<Integer> cutOff = Set.of();
@@ -128,13 +133,21 @@ final class ModelCluster {
         }
         return switch (request) {
             case Request.Get get when get.asOf() > now() -> new Response.Failure(ErrorCode.FUTURE, "in the future");
-            case Request.Get get ->
-                new Response.Values(
-                        get.keys().stream().map(key -> read(key, get.asOf())).toList());
+            case Request.Get get -> get(get);
             case Request.Scan scan -> scan(scan, span);
             case Request.Attempt attempt -> attempt(attempt);
             default -> new Response.Done(now(), span);
         };
+    }
+
+    private Response get(Request.Get get) {
+        List<Version> versions =
+                get.keys().stream().map(key -> read(key, get.asOf())).toList();
+        if (!get.wantsValidity() || !statesValidity) {
+            return new Response.Values(versions);
+        }
+        long from = versions.stream().mapToLong(Version::timestamp).max().orElseThrow();
+        return new Response.Values(versions, new Validity(from, now(), TIMELINE));
     }
 
     private Response scan(Request.Scan scan, Span range) {

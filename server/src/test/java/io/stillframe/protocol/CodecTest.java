@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.stillframe.rpc.FrameKind;
+import io.stillframe.rpc.Frames;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -38,6 +40,22 @@ class CodecTest {
 
         assertThat(Codec.readResponse(in)).usingRecursiveComparison().isEqualTo(response);
         assertThat(in.hasMore()).isFalse();
+    }
+
+    /** Version 0.6.0 reads no further than the nested form. */
+    @Example
+    void whatAMultiGetAddsFollowsAllThatThePreviousReleaseReads() {
+        Request.Get get = new Request.Get(List.of(Key.of("k")), 7, true);
+        ByteReader frame = new ByteReader(Frames.request(1, get));
+        FrameKind.read(frame);
+        frame.readVarint();
+        assertThat(Codec.readRequest(frame.copy())).isEqualTo(new Request.Get(get.keys(), 7));
+        assertThat(Frames.readRequest(frame)).isEqualTo(get);
+
+        Response.Values values = new Response.Values(List.of(Version.absent(Key.of("k"))), new Validity(1, 2, 3));
+        assertThat(Codec.readNestedResponse(new ByteReader(encode(values))))
+                .isEqualTo(new Response.Values(values.versions()));
+        assertThat(Codec.readResponse(new ByteReader(encode(values)))).isEqualTo(values);
     }
 
     @Property

@@ -21,9 +21,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** GC beside the things that move a range's data. */
 class CollectionTest {
+    private static final Key LOCK = Key.of("lock");
+
     private final TestCluster cluster = new TestCluster();
 
     @Test
@@ -97,20 +101,37 @@ class CollectionTest {
                 "the write ran", () -> assertThat(ran).as("the write ran").isFalse());
     }
 
-    private boolean runsAfterACollectedDelete(long since) {
-        Key lock = Key.of("lock");
+    /** Its client may read again as of the start, from a leader that still has the value. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theValidityOfAnAbsentKeyStartsAfterItsCollectedDelete(boolean alone) {
+        cluster.put("older", "kept");
+        long deleted = setDeleteAndCollectTheLock();
+        List<Key> keys = alone ? List.of(LOCK) : List.of(LOCK, Key.of("older"));
+
+        Response.Values found = (Response.Values) cluster.ask(new Request.Get(keys, Request.LATEST, true));
+
+        assertThat(found.validity().from()).isBetween(deleted, found.validity().until());
+    }
+
+    /** Returns the timestamp of the delete. Node 4 then leads. */
+    private long setDeleteAndCollectTheLock() {
         cluster.put("lock", "held");
-        cluster.ask(cluster.attempt(Step.delete(lock)));
+        long deleted = ((Response.Written) cluster.ask(cluster.attempt(Step.delete(LOCK)))).timestamp();
         cluster.run(Duration.ofMinutes(10).toMillis());
         collectThrough(cluster.put("a", "later"));
         awaitCollected(2);
         // No cache of the next leader's has seen the delete.
         cluster.addVoter("lock", 4);
         cluster.moveLease("lock", 4);
-        assertThat(cluster.node(4).store.latest(lock)).isEqualTo(Version.absent(lock));
+        assertThat(cluster.node(4).store.latest(LOCK)).isEqualTo(Version.absent(LOCK));
+        return deleted;
+    }
 
+    private boolean runsAfterACollectedDelete(long since) {
+        setDeleteAndCollectTheLock();
         Write write = new Write(
-                List.of(new Condition.UnchangedSince(lock, since)), List.of(Step.put(lock, new byte[1])), false);
+                List.of(new Condition.UnchangedSince(LOCK, since)), List.of(Step.put(LOCK, new byte[1])), false);
         Request attempt = new Request.Attempt(8, 1, 0, cluster.node(4).ranges.now(), 0, new long[0], write);
         return ((Response.Written) cluster.ask(attempt)).applied();
     }

@@ -166,7 +166,10 @@ class SealTest {
                 new Request.Scan(Span.ALL, applied.timestamp(), 1, Request.NO_JOB))) {
             assertThat(cluster.await(cluster.send(follower, past))).isInstanceOf(Response.Redirect.class);
         }
-        assertThat(cluster.get("k")).isEqualTo("old");
+        CompletableFuture<Response> get = cluster.send(leader, TestCluster.latest("k"));
+        cluster.run(200);
+        leader.releaseWriter();
+        assertThat(cluster.await(get)).isEqualTo(new Response.Values(List.of(applied)));
     }
 
     @Test

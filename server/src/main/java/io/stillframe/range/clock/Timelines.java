@@ -290,6 +290,6 @@ public final class Timelines {
             Bounds bounds = timeline.bounds(nowNanos);
             union = union == null || bounds == null ? null : union.union(bounds);
         }
-        clock.setBounds(union, nowNanos);
+        clock.setBounds(union, binding.size() == 1 ? binding.firstKey() : Charter.NONE, nowNanos);
     }
 }

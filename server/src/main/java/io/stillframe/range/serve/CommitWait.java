@@ -65,7 +65,7 @@ final class CommitWait {
     /** Any thread. */
     void answerRead(Request request, Response response, Consumer<Response> reply) {
         // A scan leaves deleted keys out, and so reveals writes that are not among its rows.
-        long revealed = response instanceof Response.Rows ? Reads.asOf(request) : 0;
+        long revealed = response instanceof Response.Rows ? Read.asOf(request) : 0;
         long bytes = 0;
         for (Version version : versionsIn(response)) {
             bytes += version.logicalBytes();

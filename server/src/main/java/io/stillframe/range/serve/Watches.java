@@ -3,42 +3,61 @@ package io.stillframe.range.serve;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import io.stillframe.range.replica.Footprint;
 import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.ReplicaView;
+import io.stillframe.runtime.Loop;
+import io.stillframe.storage.Store;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns "unchanged since" into "has this version" before a write is proposed. The first depends on deletes, which each
  * replica's GC removes at its own pace, so replicas that evaluated it themselves could disagree.
  *
  * <p>For a key without a value the second says less: it also holds after a set and a delete. So the write is logged only
- * once every entry between the read and its own is known not to have written such a key. If one may have, its client
- * tries again, and the next read sees that entry.
+ * if no entry between the look-up and its own has marked such a key. If one has, the write reserves its keys, waits for
+ * the writes in flight and looks again. So no stream of writes can starve it.
  */
 final class Watches {
     private static final long NO_SUCH_VERSION = Long.MAX_VALUE;
 
-    private final Replica replica;
-    private final ReplicaView view;
-    private final List<Key> keys;
-    private final WritesInFlight.Lookout lookout;
+    private final Loop loop;
+    private final ReplicaTable replicas;
+    private final Store store;
+    private final WaitingRoom room;
+    private final ReadPath reads;
+    private final WritePath writes;
 
-    /** The watched keys that were found without a value. */
-    private final Set<Key> absent = new HashSet<>();
+    /**
+     * A replica as it was before the watched keys were looked up.
+     *
+     * @param reserved the keys whose other writes it has held back since then, if any
+     */
+    private record Baseline(
+            Replica replica, ReplicaView view, @Nullable Footprint reserved) {
+        /** Other leaders' entries leave no marks here. */
+        boolean continuesIn(Replica proposer) {
+            return proposer == replica && replica.view().continues(view);
+        }
+    }
 
-    private boolean changed;
+    /** An attempt with its watches replaced, and the watched keys that were found without a value. */
+    private record Resolved(Request.Attempt attempt, boolean changed, List<Key> absent) {}
 
-    /** The view must serve the keys, and they are to be read after this. */
-    Watches(Write write, Replica replica, ReplicaView view, WritesInFlight inFlight) {
-        this.replica = replica;
-        this.view = view;
-        keys = write.conditions().stream().map(Condition::key).toList();
-        lookout = inFlight.lookOutFor(keys);
+    Watches(Loop loop, ReplicaTable replicas, Store store, WaitingRoom room, ReadPath reads, WritePath writes) {
+        this.loop = loop;
+        this.replicas = replicas;
+        this.store = store;
+        this.room = room;
+        this.reads = reads;
+        this.writes = writes;
     }
 
     static boolean areIn(Write write) {
@@ -50,35 +69,112 @@ final class Watches {
         return false;
     }
 
-    Request.Get lookUp() {
-        return new Request.Get(keys, Request.LATEST);
+    /** Any thread. */
+    void attempt(Request.Attempt attempt, Consumer<Response> reply) {
+        Key key = attempt.routingKey();
+        Replica replica = replicas.floor(key);
+        if (replica == null) {
+            reply.accept(new Response.Redirect(null));
+            return;
+        }
+        ReplicaView view = replica.view();
+        long since = attempt.write().latestSince();
+        if (since <= view.sealedAt()) {
+            lookUp(attempt, new Baseline(replica, view, null), reply);
+            return;
+        }
+        // Writes up to that time are no change, so the look-up must show them. A read seals it, or refuses the future.
+        reads.serve(new Request.Get(List.of(key), since), found -> {
+            if (since <= replica.view().sealedAt() || found instanceof Response.Values) {
+                attempt(attempt, reply);
+            } else {
+                reply.accept(found);
+            }
+        });
     }
 
-    /** For the range loop, just before the write is logged. Other leaders' entries and restores pass no lookout. */
-    boolean stillHoldIn(Replica proposer) {
-        return changed
-                || absent.isEmpty()
-                || (proposer == replica && replica.view().continues(view) && !lookout.sawAnyOf(absent));
+    private void lookUp(Request.Attempt attempt, Baseline baseline, Consumer<Response> reply) {
+        List<Key> keys =
+                attempt.write().conditions().stream().map(Condition::key).toList();
+        reads.lookUp(baseline.replica(), keys, baseline.reserved() != null, found -> {
+            if (!(found instanceof Response.Values values)) {
+                release(baseline);
+                reply.accept(found);
+                return;
+            }
+            Resolved resolved = resolve(attempt, values.versions(), store.gcThreshold());
+            // One that is bound to fail is logged all the same, since an earlier attempt may have been applied.
+            Footprint footprint = resolved.changed() ? Footprint.NONE : Footprint.of(attempt.write());
+            if (resolved.changed() || resolved.absent().isEmpty()) {
+                release(baseline);
+                writes.attempt(resolved.attempt(), footprint, reply);
+            } else {
+                room.submit(new GuardedWrite(attempt, resolved, footprint, baseline, reply));
+            }
+        });
     }
 
-    /** For the range loop. Whether it has to wait for the outcome of entries that may write an absent key. */
-    boolean awaitOthers(long turn) {
-        return !changed && !absent.isEmpty() && lookout.waitsFor(absent, turn);
+    /** Any thread, and once for each baseline. */
+    private void release(Baseline baseline) {
+        Footprint reserved = baseline.reserved();
+        if (reserved != null) {
+            loop.execute(() -> baseline.replica().release(reserved));
+        }
     }
 
-    /** Whether the write is bound to fail. It is logged all the same, since an earlier attempt may have been applied. */
-    boolean foundAChange() {
-        return changed;
+    /** A write that may be logged only if its absent keys have not been written since they were looked up. */
+    private final class GuardedWrite extends WritePath.PendingWrite {
+        private final Request.Attempt original;
+        private final Footprint absent;
+        private final Baseline baseline;
+
+        GuardedWrite(
+                Request.Attempt original,
+                Resolved resolved,
+                Footprint footprint,
+                Baseline baseline,
+                Consumer<Response> reply) {
+            writes.super(resolved.attempt(), footprint, reply);
+            this.original = original;
+            this.absent = Footprint.of(resolved.absent());
+            this.baseline = baseline;
+        }
+
+        @Override
+        boolean tryLog(Replica replica) {
+            if (baseline.reserved() != null) {
+                if (baseline.continuesIn(replica)) {
+                    log(replica);
+                    release(baseline);
+                } else {
+                    abandon();
+                }
+                return true;
+            }
+            if (baseline.continuesIn(replica)
+                    && replica.marks.of(absent) <= baseline.view().sealedAt()) {
+                return super.tryLog(replica);
+            }
+            Footprint keys = footprint.plus(absent);
+            if (!replica.marks.tryReserve(keys)) {
+                return false;
+            }
+            lookUp(original, new Baseline(replica, replica.view(), keys), reply);
+            return true;
+        }
+
+        @Override
+        void answer(Response response) {
+            release(baseline);
+            super.answer(response);
+        }
     }
 
-    void close() {
-        lookout.close();
-    }
-
-    /** The versions are the answer to {@link #lookUp}. */
-    Request.Attempt resolve(Request.Attempt attempt, List<Version> versions, long gcThreshold) {
+    private static Resolved resolve(Request.Attempt attempt, List<Version> versions, long gcThreshold) {
         Write write = attempt.write();
         List<Condition> conditions = new ArrayList<>();
+        List<Key> absent = new ArrayList<>();
+        boolean changed = false;
         for (int i = 0; i < versions.size(); i++) {
             Condition condition = write.conditions().get(i);
             if (condition instanceof Condition.UnchangedSince(Key key, long since)) {
@@ -91,7 +187,7 @@ final class Watches {
             }
             conditions.add(condition);
         }
-        return new Request.Attempt(
+        Request.Attempt resolved = new Request.Attempt(
                 attempt.session(),
                 attempt.sequence(),
                 attempt.settledBelow(),
@@ -99,6 +195,7 @@ final class Watches {
                 attempt.after(),
                 attempt.follows(),
                 new Write(conditions, write.steps(), write.continueOnError()));
+        return new Resolved(resolved, changed, absent);
     }
 
     private static long requiredVersion(Version latest, long since, long gcThreshold) {

@@ -7,7 +7,7 @@ public final class Clocks {
     /** It has lost track of cluster time, and so reveals no recent write. */
     public static ClusterClock withoutBounds() {
         ClusterClock clock = new ClusterClock(() -> 0);
-        clock.setBounds(null, 0);
+        clock.setBounds(null, Charter.NONE, 0);
         return clock;
     }
 }

@@ -1,0 +1,74 @@
+# One order for all reads and writes
+
+## The problem
+
+Version 0.6.0 lost no write in 1.1 million recorded requests, but those records contradicted any single order 217 times. Scans and
+multi-gets showed writes in the order of their stamps, and gets in the order in which they were applied. Four places reasoned about writes
+that were logged and not yet applied, each for one purpose:
+
+| Place | Purpose | Its fault |
+|---|---|---|
+| `Expiries` | A read after `UNKNOWN` shows the outcome | Stopped a whole range's reads, and [could starve them](bugs/short-timeout-writes-starve-reads.md) |
+| `WritesInFlight`, `Watches` | A watch notices a set and a delete | A map, two sets and two locked updates for every write, watched or not |
+| The client's `MultiGet` | One snapshot | Two rounds and a log entry for each range; [a deleted key came back](bugs/multi-get-brings-back-a-deleted-key.md) |
+
+## The design
+
+Every request takes effect at a moment of cluster time between its arrival and its answer. Commit wait gave writes that already. A
+read gets it if it shows every write that is stamped up to its arrival, and is answered only after its versions' stamps.
+
+A write is stamped at the clock's upper bound. So one that is stamped below a read's arrival read the clock before that arrival, and was *marked* earlier still.
+The mark cannot be the stamp, which is not known yet. It is the previous entry's stamp plus one: the replica is sealed there exactly when it has
+applied the write. Marks lie in one table for all ranges, by the hash of the key, and are never removed. A read takes the lesser of its slot and
+its range's newest mark, so another range's mark costs at most one wait for a real entry.
+
+| Event | Why the order holds |
+|---|---|
+| A new leader | Its lease begins once it has applied its first entry, and so all that earlier leaders will ever commit. A read checks the lease after its arrival, so the next leader stamps above that |
+| A deposed leader's entries are overwritten | It forgets its newest mark after it has published a view without a lease. Its waiting reads go on, and find no lease |
+| A damaged replica stalls | It keeps its marks. The first draft forgot them with its proposals, which would have let a watch miss a write once the disk came back |
+| A split | The left half stops serving the right keys when it proposes the split. The right half is born with every earlier write applied |
+| A merge | The right half has applied its writes before it is frozen. A read that waited there starts again at the left half |
+| A restart | Marks are lost together with the lease |
+| A restore | Its fences and loads mark every key of their range |
+| `UNKNOWN` | The write has expired, so it is either marked already or will be refused |
+
+"Now" for a scan or a backup cannot wait, since it also finds leaders and surveys thousands of ranges. It includes the newest stamp in each log.
+The scan then waits for its seal. While a write is between its mark and its stamp, the clock's upper bound stands in.
+
+### Multi-gets
+
+Each node's answer carries its validity. It starts at the newest version, or at the GC threshold if a key has none. It ends at the clock's lower bound, read
+before the marks, or at the seal if that is later. The multi-get's timestamp is the latest start. Answers that had ended by then are read again as of it, and the
+others are kept. That time has been revealed, so the second round needs no seal: it waits only for marks below it.
+
+**A trap.** "The clock has passed T" is in no log. After a power cut with wrong wall clocks, the next timeline can start below T, and stamp writes there. A multi-get
+that outlived such a restart could join a stale answer to a new one. So an answer names its timeline, and if they differ, all keys are read again. A node that
+obeys two timelines gives only its seal. This was found by reasoning, and no seed has shown it. Users' own timestamps are still sealed, for the same reason.
+
+Both additions are tails of existing messages, which 0.6.0 ignores. An answer without a validity sends the client to the ranges' time, in three rounds.
+That happens only during an upgrade.
+
+### Watches
+
+A watched key that has a value becomes "has this version", which is decided when the entry is applied. For a key without one, the leader must know that nothing wrote it
+between the look-up and the entry. Usually the key's mark is no later than the seal before the look-up, and that is all. Otherwise the write *reserves* its keys, by their
+whole hashes, waits like any read, and looks again. Marks alone would not do: writes that keep failing, or other keys in the same slots, would send it back for ever.
+A reservation covers the written keys too, so no two overlap and none waits for another.
+
+## Options that lost
+
+These were dropped by reasoning, and not built.
+
+| Option | Why not |
+|---|---|
+| Read at the clock's upper bound | Always one round, but every read waits out the uncertainty, and needs a seal or a table of reads. Java clients have no such bound |
+| An exact map from key to writes in flight | That was `WritesInFlight`. Removing each entry is what costs |
+| Keep the old get as an option | A weaker promise beside the right one, and `Expiries` would have had to stay for it |
+| Evaluate "unchanged since" when the entry is applied | A lagging replica may have collected the delete, and would decide otherwise |
+| Wait for the writes for only 400 ms, like any request | A retry finds new writes in flight. That was the starvation |
+
+## The race that the simulator cannot see
+
+The simulator runs each task whole, so no read falls between a mark and its stamp. `MarkingRaceTest` runs one node on real threads, and lets
+the range loop doze for 0.2 ms after each look at the clock. `bench/bugs/write-is-stamped-before-it-is-marked.patch` swaps the two steps.

@@ -1,0 +1,48 @@
+package io.stillframe.range.serve;
+
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Validity;
+import io.stillframe.protocol.Version;
+import io.stillframe.range.clock.ClusterClock;
+import java.util.List;
+
+/**
+ * A read, with what was noted as it arrived.
+ *
+ * @param passed what the clock showed before the earlier writes were looked up, if the answer is to state its validity
+ * @param outlines whether the values may be left out, so that their size does not matter
+ */
+record Read(Request request, ClusterClock.Passed passed, EarlierWrites earlier, boolean outlines) {
+    /** The timestamp that a read asks for. */
+    static long asOf(Request request) {
+        return switch (request) {
+            case Request.Get get -> get.asOf();
+            case Request.Scan scan -> scan.asOf();
+            default -> Request.LATEST;
+        };
+    }
+
+    /**
+     * The timestamp at which the replica must be sealed, or 0. A multi-get's own needs no seal: it has been revealed, so
+     * only earlier writes can lie below it. A user's does, since it may be in no log, and a power cut can set time back.
+     */
+    long sealNeeded() {
+        return request instanceof Request.Get get && get.isReread() ? 0 : asOf(request);
+    }
+
+    /**
+     * The validity of the newest versions that it found. Call it once they have been read.
+     *
+     * @param sealedAt the store had every write of the keys up to this
+     */
+    Validity validityOf(List<Version> versions, long sealedAt, long gcThreshold, ClusterClock clock) {
+        long from = 0;
+        for (Version version : versions) {
+            // A key without a version may have had a delete at any time up to the threshold.
+            from = Math.max(from, version.timestamp() == 0 ? gcThreshold : version.timestamp());
+        }
+        long timeline = clock.timeline();
+        long until = timeline == passed.timeline() ? Math.max(sealedAt, passed.timestamp()) : sealedAt;
+        return new Validity(from, until, timeline);
+    }
+}
