@@ -4,9 +4,19 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** What one write made of one key. A null value is a delete. */
-public record Version(Key key, long timestamp, byte @Nullable [] value) {
+/**
+ * What one write made of one key. A null value is a delete.
+ *
+ * @param expires the timestamp of the value's deadline, or {@link #NEVER}. Stores keep it, but no write sets one
+ */
+public record Version(Key key, long timestamp, byte @Nullable [] value, long expires) {
+    public static final long NEVER = 0;
+
     private static final byte[] NO_BYTES = {};
+
+    public Version(Key key, long timestamp, byte @Nullable [] value) {
+        this(key, timestamp, value, NEVER);
+    }
 
     /** Stands for a key with no retained version: a delete at timestamp 0. */
     public static Version absent(Key key) {
@@ -19,7 +29,7 @@ public record Version(Key key, long timestamp, byte @Nullable [] value) {
 
     /** The same with an empty value, for those who ask only whether and when a key was written. */
     public Version outline() {
-        return value == null ? this : new Version(key, timestamp, NO_BYTES);
+        return value == null ? this : new Version(key, timestamp, NO_BYTES, expires);
     }
 
     /** Key and value bytes together. */
@@ -32,6 +42,7 @@ public record Version(Key key, long timestamp, byte @Nullable [] value) {
         return other instanceof Version that
                 && key.equals(that.key)
                 && timestamp == that.timestamp
+                && expires == that.expires
                 && Arrays.equals(value, that.value);
     }
 

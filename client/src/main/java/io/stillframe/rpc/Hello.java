@@ -95,7 +95,7 @@ public record Hello(
     }
 
     private static String tooOld(String who) {
-        return who + " runs a version before 0.6.0; upgrade all nodes of the cluster to 0.6.0 first";
+        return who + " runs a version before 0.6.0; upgrade it to 0.6.0 first";
     }
 
     private static String mismatch(String what, Support node, Support caller) {

@@ -24,10 +24,7 @@ record Identity(
         boolean replicasToCreate) {
     static final int FORMAT = 1;
 
-    /** The same fields, once release 0.6.0 or this one has run on the directory. Earlier releases refuse it. */
-    static final int FORMAT_IN_UPGRADE = 2;
-
-    /** The same fields, in a cluster whose nodes have all had this release. Release 0.6.0 refuses it too. */
+    /** The same fields, once this release has run on the directory as a member. Earlier releases refuse it. */
     static final int FORMAT_AFTER_UPGRADE = 3;
 
     static Identity blank(RandomGenerator random, String address) {

@@ -2,7 +2,6 @@ package io.stillframe.node;
 
 import io.stillframe.meta.ClusterView;
 import io.stillframe.meta.Founding;
-import io.stillframe.meta.Release;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.clock.Charter;
@@ -96,7 +95,7 @@ final class NodeFiles {
                 write(identity);
             }
             if (view != null) {
-                shutOutEarlierReleases(view);
+                shutOutEarlierReleases();
             }
             SavedTimelines timelines = readIfSound(NodeDisk.Item.TIMELINES, SavedTimelines.class, "timelines");
             timelinesAtStart = Objects.requireNonNullElse(timelines, timelinesAtStart);
@@ -154,17 +153,16 @@ final class NodeFiles {
     }
 
     /** Keeps out the releases that would misread what this node may now store. */
-    private void shutOutEarlierReleases(ClusterView view) throws IOException {
-        int needed = view.release() >= Release.CURRENT ? Identity.FORMAT_AFTER_UPGRADE : Identity.FORMAT_IN_UPGRADE;
-        if (format < needed) {
+    private void shutOutEarlierReleases() throws IOException {
+        if (format < Identity.FORMAT_AFTER_UPGRADE) {
             Identity identity = Objects.requireNonNull(identityOnDisk);
-            disk.write(NodeDisk.Item.IDENTITY, CheckedFile.encode(identity.inFormat(needed)));
-            format = needed;
+            disk.write(NodeDisk.Item.IDENTITY, CheckedFile.encode(identity.inFormat(Identity.FORMAT_AFTER_UPGRADE)));
+            format = Identity.FORMAT_AFTER_UPGRADE;
         }
     }
 
     private ClusterView write(ClusterView view) throws IOException {
-        shutOutEarlierReleases(view);
+        shutOutEarlierReleases();
         disk.write(NodeDisk.Item.PEERS, CheckedFile.encode(new SavedView(Identity.FORMAT, view)));
         return view;
     }

@@ -51,6 +51,7 @@ final class MvccStore implements Store {
     private final DeadSpans deadSpans = new DeadSpans();
     private final GcThreshold threshold;
     private final Segments segments;
+    private final Catalog catalog;
     private final ParcelFiles parcels;
     private final CurrentLayers current;
     private final Maintenance maintenance;
@@ -58,7 +59,7 @@ final class MvccStore implements Store {
     private final Lookups lookups;
 
     MvccStore(Engine engine, SegmentFolder folder, StoreSizes sizes, StoreThreads threads) {
-        StoreFormat.check(engine, folder);
+        int format = StoreFormat.read(engine, folder);
         this.engine = engine;
         this.sizes = sizes;
         this.folder = folder;
@@ -66,14 +67,15 @@ final class MvccStore implements Store {
         threshold = new GcThreshold(engine.live());
         LatestCache cache = new LatestCache(sizes.cacheBytes());
         segments = new Segments(folder, sizes);
-        Catalog catalog = new Catalog(engine, segments, sizes, threshold);
+        catalog = new Catalog(engine, segments, sizes, threshold);
+        StoreFormat.bringUpToDate(format, engine, catalog);
         parcels = new ParcelFiles(folder, sizes, catalog.unlistedParcels());
         current = new CurrentLayers(catalog.stored(), sizes.tableBytes(), policy, threshold);
         latest = new LatestVersions(current, cache, demand);
         lookups = new Lookups(latest, folder, threads);
         maintenance = new Maintenance(current, catalog, cache, sizes, policy, demand, threshold, threads);
         maintenance.start();
-        new SpaceReclaimer(engine, current, catalog, maintenance, policy, demand, threads).start();
+        new SpaceReclaimer(current, catalog, maintenance, policy, demand, threads).start();
     }
 
     @Override
@@ -164,14 +166,14 @@ final class MvccStore implements Store {
     @Override
     public long estimateBytes(Span span) {
         try (Layers layers = current.pin()) {
-            return new SpanSizes(engine, layers).estimateBytes(span);
+            return new SpanSizes(layers).estimateBytes(span);
         }
     }
 
     @Override
     public @Nullable Key middleKey(Span span) {
         try (Layers layers = current.pin()) {
-            return new SpanSizes(engine, layers).middleKey(span);
+            return new SpanSizes(layers).middleKey(span);
         }
     }
 
@@ -192,6 +194,10 @@ final class MvccStore implements Store {
             threads.awaitTidying();
             folder.close();
         }
+    }
+
+    Catalog catalog() {
+        return catalog;
     }
 
     Segments segments() {

@@ -102,7 +102,7 @@ public interface Store extends AutoCloseable {
 
     /** Changes that become visible together. Nothing happens before the commit. */
     interface Batch {
-        /** Adds a version. Each key's versions arrive in rising order, but may be below the GC threshold. */
+        /** Adds a version. Each key's versions arrive in rising order, but may lie below other keys' newest, and below the GC threshold. */
         void put(Version version);
 
         /**
@@ -151,7 +151,7 @@ public interface Store extends AutoCloseable {
         Page read(Cursor cursor, Key end, Selection selection, PageLimits limits);
 
         /** Every version in the span that is still stored, for another store. Close it before this. */
-        SpanCopy copy(Span span, boolean asFiles, PageLimits limits);
+        SpanCopy copy(Span span, PageLimits limits);
 
         void forEachSystem(Span span, BiConsumer<Key, byte[]> action);
 

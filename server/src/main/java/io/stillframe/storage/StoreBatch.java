@@ -46,7 +46,7 @@ final class StoreBatch implements Store.Batch {
     @Override
     public void ingest(Parcel parcel, long timestamp) {
         checkOpen();
-        ingested.add(parcel.stamp(timestamp, store.segments()));
+        ingested.addAll(store.catalog().slicesOf(parcel, timestamp));
         newestTimestamp = Math.max(newestTimestamp, timestamp);
     }
 

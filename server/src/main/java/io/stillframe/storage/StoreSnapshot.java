@@ -68,8 +68,8 @@ final class StoreSnapshot implements Store.Snapshot {
     }
 
     @Override
-    public SpanCopy copy(Span span, boolean asFiles, PageLimits limits) {
-        return new SpanCopy(layers(), span, asFiles, sizes, limits);
+    public SpanCopy copy(Span span, PageLimits limits) {
+        return new SpanCopy(layers(), span, sizes, limits);
     }
 
     @Override
@@ -88,7 +88,7 @@ final class StoreSnapshot implements Store.Snapshot {
         // The stored rows pass one at a time, since together they may not fit in the heap.
         Key from = span.start();
         Engine.Bounds bounds = EngineRows.bounds(span);
-        try (Engine.Scanner rows = layers().stored().engine().scan(Table.SYSTEM, bounds, Engine.Caching.BYPASS)) {
+        try (Engine.Scanner rows = layers().stored().engine().scan(Table.SYSTEM, bounds)) {
             for (byte[] row = rows.seekAtOrAfter(bounds.start()); row != null; row = rows.next()) {
                 Key key = EngineRows.key(row);
                 recent.rows().subMap(from, key).forEach(unlessDeleted);

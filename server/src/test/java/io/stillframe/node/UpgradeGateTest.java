@@ -26,11 +26,10 @@ class UpgradeGateTest {
     }
 
     @Test
-    void theGateOpensWithTheLastNodeAndThenKeepsThePreviousReleaseOffTheDirectories() {
+    void theGateOpensWithTheLastNode() {
         found(Release.PREVIOUS);
         cluster.runFor(Duration.ofSeconds(20));
         assertThat(cluster.nodes).noneMatch(this::isUpgraded);
-        assertThat(cluster.nodes).extracting(UpgradeGateTest::formatOf).containsOnly(2);
 
         TestNode last = cluster.nodes.getLast();
         last.kill();
@@ -39,7 +38,14 @@ class UpgradeGateTest {
         cluster.runFor(Duration.ofSeconds(10));
 
         assertThat(cluster.nodes).allMatch(this::isUpgraded);
-        assertThat(cluster.nodes).extracting(UpgradeGateTest::formatOf).containsOnly(3);
+    }
+
+    /** Version 0.6.0 reads formats 1 and 2. */
+    @Test
+    void earlierReleasesRefuseADirectoryThatThisOneHasRunOn() {
+        found(Release.PREVIOUS);
+
+        assertThat(formatOf(cluster.nodes.getFirst())).isEqualTo(3);
     }
 
     @Test

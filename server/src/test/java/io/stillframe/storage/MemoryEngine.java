@@ -85,11 +85,6 @@ final class MemoryEngine implements Engine {
     public void compact(Table table, Bounds bounds) {}
 
     @Override
-    public long estimateBytes(Table table, Bounds bounds) {
-        return Treap.bytesBetween(current.roots()[table.ordinal()], bounds.start(), bounds.end());
-    }
-
-    @Override
     public void close() {
         flush();
     }
@@ -116,7 +111,7 @@ final class MemoryEngine implements Engine {
         }
 
         @Override
-        public Scanner scan(Table table, Bounds bounds, Caching caching) {
+        public Scanner scan(Table table, Bounds bounds) {
             return new MemoryScanner(root(table), bounds);
         }
 

@@ -47,6 +47,10 @@ class RocksFailureTest {
                 file.seek(file.length() / 2);
                 file.write(new byte[64]);
             }
+            if (folded) {
+                assertThatThrownBy(subject::open).isInstanceOf(DamagedStoreException.class);
+                return;
+            }
             subject.open();
 
             assertThatThrownBy(() -> subject.read(Selection.stateAt(1))).isInstanceOf(DamagedStoreException.class);
@@ -56,14 +60,10 @@ class RocksFailureTest {
                                     .isTrue()))
                     .isInstanceOf(DamagedStoreException.class);
             subject.put(everyKey(2));
-            if (folded) {
-                assertThatThrownBy(() -> subject.collectThrough(2)).hasCauseInstanceOf(DamagedStoreException.class);
-            } else {
-                // GC goes around a damaged segment, which stays until its span is cleared.
-                subject.collectThrough(2);
-                assertThat(subject.store.damagedAmong(List.of(Span.ALL))).containsExactly(Span.ALL);
-                assertThatThrownBy(() -> subject.read(Selection.stateAt(2))).isInstanceOf(DamagedStoreException.class);
-            }
+            // GC goes around a damaged segment, which stays until its span is cleared.
+            subject.collectThrough(2);
+            assertThat(subject.store.damagedAmong(List.of(Span.ALL))).containsExactly(Span.ALL);
+            assertThatThrownBy(() -> subject.read(Selection.stateAt(2))).isInstanceOf(DamagedStoreException.class);
         }
     }
 
@@ -199,12 +199,12 @@ class RocksFailureTest {
     private static TestStore loadedAndClosed(boolean folded) {
         TestStore subject = new TestStore(Kind.ROCKS);
         if (folded) {
-            subject.reopenWithOldBase(everyKey(1));
+            subject.closeWithOldBase(everyKey(1));
         } else {
             subject.put(everyKey(1));
+            subject.store.flush();
+            subject.store.close();
         }
-        subject.store.flush();
-        subject.store.close();
         return subject;
     }
 

@@ -2,16 +2,19 @@ package io.stillframe.storage;
 
 import static io.stillframe.storage.TestStore.key;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.mvcc.PageLimits;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Span;
-import io.stillframe.storage.run.FileParts;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,11 +25,9 @@ class SavedStoreTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"store-format-4.zip", "store-format-5.zip"})
-    void itHoldsEveryVersionBeforeWhileAndAfterItIsRewritten(String sample, @TempDir Path directory)
+    void itHoldsEveryVersionBeforeWhileAndAfterItIsCompacted(String sample, @TempDir Path directory)
             throws IOException {
-        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources", sample))) {
-            SavedFiles.copy(zip.getPath("/"), directory);
-        }
+        unpack(sample, directory);
         for (int steps : List.of(1, 2, 3, 200, 0)) {
             ManualRuntime runtime = new ManualRuntime();
             try (MvccStore store = (MvccStore) Stores.open(directory, 32 << 20, runtime, runtime)) {
@@ -34,11 +35,33 @@ class SavedStoreTest {
                 runtime.runTasks(steps);
                 assertWhole(store);
                 if (steps == 0) {
-                    assertThat(store.runs().stream().flatMap(run -> run.slices().stream()))
-                            .allMatch(FileParts::canGoUnchanged);
                     assertThat(TestStore.rowsOf(store)).isEqualTo(model.read(Span.ALL, Selection.EVERYTHING));
                 }
             }
+        }
+    }
+
+    @Test
+    void damageInAnOldSegmentCostsOnlyItsKeys(@TempDir Path directory) throws IOException {
+        unpack("store-format-4.zip", directory);
+        Path segment = directory.resolve("history/5225608189600411233.seg");
+        byte[] bytes = Files.readAllBytes(segment);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(segment, bytes);
+        ManualRuntime runtime = new ManualRuntime();
+
+        try (Store store = Stores.open(directory, 32 << 20, runtime, runtime)) {
+            Span sound = new Span(key(0), key(100));
+            assertThat(store.damagedAmong(List.of(sound, Span.ALL))).containsExactly(Span.ALL);
+            assertThat(store.latest(key(1))).isEqualTo(model.get(key(1), Long.MAX_VALUE));
+            assertThatThrownBy(() -> store.latest(key(SavedStore.KEYS + 100)))
+                    .isInstanceOf(DamagedStoreException.class);
+        }
+    }
+
+    private static void unpack(String sample, Path directory) throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources", sample))) {
+            SavedFiles.copy(zip.getPath("/"), directory);
         }
     }
 

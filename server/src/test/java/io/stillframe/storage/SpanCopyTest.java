@@ -63,7 +63,7 @@ class SpanCopyTest {
 
         commit(receiver, batch -> batch.clear(MIDDLE));
         flushesEachFile = seed % 2 == 0;
-        deliver(piecesOf(MIDDLE, seed % 10 != 0));
+        deliver(piecesOf(MIDDLE));
 
         assertSameHistory();
         receiver.store.flush();
@@ -85,7 +85,7 @@ class SpanCopyTest {
         sender.store.flush();
         flushesEachFile = flushAfterEachFile;
 
-        deliver(piecesOf(MIDDLE, true));
+        deliver(piecesOf(MIDDLE));
         receiver.store.flush();
 
         assertThat(receiver.store.latest(TestStore.key(500)).timestamp()).isEqualTo(now);
@@ -97,7 +97,7 @@ class SpanCopyTest {
         IntStream.range(0, 100).forEach(_ -> write(100, 101));
         commit(receiver, batch -> batch.clear(MIDDLE));
 
-        deliver(piecesOf(MIDDLE, true));
+        deliver(piecesOf(MIDDLE));
 
         assertSameHistory();
     }
@@ -107,7 +107,7 @@ class SpanCopyTest {
         write(0, KEYS);
         sender.collectThrough(now);
 
-        List<CopyPiece> pieces = piecesOf(MIDDLE, true);
+        List<CopyPiece> pieces = piecesOf(MIDDLE);
         deliver(pieces);
         receiver.store.flush();
         receiver.collectThrough(now);
@@ -133,7 +133,7 @@ class SpanCopyTest {
                     .orElseThrow();
             byte[] sound = Files.readAllBytes(segment);
             ByteArrayOutputStream sent = new ByteArrayOutputStream();
-            for (CopyPiece piece : piecesOf(onDisk, Span.ALL, true)) {
+            for (CopyPiece piece : piecesOf(onDisk, Span.ALL)) {
                 sent.write(piece instanceof CopyPiece.OfFile part ? part.bytes() : new byte[0]);
             }
             assertThat(sent.toByteArray()).isEqualTo(sound);
@@ -143,7 +143,7 @@ class SpanCopyTest {
                 byte[] damaged = sound.clone();
                 damaged[at] ^= 1;
                 Files.write(segment, damaged);
-                assertThatThrownBy(() -> piecesOf(onDisk, Span.ALL, true)).isInstanceOf(DamagedStoreException.class);
+                assertThatThrownBy(() -> piecesOf(onDisk, Span.ALL)).isInstanceOf(DamagedStoreException.class);
             }
         }
     }
@@ -158,7 +158,7 @@ class SpanCopyTest {
             sender.store.flush();
         }
 
-        deliver(piecesOf(MIDDLE, true));
+        deliver(piecesOf(MIDDLE));
         receiver.store.flush();
 
         assertThat(receiver.runs()).isOne();
@@ -172,7 +172,7 @@ class SpanCopyTest {
         long full = now;
         IntStream.range(1, 9).forEach(hundred -> write(100 * hundred, 100 * hundred + 1));
 
-        deliver(piecesOf(MIDDLE, true));
+        deliver(piecesOf(MIDDLE));
         receiver.store.flush();
 
         List<Page> pages = receiver.pages(Selection.changes(full, now), TestStore.EXPORT_PAGE);
@@ -185,15 +185,14 @@ class SpanCopyTest {
         write(0, KEYS);
         sender.store.flush();
 
-        assertThat(piecesOf(new Span(TestStore.key(5), TestStore.key(8)), true))
+        assertThat(piecesOf(new Span(TestStore.key(5), TestStore.key(8))))
                 .hasOnlyElementsOfType(CopyPiece.OfRows.class);
-        assertThat(piecesOf(MIDDLE, false)).hasOnlyElementsOfType(CopyPiece.OfRows.class);
     }
 
     @Test
     void aFileThatWasNeverAdoptedIsGoneAfterARestart() {
         write(0, KEYS);
-        CopyPiece.OfFile first = (CopyPiece.OfFile) piecesOf(MIDDLE, true).getFirst();
+        CopyPiece.OfFile first = (CopyPiece.OfFile) piecesOf(MIDDLE).getFirst();
         receiver.store.parcels().write(Parcel.newId(random), 0, ByteBuffer.wrap(first.bytes()), true);
 
         receiver.crashAndReopen(random);
@@ -232,14 +231,14 @@ class SpanCopyTest {
                 .toList();
     }
 
-    private List<CopyPiece> piecesOf(Span span, boolean asFiles) {
-        return piecesOf(sender, span, asFiles);
+    private List<CopyPiece> piecesOf(Span span) {
+        return piecesOf(sender, span);
     }
 
-    private static List<CopyPiece> piecesOf(TestStore source, Span span, boolean asFiles) {
+    private static List<CopyPiece> piecesOf(TestStore source, Span span) {
         List<CopyPiece> pieces = new ArrayList<>();
         try (Store.Snapshot snapshot = source.store.snapshot();
-                SpanCopy copy = snapshot.copy(span, asFiles, LIMITS)) {
+                SpanCopy copy = snapshot.copy(span, LIMITS)) {
             do {
                 pieces.add(copy.next());
             } while (!(pieces.getLast() instanceof CopyPiece.OfRows rows && rows.last()));

@@ -172,23 +172,34 @@ public final class TestStore implements AutoCloseable {
 
     /** Gives the store the base that releases up to 0.3.0 kept in their engine. */
     void reopenWithOldBase(List<Version> versions) {
-        store.close();
-        try (Engine engine = directory == null ? disk.engine() : RocksEngine.open(directory, 8 << 20)) {
-            Engine.Writes writes = engine.writes();
-            for (Version version : versions) {
-                byte[] timestamp = ByteBuffer.allocate(Long.BYTES)
-                        .putLong(version.timestamp())
-                        .array();
-                writes.put(Table.BASE, EngineRows.of(version.key()), timestamp, version.value());
-            }
-            writes.commit();
-            engine.flush();
-        }
+        closeWithOldBase(versions);
         open();
     }
 
-    long bytesInOldBase() {
-        return disk.engine().estimateBytes(Table.BASE, EngineRows.bounds(Span.ALL));
+    void closeWithOldBase(List<Version> versions) {
+        store.close();
+        try (Engine engine = directory == null ? disk.engine() : RocksEngine.open(directory, 8 << 20)) {
+            writeOldBase(engine, versions);
+        }
+    }
+
+    static void writeOldBase(Engine engine, List<Version> versions) {
+        Engine.Writes writes = engine.writes();
+        for (Version version : versions) {
+            byte[] timestamp =
+                    ByteBuffer.allocate(Long.BYTES).putLong(version.timestamp()).array();
+            writes.put(Table.BASE, EngineRows.of(version.key()), timestamp, version.value());
+        }
+        writes.put(Table.SYSTEM, EngineRows.bookkeeping("format"), new byte[] {3});
+        writes.commit();
+        engine.flush();
+    }
+
+    boolean hasOldBase() {
+        Engine.Bounds all = EngineRows.bounds(Span.ALL);
+        try (Engine.Scanner rows = disk.engine().live().scan(Table.BASE, all)) {
+            return rows.seekAtOrAfter(all.start()) != null;
+        }
     }
 
     long segmentBytesWritten() {

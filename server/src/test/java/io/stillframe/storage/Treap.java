@@ -3,9 +3,9 @@ package io.stillframe.storage;
 import java.util.Arrays;
 
 /** An immutable sorted map of bytes, where null is the empty one. Keeping a root is taking a snapshot. */
-record Treap(byte[] row, byte[] value, long priority, Treap left, Treap right, long bytes) {
+record Treap(byte[] row, byte[] value, long priority, Treap left, Treap right) {
     static Treap put(Treap root, byte[] row, byte[] value, long priority) {
-        Treap leaf = node(row, value, priority, null, null);
+        Treap leaf = new Treap(row, value, priority, null, null);
         return join(join(before(root, row), leaf), from(root, successor(row)));
     }
 
@@ -25,10 +25,6 @@ record Treap(byte[] row, byte[] value, long priority, Treap left, Treap right, l
             node = qualifies ? node.left : node.right;
         }
         return best;
-    }
-
-    static long bytesBetween(Treap root, byte[] start, byte[] end) {
-        return bytesOf(before(from(root, start), end));
     }
 
     boolean isBefore(byte[] other) {
@@ -59,14 +55,6 @@ record Treap(byte[] row, byte[] value, long priority, Treap left, Treap right, l
     }
 
     private Treap with(Treap newLeft, Treap newRight) {
-        return newLeft == left && newRight == right ? this : node(row, value, priority, newLeft, newRight);
-    }
-
-    private static Treap node(byte[] row, byte[] value, long priority, Treap left, Treap right) {
-        return new Treap(row, value, priority, left, right, row.length + value.length + bytesOf(left) + bytesOf(right));
-    }
-
-    private static long bytesOf(Treap root) {
-        return root == null ? 0 : root.bytes;
+        return newLeft == left && newRight == right ? this : new Treap(row, value, priority, newLeft, newRight);
     }
 }

@@ -75,7 +75,7 @@ final class CopySource implements AutoCloseable {
 
     private CopyPiece nextKeys() {
         if (keys == null) {
-            keys = snapshot.copy(range.span(), true, PART);
+            keys = snapshot.copy(range.span(), PART);
         }
         return keys.next();
     }

@@ -23,20 +23,11 @@ public interface Engine extends AutoCloseable {
     /** Gives back the space of rows deleted within the bounds. It may take long. */
     void compact(Table table, Bounds bounds);
 
-    /** About how many bytes the rows within the bounds take before compression. Deleted ones may count. */
-    long estimateBytes(Table table, Bounds bounds);
-
     @Override
     void close();
 
     /** The rows from {@code start}, inclusive, to {@code end}, exclusive. */
     record Bounds(byte[] start, byte[] end) {}
-
-    /** Whether what a read fetches from disk should displace what the cache holds. */
-    enum Caching {
-        FILL,
-        BYPASS
-    }
 
     /** Changes that apply in order and become visible together. */
     interface Writes {
@@ -58,7 +49,7 @@ public interface Engine extends AutoCloseable {
     interface View extends AutoCloseable {
         byte @Nullable [] get(Table table, byte[] row);
 
-        Scanner scan(Table table, Bounds bounds, Caching caching);
+        Scanner scan(Table table, Bounds bounds);
 
         @Override
         void close();

@@ -2,7 +2,6 @@ package io.stillframe.storage.base;
 
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
-import io.stillframe.protocol.Version;
 import io.stillframe.storage.base.Engine.Bounds;
 import io.stillframe.storage.row.Bytes;
 import io.stillframe.storage.row.Row;
@@ -50,12 +49,8 @@ public final class EngineRows {
         return Key.of(Arrays.copyOfRange(row, 1, row.length));
     }
 
-    public static Version fromBase(Key key, ByteBuffer stored) {
-        return new Version(key, stored.getLong(), rest(stored));
-    }
-
     /** Replaces what is in the buffer with the version as a {@link Row}. */
-    static void copyFromBase(byte[] name, ByteBuffer stored, Bytes into) {
+    public static void copyFromBase(byte[] name, ByteBuffer stored, Bytes into) {
         long timestamp = stored.getLong();
         int keyLength = name.length - 1;
         int valueLength = stored.remaining();

@@ -36,13 +36,11 @@ public final class RocksEngine implements Engine {
             .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
     private final RocksWrites writes;
     private final RocksView live;
-    private final RocksSizes sizes;
 
     private RocksEngine(RocksDB database, List<ColumnFamilyHandle> families, RocksTuning tuning) {
         handle = new RocksHandle(database, families, () -> freeOptions(tuning));
         writes = new RocksWrites(handle, writeOptions);
         live = RocksView.live(handle);
-        sizes = new RocksSizes(handle);
     }
 
     public static RocksEngine open(Path directory, long memoryBytes) {
@@ -99,11 +97,6 @@ public final class RocksEngine implements Engine {
     public void compact(Table table, Bounds bounds) {
         handle.run(
                 database -> database.compactRange(handle.family(table), bounds.start(), bounds.end(), compactOptions));
-    }
-
-    @Override
-    public long estimateBytes(Table table, Bounds bounds) {
-        return sizes.estimateBytes(table, bounds);
     }
 
     @Override

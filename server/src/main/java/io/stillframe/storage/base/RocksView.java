@@ -40,9 +40,9 @@ final class RocksView implements Engine.View {
     }
 
     @Override
-    public Engine.Scanner scan(Table table, Engine.Bounds bounds, Engine.Caching caching) {
+    public Engine.Scanner scan(Table table, Engine.Bounds bounds) {
         checkOpen();
-        ReadOptions options = new ReadOptions().setSnapshot(snapshot).setFillCache(caching == Engine.Caching.FILL);
+        ReadOptions options = new ReadOptions().setSnapshot(snapshot).setFillCache(false);
         return new RocksScanner(handle, table, bounds, options);
     }
 

@@ -3,6 +3,7 @@ package io.stillframe.storage.cache;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
@@ -29,8 +30,8 @@ final class CacheShard {
 
     private static final int ALIGNMENT = 8;
 
-    /** An entry is its key's length, its value's length or -1, its timestamp, the key and the value. */
-    private static final int VALUE_LENGTH_OFFSET = 4;
+    /** An entry is its key's length, its {@linkplain Row shape}, its timestamp, the key, the value and any deadline. */
+    private static final int SHAPE_OFFSET = 4;
 
     private static final int TIMESTAMP_OFFSET = 8;
     private static final int HEADER_BYTES = 16;
@@ -117,7 +118,7 @@ final class CacheShard {
             }
             Version version = Row.version(data, at, key);
             int offset = offset(position(slot));
-            if (ring.get(JAVA_INT, offset + VALUE_LENGTH_OFFSET) == valueLength(version)) {
+            if (ring.get(JAVA_INT, offset + SHAPE_OFFSET) == Row.shapeOf(version)) {
                 copyIn(offset, version);
             } else {
                 append(slot, version, hash);
@@ -188,18 +189,20 @@ final class CacheShard {
         if (!lock.validate(stamp)) {
             return null;
         }
-        int length = ring.get(JAVA_INT, offset + VALUE_LENGTH_OFFSET);
+        int shape = ring.get(JAVA_INT, offset + SHAPE_OFFSET);
         long timestamp = ring.get(JAVA_LONG, offset + TIMESTAMP_OFFSET);
         if (!lock.validate(stamp)) {
             return null;
         }
         int start = offset + HEADER_BYTES + key.length();
+        int length = Row.valueLengthOf(shape);
+        long expires = Row.hasDeadline(shape) ? ring.get(JAVA_LONG_UNALIGNED, start + length) : Version.NEVER;
         byte[] value = length < 0 ? null : copy(start, length);
-        return lock.validate(stamp) ? new Version(key, timestamp, value) : null;
+        return lock.validate(stamp) ? new Version(key, timestamp, value, expires) : null;
     }
 
     private void append(int slot, Version version, long hash) {
-        int bytes = Math.ceilDiv(HEADER_BYTES + version.logicalBytes(), ALIGNMENT) * ALIGNMENT;
+        int bytes = Math.ceilDiv(HEADER_BYTES + Row.bytesOf(version) - Row.HEADER_BYTES, ALIGNMENT) * ALIGNMENT;
         if (bytes > Math.min(ENTRY_BYTES_MAX, ringBytes / 4)) {
             index.setAtIndex(JAVA_LONG, slot, 0);
             return;
@@ -216,11 +219,14 @@ final class CacheShard {
         byte[] key = version.key().bytes();
         byte[] value = version.value();
         ring.set(JAVA_INT, offset, key.length);
-        ring.set(JAVA_INT, offset + VALUE_LENGTH_OFFSET, valueLength(version));
+        ring.set(JAVA_INT, offset + SHAPE_OFFSET, Row.shapeOf(version));
         ring.set(JAVA_LONG, offset + TIMESTAMP_OFFSET, version.timestamp());
         MemorySegment.copy(key, 0, ring, JAVA_BYTE, offset + HEADER_BYTES, key.length);
         if (value != null) {
             MemorySegment.copy(value, 0, ring, JAVA_BYTE, offset + HEADER_BYTES + key.length, value.length);
+            if (version.expires() != Version.NEVER) {
+                ring.set(JAVA_LONG_UNALIGNED, offset + HEADER_BYTES + key.length + value.length, version.expires());
+            }
         }
     }
 
@@ -255,10 +261,5 @@ final class CacheShard {
 
     private static long tag(long hash) {
         return (hash >>> 16) & 0xffff;
-    }
-
-    private static int valueLength(Version version) {
-        byte[] value = version.value();
-        return value == null ? -1 : value.length;
     }
 }

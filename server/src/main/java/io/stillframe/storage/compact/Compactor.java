@@ -88,8 +88,8 @@ final class Compactor {
     boolean step() {
         atWork = withState(stored -> {
             boolean worked = ++turns % 2 == 0
-                    ? rebuildFilter(stored) || compact(stored) || migrate(stored) || collect(stored)
-                    : collect(stored) || migrate(stored) || compact(stored) || rebuildFilter(stored);
+                    ? rebuildFilter(stored) || compact(stored) || collect(stored)
+                    : collect(stored) || compact(stored) || rebuildFilter(stored);
             // Compactions leave segments sparse on their way, so repacking waits until they are done.
             return worked
                     || (room.hasRoomForStep()
@@ -204,7 +204,7 @@ final class Compactor {
         }
         Compaction compaction =
                 new Compaction(catalog, sizes, inputs, choice.scope(), Compaction.Goal.NO_GARBAGE, giveWay);
-        boolean whole = inputs.size() == expired.size() && choice.scope().equals(Interval.ALL) && !stored.hasOldBase();
+        boolean whole = inputs.size() == expired.size() && choice.scope().equals(Interval.ALL);
         return new GcPass(compaction, whole ? now : 0);
     }
 
@@ -216,17 +216,6 @@ final class Compactor {
         bytesRead += step.bytesRead();
         if (step.change() != null) {
             catalog.change(step.change(), publish);
-        }
-        return true;
-    }
-
-    private boolean migrate(Stored stored) {
-        if (!stored.hasOldBase() || !room.hasRoomForStep()) {
-            return false;
-        }
-        commit(sizes.segmentBytes(), BaseMigration.prepare(catalog, stored, giveWay));
-        if (!catalog.stored().hasOldBase()) {
-            gcPolicy.reconsider();
         }
         return true;
     }

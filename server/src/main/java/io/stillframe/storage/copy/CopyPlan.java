@@ -6,7 +6,6 @@ import io.stillframe.storage.row.Interval;
 import io.stillframe.storage.row.MergedRows;
 import io.stillframe.storage.row.RowSource;
 import io.stillframe.storage.run.Access;
-import io.stillframe.storage.run.FileParts;
 import io.stillframe.storage.run.Run;
 import io.stillframe.storage.run.RunRows;
 import io.stillframe.storage.run.Slice;
@@ -59,10 +58,10 @@ final class CopyPlan {
     }
 
     /** Call it once. */
-    List<Step> steps(boolean asFiles) {
-        int firstOfTop = asFiles && runsStandAlone() ? addBottom() : 0;
+    List<Step> steps() {
+        int firstOfTop = runsStandAlone() ? addBottom() : 0;
         Supplier<RowSource> top = () -> layers.allRowsFrom(firstOfTop, interval, Access.BULK);
-        if (asFiles && (layers.stored().hasOldBase() || bytesFrom(firstOfTop) >= fileBytesMin)) {
+        if (bytesFrom(firstOfTop) >= fileBytesMin) {
             steps.add(new Pack(top));
             steps.add(new Put(() -> new MergedRows(List.of())));
         } else {
@@ -71,12 +70,11 @@ final class CopyPlan {
         return steps;
     }
 
-    /** Whether nothing lies beneath the runs, and no memtable has cleared some of their rows. */
+    /** Whether no memtable has cleared some of the runs' rows. */
     private boolean runsStandAlone() {
-        return !layers.stored().hasOldBase()
-                && layers.recent().stream()
-                        .flatMap(table -> table.clearedSpans().stream())
-                        .noneMatch(interval.span()::overlaps);
+        return layers.recent().stream()
+                .flatMap(table -> table.clearedSpans().stream())
+                .noneMatch(interval.span()::overlaps);
     }
 
     /** Adds the lower layer, unless it would be too small for a file, and gives the number of its runs. */
@@ -125,8 +123,7 @@ final class CopyPlan {
     private boolean isWorthShipping(Slice slice) {
         return slice.bytes() >= fileBytesMin
                 && slice.bytes()
-                        >= SHIPPED_SHARE_MIN * slice.segment().summary().rowBytes()
-                && FileParts.canGoUnchanged(slice);
+                        >= SHIPPED_SHARE_MIN * slice.segment().summary().rowBytes();
     }
 
     private void addPack(List<Run> merged, Interval part) {

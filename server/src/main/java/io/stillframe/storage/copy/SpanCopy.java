@@ -31,11 +31,11 @@ public final class SpanCopy implements AutoCloseable {
     private @Nullable RowSource rows;
     private @Nullable FileParts file;
 
-    /** The layers must stay pinned until this is closed. A store of an older release takes no files. */
-    public SpanCopy(Layers layers, Span span, boolean asFiles, StoreSizes sizes, PageLimits limits) {
+    /** The layers must stay pinned until this is closed. */
+    public SpanCopy(Layers layers, Span span, StoreSizes sizes, PageLimits limits) {
         this.sizes = sizes;
         this.limits = limits;
-        this.steps = new ArrayDeque<>(new CopyPlan(layers, Interval.of(span), sizes).steps(asFiles));
+        this.steps = new ArrayDeque<>(new CopyPlan(layers, Interval.of(span), sizes).steps());
     }
 
     /** Waits for the disk. Call it until it has given the last piece. */

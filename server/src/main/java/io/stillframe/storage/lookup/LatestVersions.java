@@ -77,12 +77,10 @@ public final class LatestVersions {
                 demand.onLookup();
                 lookup = layers.stored().lookUp(key, hash, Long.MAX_VALUE);
             }
-            boolean isKnown = lookup.advance()
-                    && (lookup.found() != null || !layers.stored().hasOldBase());
-            return isKnown ? finishLookup(lookup) : null;
+            return lookup.advance() ? finishLookup(lookup) : null;
         }
 
-        /** Has the queue read what it lacks, for {@link #supply}. An unflushed parcel or an old base is declined. */
+        /** Has the queue read what it lacks, for {@link #supply}. An unflushed parcel is declined. */
         void readThrough(ReadQueue queue, AsyncReader.Receiver receiver) {
             if (lookup == null || lookup.advance()) {
                 receiver.onDeclined();

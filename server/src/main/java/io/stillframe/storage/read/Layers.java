@@ -4,8 +4,6 @@ import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
-import io.stillframe.storage.base.BaseRows;
-import io.stillframe.storage.base.Engine;
 import io.stillframe.storage.memtable.MemtableView;
 import io.stillframe.storage.row.Interval;
 import io.stillframe.storage.row.MergedRows;
@@ -22,8 +20,8 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One unchanging state of the store. From newest to oldest, it is the open memtable, the frozen ones, the runs and
- * any old base. Invariant: a key's later version is never in an older layer, so the first layer that has one answers.
+ * One unchanging state of the store. From newest to oldest, it is the open memtable, the frozen ones and the runs.
+ * Invariant: a key's later version is never in an older layer, so the first layer that has one answers.
  *
  * @param frozen newest first
  */
@@ -62,7 +60,7 @@ public record Layers(MemtableView open, List<MemtableView> frozen, Stored stored
         return rowsFrom(0, intervals, selection, access);
     }
 
-    /** Every row of the memtables, and of the runs from this one on. Run 0 brings the old base with it. */
+    /** Every row of the memtables, and of the runs from this one on. */
     public MergedRows allRowsFrom(int firstRun, Interval interval, Access access) {
         return rowsFrom(firstRun, _ -> interval, Selection.EVERYTHING, access);
     }
@@ -84,11 +82,6 @@ public record Layers(MemtableView open, List<MemtableView> frozen, Stored stored
         for (Run run : runs) {
             arrival = Math.max(arrival, run.arrival());
             sources.add(UnclearedRows.of(new RunRows(run, intervals.apply(arrival), selection, access), cleared));
-        }
-        if (firstRun == 0 && selection.withBase() && stored.hasOldBase()) {
-            Engine.Caching caching = access.isBulk() ? Engine.Caching.BYPASS : Engine.Caching.FILL;
-            // Last, because it alone must be closed if a later one fails to open.
-            sources.add(UnclearedRows.of(new BaseRows(stored.engine(), intervals.apply(0), caching), cleared));
         }
         return new MergedRows(sources);
     }

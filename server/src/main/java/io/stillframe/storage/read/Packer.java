@@ -36,6 +36,7 @@ final class Packer {
 
     /** The row must be whole. */
     void add(byte[] row, int at) {
+        Invariants.check(!Row.hasDeadline(Row.shape(row, at)), "a pack, which has no place for a deadline, loses none");
         int keyAt = at + Row.HEADER_BYTES;
         int keyLength = Row.keyLength(row, at);
         int valueLength = Row.valueLength(row, at);

@@ -4,9 +4,6 @@ import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Span;
-import io.stillframe.storage.base.Engine;
-import io.stillframe.storage.base.EngineRows;
-import io.stillframe.storage.base.Table;
 import io.stillframe.storage.row.Interval;
 import io.stillframe.storage.row.RowSource;
 import io.stillframe.storage.run.Access;
@@ -21,11 +18,9 @@ public final class SpanSizes {
     /** The search for the middle stops once it is within this share of the span's bytes. */
     private static final double TOLERANCE = 0.02;
 
-    private final Engine engine;
     private final Layers layers;
 
-    public SpanSizes(Engine engine, Layers layers) {
-        this.engine = engine;
+    public SpanSizes(Layers layers) {
         this.layers = layers;
     }
 
@@ -79,11 +74,9 @@ public final class SpanSizes {
     }
 
     private long storedBytes(Span span) {
-        long inBase = layers.stored().hasOldBase() ? engine.estimateBytes(Table.BASE, EngineRows.bounds(span)) : 0;
-        return inBase
-                + layers.stored().runs().stream()
-                        .mapToLong(run -> run.estimateBytes(Interval.of(span)))
-                        .sum();
+        return layers.stored().runs().stream()
+                .mapToLong(run -> run.estimateBytes(Interval.of(span)))
+                .sum();
     }
 
     /** How many bytes the key lies beyond the span's middle. */

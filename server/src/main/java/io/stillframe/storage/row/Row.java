@@ -10,14 +10,23 @@ import net.jpountz.xxhash.XXHash64;
 import net.jpountz.xxhash.XXHashFactory;
 
 /**
- * One version as bytes, the same in memtables and in segments, so that it moves between them without decoding: the
- * key's length, the value's length or -1 for a delete, the timestamp, the key and the value.
+ * One version as bytes, the same in memtables and in segments, so that it moves between them without decoding.
+ *
+ * <pre>
+ * the key's length (2 bytes), the shape (4), the timestamp (8), the key, the value, and any deadline (8)
+ * </pre>
+ *
+ * <p>The <i>shape</i> is -1 for a delete. Otherwise it is the number of bytes after the key, with a flag if those end in a
+ * deadline. So the header alone gives a row's length. The timestamp is the row's own, and may lie below that of the log
+ * entry which wrote it.
  */
 public final class Row {
     public static final int HEADER_BYTES = 14;
 
-    private static final int VALUE_LENGTH_OFFSET = 2;
+    private static final int SHAPE_OFFSET = 2;
     private static final int TIMESTAMP_OFFSET = 6;
+    private static final int DELETE = -1;
+    private static final int HAS_DEADLINE = 1 << 30;
 
     /** In Java, since a native call costs more than hashing a short key. */
     private static final XXHash64 XXH64 = XXHashFactory.safeInstance().hash64();
@@ -25,16 +34,40 @@ public final class Row {
     private Row() {}
 
     public static int bytesOf(Version version) {
-        return HEADER_BYTES + version.logicalBytes();
+        return HEADER_BYTES + version.key().length() + bytesAfterKey(shapeOf(version));
+    }
+
+    public static int shapeOf(Version version) {
+        byte[] value = version.value();
+        if (value == null) {
+            return DELETE;
+        }
+        return version.expires() == Version.NEVER ? value.length : (value.length + Long.BYTES) | HAS_DEADLINE;
+    }
+
+    public static int bytesAfterKey(int shape) {
+        return Math.max(0, shape & ~HAS_DEADLINE);
+    }
+
+    /** Negative for a delete. */
+    public static int valueLengthOf(int shape) {
+        return hasDeadline(shape) ? bytesAfterKey(shape) - Long.BYTES : shape;
+    }
+
+    public static boolean hasDeadline(int shape) {
+        return shape >= HAS_DEADLINE;
     }
 
     public static void write(byte[] data, int at, Version version) {
         byte[] key = version.key().bytes();
         byte[] value = version.value();
-        writeHeader(data, at, key.length, value == null ? -1 : value.length, version.timestamp());
+        writeHeader(data, at, key.length, shapeOf(version), version.timestamp());
         System.arraycopy(key, 0, data, at + HEADER_BYTES, key.length);
         if (value != null) {
             System.arraycopy(value, 0, data, at + HEADER_BYTES + key.length, value.length);
+            if (version.expires() != Version.NEVER) {
+                Fields.putLong(data, at + HEADER_BYTES + key.length + value.length, version.expires());
+            }
         }
     }
 
@@ -46,9 +79,9 @@ public final class Row {
         System.arraycopy(version.data, version.valueAt, data, valueAt, Math.max(0, version.valueLength));
     }
 
-    public static void writeHeader(byte[] data, int at, int keyLength, int valueLength, long timestamp) {
+    public static void writeHeader(byte[] data, int at, int keyLength, int shape, long timestamp) {
         Fields.putChar(data, at, (char) keyLength);
-        Fields.putInt(data, at + VALUE_LENGTH_OFFSET, valueLength);
+        Fields.putInt(data, at + SHAPE_OFFSET, shape);
         stamp(data, at, timestamp);
     }
 
@@ -60,9 +93,13 @@ public final class Row {
         return Fields.getChar(data, at);
     }
 
+    public static int shape(byte[] data, int at) {
+        return Fields.getInt(data, at + SHAPE_OFFSET);
+    }
+
     /** Negative for a delete. */
     public static int valueLength(byte[] data, int at) {
-        return Fields.getInt(data, at + VALUE_LENGTH_OFFSET);
+        return valueLengthOf(shape(data, at));
     }
 
     public static long timestamp(byte[] data, int at) {
@@ -70,7 +107,7 @@ public final class Row {
     }
 
     public static int bytes(byte[] data, int at) {
-        return HEADER_BYTES + keyLength(data, at) + Math.max(0, valueLength(data, at));
+        return HEADER_BYTES + keyLength(data, at) + bytesAfterKey(shape(data, at));
     }
 
     public static Key key(byte[] data, int at) {
@@ -82,7 +119,10 @@ public final class Row {
         int length = valueLength(data, at);
         int start = keyEnd(data, at);
         return new Version(
-                key, timestamp(data, at), length < 0 ? null : Arrays.copyOfRange(data, start, start + length));
+                key,
+                timestamp(data, at),
+                length < 0 ? null : Arrays.copyOfRange(data, start, start + length),
+                hasDeadline(shape(data, at)) ? Fields.getLong(data, start + length) : Version.NEVER);
     }
 
     public static boolean hasKey(byte[] data, int at, Key key) {

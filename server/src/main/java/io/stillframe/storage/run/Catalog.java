@@ -1,11 +1,8 @@
 package io.stillframe.storage.run;
 
 import io.stillframe.disk.DamagedStoreException;
-import io.stillframe.protocol.Span;
 import io.stillframe.runtime.Invariants;
-import io.stillframe.storage.base.BaseRows;
 import io.stillframe.storage.base.Engine;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Any thread may use it. Its lock is held to make a change, never to write a segment, and readers do not take it.
  */
 public final class Catalog {
-    private static final int DELETED_SPANS_MAX = 1024;
-
     private final Engine engine;
     private final Segments segments;
     private final StoreSizes sizes;
@@ -33,9 +28,6 @@ public final class Catalog {
     private final Map<Long, Long> unlistedParcels = new TreeMap<>();
     private final RecentKeys recentKeys;
     private final AtomicLong lastSegmentId;
-
-    /** Where RocksDB has yet to give back the space of an old base. */
-    private final List<Span> deletedFromBase = new ArrayList<>();
 
     private volatile Stored stored;
     private long lastRunId;
@@ -66,10 +58,7 @@ public final class Catalog {
                 segments.folder().delete(id);
             }
         });
-        stored = new Stored(runs, recentKeys.view(), engine.snapshot(), BaseRows.exist(engine.live()), 0, 0);
-        if (!stored.hasOldBase()) {
-            deletedFromBase.add(Span.ALL);
-        }
+        stored = new Stored(runs, recentKeys.view(), engine.snapshot(), 0);
     }
 
     /** Only its list of runs may be used, unless it is pinned. */
@@ -86,6 +75,15 @@ public final class Catalog {
     /** The length of each, as they were found at the start. */
     public Map<Long, Long> unlistedParcels() {
         return unlistedParcels;
+    }
+
+    /**
+     * A parcel's rows at this timestamp. One that was found at the start may have the format of release 0.3.0. The log names it
+     * by its checksum, so it could not be rewritten before now. Its file then goes at the next start.
+     */
+    public List<Slice> slicesOf(Parcel parcel, long timestamp) {
+        Slice slice = parcel.stamp(timestamp, segments);
+        return unlistedParcels.containsKey(parcel.id()) ? Migration.upToDate(slice, this) : List.of(slice);
     }
 
     public RecentKeys recentKeys() {
@@ -105,26 +103,16 @@ public final class Catalog {
         CatalogRows.putRuns(edit.writes(), runs);
         threshold.save(edit.writes());
         edit.writes().commit();
-        stored = new Stored(
-                runs,
-                recentKeys.view(),
-                engine.snapshot(),
-                edit.leavesOldBase(),
-                old.generation() + 1,
-                old.clears() + edit.clears());
+        stored = new Stored(runs, recentKeys.view(), engine.snapshot(), old.generation() + 1);
         publish.accept(stored);
         old.unpin();
         edit.added().forEach(use::add);
         use.remove(edit.removed(), old);
-        if (deletedFromBase.size() < DELETED_SPANS_MAX) {
-            deletedFromBase.addAll(edit.deletedFromBase());
-        }
     }
 
-    /** Those that are mostly unused, that have damage in their unused parts, or that are being read in the format of an earlier release. */
+    /** Those that are mostly unused, or that have damage in their unused parts. */
     public synchronized Set<Segment> segmentsToRepack() {
         Set<Segment> unwanted = new HashSet<>(use.sparse());
-        unwanted.addAll(segments.old());
         segments.damaged().amend(unwanted);
         return unwanted;
     }
@@ -146,12 +134,6 @@ public final class Catalog {
     /** Frees what bulk scans have read ahead and not come back for since the last call. */
     public void dropIdleReadAhead() {
         segments.readAhead().endPeriod();
-    }
-
-    public synchronized List<Span> takeDeletedFromBase() {
-        List<Span> taken = List.copyOf(deletedFromBase);
-        deletedFromBase.clear();
-        return taken;
     }
 
     private synchronized List<Segment> takeUnreachable() {

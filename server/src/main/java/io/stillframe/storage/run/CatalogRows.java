@@ -63,7 +63,7 @@ final class CatalogRows {
     private static Map<Long, List<Slice>> readSlices(Engine.View view, Segments owner) {
         Map<Long, List<Slice>> byRun = new HashMap<>();
         Map<Segment.Summary, Segment> segments = new HashMap<>();
-        try (Engine.Scanner rows = view.scan(Table.SYSTEM, EngineRows.SLICES, Engine.Caching.BYPASS)) {
+        try (Engine.Scanner rows = view.scan(Table.SYSTEM, EngineRows.SLICES)) {
             for (byte[] row = rows.seekAtOrAfter(EngineRows.SLICES.start()); row != null; row = rows.next()) {
                 ByteReader in = new ByteReader(EngineRows.rest(rows.value()));
                 List<Slice> run = byRun.computeIfAbsent(in.readVarint(), _ -> new ArrayList<>());

@@ -1,10 +1,7 @@
 package io.stillframe.storage.run;
 
-import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.storage.base.Engine;
-import io.stillframe.storage.base.EngineRows;
-import io.stillframe.storage.base.Table;
 import io.stillframe.storage.row.Interval;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,17 +15,11 @@ public final class Edit {
     private final List<Run> runs;
     private final List<Slice> added = new ArrayList<>();
     private final List<Slice> removed = new ArrayList<>();
-    private final List<Span> deletedFromBase = new ArrayList<>();
-    private final long clearsBefore;
-    private boolean hasOldBase;
-    private int clears;
 
     Edit(Stored stored, Engine.Writes writes, LongSupplier newRunId) {
         this.writes = writes;
         this.newRunId = newRunId;
         this.runs = new ArrayList<>(stored.runs());
-        this.hasOldBase = stored.hasOldBase();
-        this.clearsBefore = stored.clears();
     }
 
     public Engine.Writes writes() {
@@ -39,10 +30,6 @@ public final class Edit {
     public boolean isUnchanged(Run earlier, Interval interval) {
         int index = indexOf(earlier);
         return index >= 0 && runs.get(index).overlapping(interval).equals(earlier.overlapping(interval));
-    }
-
-    public boolean hasClearedSince(Stored earlier) {
-        return earlier.clears() != clearsBefore;
     }
 
     /** Adds the rows that came between two arrivals, as a run that is newer than all the others. */
@@ -73,11 +60,9 @@ public final class Edit {
     }
 
     public void clear(Span span) {
-        clears++;
         for (int index = 0; index < runs.size(); index++) {
             replace(index, Interval.of(span), List.of());
         }
-        deleteFromBase(span);
     }
 
     /** Takes the interval out of neighbouring runs, and gives the oldest the slices, which lie within it. */
@@ -91,8 +76,8 @@ public final class Edit {
         replace(target, interval, slices);
     }
 
-    /** Replaces the old base's rows before the key, or all of them if it is empty, with these slices. */
-    public void moveUpFromBase(Key end, List<Slice> slices) {
+    /** Adds rows that are older than any of their keys' versions here. */
+    void addBeneath(List<Slice> slices) {
         for (Slice slice : slices) {
             if (runs.isEmpty() || !runs.getFirst().overlapping(slice.interval()).isEmpty()) {
                 runs.addFirst(Run.empty(
@@ -101,8 +86,6 @@ public final class Edit {
             runs.set(0, runs.getFirst().with(Run.Arrived.UNSEEN));
             replace(0, slice.interval(), List.of(slice));
         }
-        deleteFromBase(new Span(Key.EMPTY, end));
-        hasOldBase = !end.isEmpty();
     }
 
     /** Notes that {@link RecentKeys} has all the keys of a run, as it was at some time, unless that has changed. */
@@ -137,18 +120,6 @@ public final class Edit {
         return removed;
     }
 
-    List<Span> deletedFromBase() {
-        return deletedFromBase;
-    }
-
-    boolean leavesOldBase() {
-        return hasOldBase;
-    }
-
-    int clears() {
-        return clears;
-    }
-
     /** Above the oldest run whole keys count: a copy's file may go on with the versions of the key that ended the last. */
     private boolean fitsInOldest(Slice slice, List<Slice> goingOnTop) {
         Interval keys = Interval.of(slice.interval().span());
@@ -157,13 +128,6 @@ public final class Edit {
                 && runs.stream().skip(1).allMatch(run -> run.overlapping(keys).isEmpty())
                 && (goingOnTop.isEmpty()
                         || goingOnTop.getLast().interval().intersect(keys).isEmpty());
-    }
-
-    private void deleteFromBase(Span span) {
-        if (hasOldBase) {
-            writes.deleteRange(Table.BASE, EngineRows.bounds(span));
-            deletedFromBase.add(span);
-        }
     }
 
     private int indexOf(Run run) {

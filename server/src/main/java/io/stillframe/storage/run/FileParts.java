@@ -22,14 +22,9 @@ public interface FileParts {
         return new PackedFile(rows, sizes);
     }
 
-    /** The slice's whole file, which must be of the present format. */
+    /** The slice's whole file. */
     static FileParts unchanged(Slice slice) {
         return new ShippedFile(slice);
-    }
-
-    /** Whether the slice's file has the present format. An older one would have to be rewritten on arrival. */
-    static boolean canGoUnchanged(Slice slice) {
-        return !slice.segment().index().isOld();
     }
 
     /** Gives about this many bytes. Waits for the disk. */

@@ -146,11 +146,11 @@ public final class RecentKeys {
     }
 
     /** All of a key's bits share one word. Old segments' filters were made the same way, so this must not change. */
-    static int wordOf(long hash, int words) {
+    private static int wordOf(long hash, int words) {
         return (int) (((hash >>> Integer.SIZE) * words) >>> Integer.SIZE);
     }
 
-    static long bitsOf(long hash) {
+    private static long bitsOf(long hash) {
         long mixed = (hash ^ (hash >>> 29)) * REMIX;
         long bits = 0;
         for (int i = 1; i <= BITS_PER_KEY; i++) {

@@ -72,7 +72,7 @@ final class RunSieve {
             touched += page == null ? 0 : page.bytes.length;
         }
         for (IndexPage page : pages) {
-            touched += page instanceof RibbonPage ribbon ? ribbon.touchFilter(hash) : 0;
+            touched += page == null ? 0 : page.touchFilter(hash);
         }
         for (int run = 0; run < pages.length; run++) {
             IndexPage page = pages[run];

@@ -104,9 +104,6 @@ public final class Segment {
         if (known == null) {
             known = SegmentIndex.of(stored, this);
             index = known;
-            if (known.isOld()) {
-                owner.noteOld(this);
-            }
         }
         return known;
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class SegmentIndex {
-    private static final int STAMPED_FORMAT = 3;
+    static final int STAMPED_FORMAT = 3;
 
     /** A {@link Parcel}'s. Its timestamps are all stored as 0, and are filled in as they are read. */
     private static final int UNSTAMPED_FORMAT = 4;
@@ -61,35 +61,18 @@ final class SegmentIndex {
         this.cached = new IndexPage[Separators.count(bytes, SEPARATORS_OFFSET)];
     }
 
-    /** Takes what lies at the end of the segment's file. An old index gets a root that has it as the only page. */
+    /** Takes what lies at the end of the segment's file. */
     static SegmentIndex of(byte[] stored, Segment segment) {
         int format = Fields.getInt(stored, 0);
-        Invariants.check(
-                format >= OldIndexPage.STAMPED_FORMAT && format <= UNSTAMPED_FORMAT,
-                "a segment has a format that goes with its store's");
-        if (format >= STAMPED_FORMAT) {
-            return new SegmentIndex(stored, segment);
+        if (format < STAMPED_FORMAT) {
+            throw segment.owner().damaged().note(segment, "could not be brought to the present format", null);
         }
-        Segment.Summary summary = segment.summary();
-        Entry whole = new Entry(
-                new Separators.Separator(Bytes.NONE, 0, 0, 0),
-                summary.indexOffset(),
-                stored.length,
-                summary.indexChecksum(),
-                summary.rowBytes(),
-                summary.oldest(),
-                summary.newest());
-        Bytes root = new Bytes();
-        write(format, 0, true, List.of(whole), root);
-        return new SegmentIndex(Arrays.copyOf(root.array(), root.size()), segment);
+        Invariants.check(format <= UNSTAMPED_FORMAT, "a segment has a format that goes with its store's");
+        return new SegmentIndex(stored, segment);
     }
 
     static void write(boolean stamped, int salt, boolean hasGarbage, List<Entry> pages, Bytes out) {
-        write(stamped ? STAMPED_FORMAT : UNSTAMPED_FORMAT, salt, hasGarbage, pages, out);
-    }
-
-    private static void write(int format, int salt, boolean hasGarbage, List<Entry> pages, Bytes out) {
-        out.appendInt(format);
+        out.appendInt(stamped ? STAMPED_FORMAT : UNSTAMPED_FORMAT);
         out.appendInt(salt);
         out.appendInt(hasGarbage ? 1 : 0);
         Separators.write(pages.stream().map(Entry::first).toList(), out);
@@ -103,12 +86,8 @@ final class SegmentIndex {
         }
     }
 
-    boolean isOld() {
-        return format() < STAMPED_FORMAT;
-    }
-
     boolean isUnstamped() {
-        return format() == UNSTAMPED_FORMAT || format() == OldIndexPage.UNSTAMPED_FORMAT;
+        return format() == UNSTAMPED_FORMAT;
     }
 
     /** Whether it may hold a delete, or two versions of a key. */
@@ -201,9 +180,7 @@ final class SegmentIndex {
     }
 
     private IndexPage parse(byte[] stored, int filterBits) {
-        return isOld()
-                ? new OldIndexPage(stored, segment)
-                : RibbonPage.of(stored, filterBits, segment, Fields.getInt(bytes, SALT_OFFSET));
+        return IndexPage.of(stored, filterBits, segment, Fields.getInt(bytes, SALT_OFFSET));
     }
 
     private int format() {

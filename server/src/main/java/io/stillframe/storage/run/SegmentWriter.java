@@ -200,11 +200,11 @@ public final class SegmentWriter {
     }
 
     private void endBlock(boolean last) {
-        int at = file.extend(RibbonPage.BLOCK_HEADER_BYTES + LZ4.maxCompressedLength(block.size()));
-        int length = RibbonPage.BLOCK_HEADER_BYTES
-                + LZ4.compress(block.array(), 0, block.size(), file.array(), at + RibbonPage.BLOCK_HEADER_BYTES);
+        int at = file.extend(IndexPage.BLOCK_HEADER_BYTES + LZ4.maxCompressedLength(block.size()));
+        int length = IndexPage.BLOCK_HEADER_BYTES
+                + LZ4.compress(block.array(), 0, block.size(), file.array(), at + IndexPage.BLOCK_HEADER_BYTES);
         file.truncate(at + length);
-        RibbonPage.sealBlock(file.array(), at, length, block.size(), takenBytes + at, (int) id);
+        IndexPage.sealBlock(file.array(), at, length, block.size(), takenBytes + at, (int) id);
         Separators.Separator first = Separators.Separator.of(block.array(), lastKeyOfLastBlock, lastRowAt == 0);
         index.addBlock(first, takenBytes + at, block.size());
         if (last || index.isPageFull()) {

@@ -1,7 +1,5 @@
 package io.stillframe.storage.run;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 
 /** What a store's segments share: their folder, the cache of their indexes, and what has been read ahead. */
@@ -12,9 +10,6 @@ public final class Segments {
     private final IndexCache indexCache;
     private final ReadAhead readAhead;
     private final DamagedSegments damaged = new DamagedSegments();
-
-    /** Those of an earlier release's format that have been read. The others cost nothing as they are. */
-    private final Set<Segment> old = ConcurrentHashMap.newKeySet();
 
     /** A lookup of a large value holds it three times over for a moment, and there may be dozens of threads. */
     private final Semaphore largeLookups = new Semaphore(LARGE_LOOKUPS_MAX, true);
@@ -49,21 +44,12 @@ public final class Segments {
         return largeLookups;
     }
 
-    Set<Segment> old() {
-        return old;
-    }
-
-    void noteOld(Segment segment) {
-        old.add(segment);
-    }
-
     /** Nobody may be reading it. */
     void delete(Segment segment) {
         SegmentIndex root = segment.indexIfLoaded();
         if (root != null) {
             indexCache.removeAll(root);
         }
-        old.remove(segment);
         damaged.forget(segment);
         folder.delete(segment.id());
     }

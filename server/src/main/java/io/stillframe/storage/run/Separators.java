@@ -19,7 +19,7 @@ import java.util.List;
  * count (4 bytes), the length of the prefix that all keys share (4)
  * for each, and once more for the end: where its suffix starts, shifted left past the flags (4)
  * the prefix
- * for each: the rest of its key, and if it is exact, the timestamp (8) and the value's length (4)
+ * for each: the rest of its key, and if it is exact, the timestamp (8) and the row's shape (4)
  * </pre>
  */
 final class Separators {
@@ -89,9 +89,8 @@ final class Separators {
         into.truncate(0);
         into.extend(Row.HEADER_BYTES);
         appendKey(array, at, index, into);
-        int valueLength = Fields.getInt(array, suffixEnd(array, at, index) + Long.BYTES);
-        Row.writeHeader(
-                into.array(), 0, into.size() - Row.HEADER_BYTES, valueLength, timestamp(array, at, index, stamp));
+        int shape = Fields.getInt(array, suffixEnd(array, at, index) + Long.BYTES);
+        Row.writeHeader(into.array(), 0, into.size() - Row.HEADER_BYTES, shape, timestamp(array, at, index, stamp));
         return true;
     }
 
@@ -127,14 +126,13 @@ final class Separators {
     }
 
     /** One separator, before it is written. */
-    record Separator(byte[] key, int flags, long timestamp, int valueLength) {
+    record Separator(byte[] key, int flags, long timestamp, int shape) {
         /** For the block that starts with this row. The last key before it is empty if there is none. */
         static Separator of(byte[] rows, Key lastKey, boolean alone) {
             byte[] key = Row.key(rows, 0).bytes();
             int mismatch = Arrays.mismatch(key, lastKey.bytes());
             if (alone || mismatch < 0) {
-                return new Separator(
-                        key, alone ? EXACT | ALONE : EXACT, Row.timestamp(rows, 0), Row.valueLength(rows, 0));
+                return new Separator(key, alone ? EXACT | ALONE : EXACT, Row.timestamp(rows, 0), Row.shape(rows, 0));
             }
             // The first block keeps its whole key, for the sake of a long prefix that all share.
             return new Separator(lastKey.isEmpty() ? key : Arrays.copyOf(key, mismatch + 1), 0, 0, 0);
@@ -156,7 +154,7 @@ final class Separators {
             out.append(separator.key(), shared, separator.key().length - shared);
             if ((separator.flags() & EXACT) != 0) {
                 out.appendLong(separator.timestamp());
-                out.appendInt(separator.valueLength());
+                out.appendInt(separator.shape());
             }
         }
         Fields.putInt(out.array(), entries, (out.size() - at) << FLAG_BITS);

@@ -7,31 +7,56 @@ import io.stillframe.storage.base.Table;
 import java.util.Arrays;
 
 /**
- * The store's format number. Releases up to 0.3.0 wrote 3, or 4 once they had listed a parcel. Such a store becomes a
- * 5 when it is opened, and its base and its segments are then rewritten in the background.
+ * The store's format number.
+ *
+ * <pre>
+ * 3, 4  up to 0.3.0: the oldest versions lie in RocksDB, and segments have one large index. 4 may list parcels
+ * 5     up to 0.6.0: only segments with index pages are written, but parts in format 3 or 4 may be left
+ * 6     no such part is left, and a row may have a deadline
+ * </pre>
  */
 public final class StoreFormat {
     private static final byte[] ROW = EngineRows.bookkeeping("format");
     private static final byte OLDEST = 3;
-    private static final byte PRESENT = 5;
+    private static final byte PRESENT = 6;
 
     private StoreFormat() {}
 
     /** Numbers a new store, and refuses one that this release cannot read. */
-    public static void check(Engine engine, SegmentFolder folder) {
+    public static int read(Engine engine, SegmentFolder folder) {
         byte[] format = engine.live().get(Table.SYSTEM, ROW);
-        if (format == null && !folder.list().isEmpty()) {
-            throw new DamagedStoreException("it has history segments, but the tables that list them are gone", null);
+        if (format == null) {
+            if (!folder.list().isEmpty()) {
+                throw new DamagedStoreException(
+                        "it has history segments, but the tables that list them are gone", null);
+            }
+            markPresent(engine);
+            return PRESENT;
         }
-        if (format != null && (format.length != 1 || format[0] < OLDEST || format[0] > PRESENT)) {
+        if (format.length != 1 || format[0] < OLDEST || format[0] > PRESENT) {
             throw new IllegalStateException("The store has format " + Arrays.toString(format)
                     + ", which this release cannot read. Start the node with the release that wrote it.");
         }
-        if (format == null || format[0] < PRESENT) {
-            Engine.Writes writes = engine.writes();
-            writes.put(Table.SYSTEM, ROW, new byte[] {PRESENT});
-            writes.commit();
-            engine.flush();
+        return format[0];
+    }
+
+    /** Takes as long as it takes to rewrite what is old. After a crash it goes on where it was. */
+    public static void bringUpToDate(int format, Engine engine, Catalog catalog) {
+        if (format < PRESENT) {
+            try {
+                new Migration(engine, catalog).run();
+            } catch (RuntimeException failure) {
+                catalog.stored().unpin();
+                throw failure;
+            }
+            markPresent(engine);
         }
+    }
+
+    private static void markPresent(Engine engine) {
+        Engine.Writes writes = engine.writes();
+        writes.put(Table.SYSTEM, ROW, new byte[] {PRESENT});
+        writes.commit();
+        engine.flush();
     }
 }

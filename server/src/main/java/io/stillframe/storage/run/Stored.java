@@ -4,9 +4,6 @@ import io.stillframe.mvcc.Cursor;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.base.Engine;
-import io.stillframe.storage.base.EngineRows;
-import io.stillframe.storage.base.Table;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -30,23 +27,13 @@ public final class Stored {
     private final int[] generations;
 
     private final Engine.View engine;
-    private final boolean hasOldBase;
     private final long generation;
-    private final long clears;
 
     /** Starts with the pin of the {@link Catalog}, which holds it until there is a newer state. */
     private final AtomicInteger pins = new AtomicInteger(1);
 
-    Stored(
-            List<Run> runs,
-            RecentKeys.View recentKeys,
-            Engine.View engine,
-            boolean hasOldBase,
-            long generation,
-            long clears) {
+    Stored(List<Run> runs, RecentKeys.View recentKeys, Engine.View engine, long generation) {
         this.generation = generation;
-        this.hasOldBase = hasOldBase;
-        this.clears = clears;
         this.runs = runs;
         this.recentKeys = recentKeys;
         this.generations = runs.stream().mapToInt(recentKeys::covering).toArray();
@@ -67,19 +54,9 @@ public final class Stored {
         return engine;
     }
 
-    /** Whether RocksDB still holds rows of a store of format 3 or 4, which lie beneath all runs. */
-    public boolean hasOldBase() {
-        return hasOldBase;
-    }
-
     /** How many states came before this one since the store was opened. */
     public long generation() {
         return generation;
-    }
-
-    /** How many spans have been cleared since the store was opened. */
-    long clears() {
-        return clears;
     }
 
     /** Tells, for keys in rising order, whether a layer older than the run may have them. It reads only filters. */
@@ -87,8 +64,7 @@ public final class Stored {
         List<FilterProbe> older = runs.subList(0, runs.indexOf(run)).stream()
                 .map(FilterProbe::new)
                 .toList();
-        boolean unknown =
-                hasOldBase || runs.subList(0, runs.indexOf(run)).stream().anyMatch(Run::isDamaged);
+        boolean unknown = runs.subList(0, runs.indexOf(run)).stream().anyMatch(Run::isDamaged);
         return key -> unknown || older.stream().anyMatch(probe -> probe.mayHold(key));
     }
 
@@ -106,14 +82,10 @@ public final class Stored {
         return new Lookup(runs, mayHaveKey, filterBits, new Cursor(key, asOf), hash);
     }
 
-    /** Takes a search to its end, and on into any old base. */
+    /** Takes a search to its end. */
     public Version finish(Lookup lookup, Key key) {
         Version version = lookup.finish();
-        if (version != null) {
-            return version;
-        }
-        byte[] inBase = hasOldBase ? engine.get(Table.BASE, EngineRows.of(key)) : null;
-        return inBase == null ? Version.absent(key) : EngineRows.fromBase(key, ByteBuffer.wrap(inBase));
+        return version != null ? version : Version.absent(key);
     }
 
     public boolean tryPin() {

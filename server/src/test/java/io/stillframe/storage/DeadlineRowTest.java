@@ -1,0 +1,62 @@
+package io.stillframe.storage;
+
+import static io.stillframe.storage.TestStore.key;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.protocol.Version;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Rows with and without a deadline lie side by side in every layer. */
+class DeadlineRowTest {
+    private static final int KEYS = 300;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Map<Integer, Version> newest = new HashMap<>();
+
+    @ParameterizedTest
+    @EnumSource(TestStore.Kind.class)
+    void aVersionKeepsItsDeadlineThroughMemtablesTheCacheFlushesCompactionsAndRestarts(TestStore.Kind kind) {
+        try (TestStore subject = new TestStore(kind)) {
+            for (long now = 1; now <= 8; now++) {
+                subject.put(randomVersions(now));
+                assertNewest(subject);
+                subject.store.flush();
+                assertNewest(subject);
+                subject.runtime.runTasks(5);
+            }
+            subject.crashAndReopen(random);
+            assertNewest(subject);
+
+            subject.collectThrough(Duration.ofDays(2).toNanos());
+            assertThat(subject.rows())
+                    .isEqualTo(IntStream.range(0, KEYS).mapToObj(newest::get).toList());
+        }
+    }
+
+    /** A value of 8 bytes without a deadline takes as much room as an empty one with. A large one has a block to itself. */
+    private List<Version> randomVersions(long now) {
+        return IntStream.range(0, KEYS)
+                .mapToObj(number -> {
+                    byte[] value = TestStore.noise(random, random.nextInt(30) == 0 ? 20_000 : 8 * random.nextInt(2));
+                    long expires = random.nextBoolean() ? Version.NEVER : random.nextLong(1, Long.MAX_VALUE);
+                    newest.put(number, new Version(key(number), now, value, expires));
+                    return newest.get(number);
+                })
+                .toList();
+    }
+
+    /** The second reading comes from the cache. */
+    private void assertNewest(TestStore subject) {
+        newest.values().forEach(version -> {
+            assertThat(subject.store.latest(version.key())).isEqualTo(version);
+            assertThat(subject.store.latest(version.key())).isEqualTo(version);
+        });
+    }
+}
