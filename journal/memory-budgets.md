@@ -69,3 +69,17 @@ These are bounded by counts, and live in the 15% that is left: one request of ve
 applied, a value in each reader, 8 MiB on the way to each peer, 64 KiB each way for each native connection, and the
 replicas' own state. Receipts are bounded for each session and by age, but not for the node. A node with a smaller heap than
 its leader applies whatever that leader accepted.
+
+## Back to 85%
+
+Version 0.6.0 added three allowances beside the tree: receipts (5%), an overdraft for uploads (7%) and undoing restores (2.3%).
+The limits came to 99%, and the test of the sum saw none of the three. They are now shares, and the others made room.
+
+| | store | log | requests | commands | calls | receipts | uploads | restores | undoing | The other four |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.6.0 | 34 | 5 | 9 | 11 | 2 | 5 | 7 + 7 | 7 | 2.3 | 10 |
+| Now | 34 | 4 | 7 | 8 | 1 | 4 | 6 + 4 | 6 | 1 | 10 |
+
+The store keeps its share, since its index pages decide how many reads a cold get takes. The cuts were reasoned, not measured one by
+one. A heap of 1 GiB now admits 7 `SET`s of 4 MiB at once where it admitted 10. Three tests that count such things got heaps that give
+them their old budgets.

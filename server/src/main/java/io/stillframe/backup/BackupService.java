@@ -96,6 +96,7 @@ public final class BackupService implements AutoCloseable {
                 transfers,
                 sender,
                 environment.memory().budget(Share.RESTORES),
+                environment.memory().budget(Share.UNDOING),
                 governor.newFlow(Urgency.RESTORE));
         loader.acceptParcels(diskIsFull);
         checker = new PartChecker(

@@ -22,21 +22,25 @@ public final class NodeMemory {
         /** The store's caches and memtables on the heap. The store sizes them to fit. */
         STORE(34),
         /** The log's recent entries. The log sizes its cache to fit. */
-        LOG(5),
+        LOG(4),
         /** Requests to this node's ranges, until they are answered. */
-        REQUESTS(9),
+        REQUESTS(7),
         /** Redis commands, from their first byte until they are answered. */
-        COMMANDS(11),
+        COMMANDS(8),
         /** Answers that have not reached a socket's buffer yet. */
         REPLIES(4),
         /** Stored values that conditional writes are about to be tested against. */
         CONDITIONS(1),
+        /** Receipts of recent writes. Those of the least busy ranges go to the store when it is full. */
+        RECEIPTS(4),
         /** Operators' and nodes' calls, apart from requests so that an overloaded cluster can still be run. */
-        CALLS(2),
+        CALLS(1),
         /** Backups' pages and files, from being read until the destination has them. */
-        UPLOADS(7),
+        UPLOADS(10),
         /** Restores' downloads, rows and parcels, sent or received. */
-        RESTORES(7),
+        RESTORES(6),
+        /** Rows of restores that are being undone. They are apart, since a hung download never gives its memory back. */
+        UNDOING(1),
         /** Copies of replicas, sent or received. */
         COPIES(3),
         /** Restored rows that other nodes have sent, until they are stored. Senders' buffers cannot crowd them out. */

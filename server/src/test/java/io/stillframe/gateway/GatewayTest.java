@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Timeout;
 class GatewayTest {
     private static final String LARGEST_VALUE = "x".repeat(Limits.VALUE_BYTES_MAX);
 
-    private final NodeMemory memory = new NodeMemory(1L << 30);
+    private final NodeMemory memory = new NodeMemory((1L << 30) * 11 / 8);
 
     @Test
     void oversizedRequestsAreRefusedAndTheConnectionGoesOn() throws IOException {

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
 class HeldCommandsTest {
     private static final String MANY_KEYS = (" " + "k".repeat(1000)).repeat(50);
 
-    private final NodeMemory memory = new NodeMemory(64 << 20);
+    private final NodeMemory memory = new NodeMemory(88 << 20);
 
     @Test
     void aQueuedCommandPaysForItsReply() throws IOException {

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class Exporter {
     private static final long BATCH_BYTES_MIN = 64 << 10;
 
-    /** Each hung job keeps one value, however large. Only those single batches may pass the budget, up to this many times it. */
-    private static final int OVERDRAFT_FACTOR = 2;
+    /** The rest of the budget is only for jobs that have no other batch, since each hung job keeps one value, however large. */
+    private static final double SHARED_PART = 0.6;
 
     /** Fingerprints store nothing, but finish their batches on threads like any others. */
     private static final String NO_COLLECTION = "";
@@ -57,7 +57,7 @@ public final class Exporter {
         this.lingering = new LingeringArchives(archives);
         this.random = random;
         this.memory = memory;
-        admission.watchMemory(this::isOverdrawn);
+        admission.watchMemory(this::isFull);
         admission.watchWork(() -> workers.stream().filter(ExportWorker::hasWork).map(ExportWorker::job));
     }
 
@@ -136,7 +136,7 @@ public final class Exporter {
      */
     boolean hasMemoryFor(ExportWorker worker, Uploads uploads) {
         if (worker.openBatches() == 0 && !uploads.hasFileOfJobOrAbandoned(worker.job())) {
-            return !isOverdrawn();
+            return !isFull();
         }
         long open = workers.stream()
                 .filter(other -> other.uses(uploads))
@@ -145,12 +145,12 @@ public final class Exporter {
         return uploads.memory().heldBytes() + open * Limits.VALUE_BYTES_MAX < freeBytes();
     }
 
-    private boolean isOverdrawn() {
-        return memory.heldBytes() >= OVERDRAFT_FACTOR * memory.limitBytes();
+    private boolean isFull() {
+        return memory.heldBytes() >= memory.limitBytes();
     }
 
     private long freeBytes() {
-        return memory.limitBytes() - memory.heldBytes();
+        return (long) (SHARED_PART * memory.limitBytes()) - memory.heldBytes();
     }
 
     private Uploads uploadsTo(Blocking collection) {

@@ -59,7 +59,6 @@ public final class Loader {
     private final Function<Request, CompletableFuture<Response>> sender;
     private final MemoryBudget memory;
 
-    /** Beside the restores' budget and not in it, since a read of a hung collection never gives its memory back. */
     private final MemoryBudget forUndoing;
 
     /** A collection's share lasts as long as a worker or a hung lane has it. */
@@ -75,9 +74,10 @@ public final class Loader {
             Archives archives,
             Function<Request, CompletableFuture<Response>> sender,
             MemoryBudget memory,
+            MemoryBudget forUndoing,
             Flow flow) {
         this.memory = memory;
-        this.forUndoing = new MemoryBudget("undoing restores", memory.limitBytes() / 3);
+        this.forUndoing = forUndoing;
         this.cluster = cluster;
         this.post = post;
         this.random = random;

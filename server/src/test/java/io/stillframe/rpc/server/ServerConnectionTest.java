@@ -44,7 +44,7 @@ class ServerConnectionTest implements AutoCloseable {
 
     private record Identity(String clusterId, int nodeId, long now) implements Self {}
 
-    private final NodeMemory memory = new NodeMemory(1L << 30);
+    private final NodeMemory memory = new NodeMemory((1L << 30) * 9 / 7);
     private final NettyEnvironment environment = new NettyEnvironment(1, null, memory, _ -> {});
     private final RpcServer server =
             new RpcServer(environment, new Identity("blue", 1, 99)).onRequest((_, reply) -> reply.accept(DONE));
