@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
 class HeldCommandsTest {
     private static final String MANY_KEYS = (" " + "k".repeat(1000)).repeat(50);
 
-    private final NodeMemory memory = new NodeMemory(88 << 20);
+    private NodeMemory memory = new NodeMemory(64 << 20);
 
     @Test
     void aQueuedCommandPaysForItsReply() throws IOException {
@@ -52,6 +52,7 @@ class HeldCommandsTest {
 
     @Test
     void anOldLargeWatchIsGivenUpWhenItsMemoryIsScarce() throws Exception {
+        memory = new NodeMemory(88 << 20);
         try (TestGateway server = start(Duration.ofSeconds(1));
                 RawClient first = server.connect();
                 RawClient second = server.connect();

@@ -291,9 +291,9 @@ class ServerConnectionTest implements AutoCloseable {
     void aRequestThatTheHeapCannotTakeIsRefusedAndTheConnectionGoesOn() {
         Wire wire = client(Role.READ);
 
-        assertThat(wire.refusalOf(new Request.Get(Collections.nCopies(600_000, KEY), 0)))
+        assertThat(wire.refusalOf(new Request.Get(Collections.nCopies(memory.requestKeysMax() + 1, KEY), 0)))
                 .isEqualTo(ErrorCode.TOOLARGE);
-        assertThat(wire.refusalOf(new Request.Get(Collections.nCopies(500_000, KEY), 0)))
+        assertThat(wire.refusalOf(new Request.Get(Collections.nCopies(memory.requestKeysMax(), KEY), 0)))
                 .isNull();
         assertThat(wire.closed).isFalse();
     }
