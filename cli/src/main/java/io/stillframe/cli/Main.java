@@ -1,6 +1,7 @@
 package io.stillframe.cli;
 
 import io.stillframe.meta.Units;
+import io.stillframe.net.SystemNames;
 import io.stillframe.protocol.Key;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -29,6 +30,7 @@ public final class Main {
     public static void main(String[] args) {
         // Programs read what is written here, so its digits and letters must be the same on every machine.
         Locale.setDefault(Locale.ROOT);
+        SystemNames.turnOffJvmCache();
         WarmUp.begin(args);
         System.exit(parserFor(args).execute(args));
     }

@@ -4,6 +4,7 @@ import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.meta.Admin;
+import io.stillframe.net.Seeds;
 import io.stillframe.net.Tls;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
@@ -27,10 +28,14 @@ final class Remote implements AutoCloseable {
     private static final Duration RETRY_TIME = Duration.ofSeconds(10);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
+    /** A name that takes longer is still dialled, once it has been looked up. */
+    private static final Duration LOOKUP_PATIENCE = Duration.ofMillis(250);
+
     private final List<String> addresses;
     private final NettyEnvironment environment;
     private final Loop loop;
     private final RpcCaller caller;
+    private final Seeds seeds;
     private @Nullable AsyncClient client;
     private @Nullable String chosen;
     private @Nullable String lastFailed;
@@ -40,6 +45,7 @@ final class Remote implements AutoCloseable {
         this.environment = NettyEnvironment.forClient(certs == null ? null : Tls.load(certs));
         this.loop = environment.newLoop("command");
         this.caller = new RpcCaller(environment, loop, Self.OPERATOR);
+        this.seeds = caller.seeds(addresses);
     }
 
     /** Lets the cluster recognise a repeat of a call that starts something. */
@@ -86,7 +92,7 @@ final class Remote implements AutoCloseable {
                 RETRY_TIME,
                 RETRY_PAUSE,
                 Futures::isTransient,
-                () -> caller.callAny(addresses, call, CALL_TIMEOUT)));
+                () -> lookUp().thenCompose(all -> caller.callAny(all, call, CALL_TIMEOUT))));
     }
 
     CompletableFuture<Admin.Description> describe(String address) {
@@ -111,7 +117,7 @@ final class Remote implements AutoCloseable {
         if (chosen == null) {
             CompletableFuture<String> first = new CompletableFuture<>();
             List<CompletableFuture<String>> probes =
-                    addresses.stream().map(this::probe).toList();
+                    Futures.await(lookUp()).stream().map(this::probe).toList();
             probes.forEach(probe -> probe.thenAccept(address -> {
                 if (!address.equals(lastFailed)) {
                     first.complete(address);
@@ -121,6 +127,13 @@ final class Remote implements AutoCloseable {
             chosen = Futures.await(first);
         }
         return chosen;
+    }
+
+    private CompletableFuture<List<String>> lookUp() {
+        CompletableFuture<?> refreshed =
+                CompletableFuture.completedFuture(seeds).thenComposeAsync(Seeds::refresh, loop);
+        return Futures.withTimeout(loop, refreshed, LOOKUP_PATIENCE, "looking names up")
+                .handleAsync((_, _) -> seeds.addresses(), loop);
     }
 
     private CompletableFuture<String> probe(String address) {

@@ -1,5 +1,6 @@
 package io.stillframe.client;
 
+import io.stillframe.net.Seeds;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FindNodes;
@@ -29,7 +30,7 @@ final class Nodes {
 
     private final Loop loop;
     private final RpcCaller caller;
-    private final List<String> seeds;
+    private final Seeds seeds;
     private final Map<Integer, String> addresses = new HashMap<>();
     private final List<Integer> ids = new ArrayList<>();
     private final Set<Integer> unknown = new TreeSet<>();
@@ -41,7 +42,7 @@ final class Nodes {
     Nodes(Loop loop, RpcCaller caller, List<String> seeds, long randomNumber) {
         this.loop = loop;
         this.caller = caller;
-        this.seeds = seeds;
+        this.seeds = caller.seeds(seeds);
         preferred = Math.floorMod(randomNumber, seeds.size());
     }
 
@@ -88,7 +89,8 @@ final class Nodes {
 
     /** Puts the next question to another node. One that is cut off from its peers answers, but has no news. */
     void moveOn() {
-        preferred = (preferred + 1) % (seeds.size() + ids.size());
+        seeds.refresh();
+        preferred = (preferred + 1) % (seeds.addresses().size() + ids.size());
     }
 
     /** Makes one try at a call to one node, unless that is not known to be answering. */
@@ -102,7 +104,7 @@ final class Nodes {
     /** Whether any node of the client's own cluster answers, at any address that the client knows of. */
     CompletableFuture<Boolean> anyAnswers(Duration timeout) {
         CompletableFuture<Boolean> answered = new CompletableFuture<>();
-        Futures.all(Stream.concat(seeds.stream(), ids.stream().map(addresses::get))
+        Futures.all(Stream.concat(seeds.addresses().stream(), ids.stream().map(addresses::get))
                         .distinct()
                         .map(address -> caller.call(address, new FindNodes(List.of()), timeout)
                                 .thenApply(unused -> answered.complete(true)))
@@ -112,10 +114,11 @@ final class Nodes {
     }
 
     private List<String> candidates() {
-        int count = seeds.size() + ids.size();
+        List<String> given = seeds.addresses();
+        int count = given.size() + ids.size();
         return IntStream.range(preferred, preferred + Math.min(count, CANDIDATES_PER_CALL))
                 .map(i -> i % count)
-                .mapToObj(i -> i < seeds.size() ? seeds.get(i) : addresses.get(ids.get(i - seeds.size())))
+                .mapToObj(i -> i < given.size() ? given.get(i) : addresses.get(ids.get(i - given.size())))
                 .distinct()
                 .toList();
     }

@@ -1,8 +1,11 @@
 package io.stillframe.net;
 
+import io.netty.util.NetUtil;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Typed;
+import java.net.Inet6Address;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -41,7 +44,7 @@ public final class Addresses {
         String address = Typed.strip(typed);
         int colon = address.lastIndexOf(':');
         String host = address.substring(0, Math.max(0, colon));
-        if (!NAME.matcher(host).matches() && !IPV6.matcher(host).matches()) {
+        if (!NAME.matcher(host).matches() && !NetUtil.isValidIpV6Address(host)) {
             throw invalid(address);
         }
         try {
@@ -51,7 +54,22 @@ public final class Addresses {
         }
     }
 
-    /** Looks the host up, which may block. */
+    /** Whether the host is an IP address. One of version 6 may be in brackets. */
+    public static boolean isNumeric(String host) {
+        return NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+    }
+
+    /** Writes an address that has been looked up with its IP address. */
+    public static String format(InetSocketAddress address) {
+        InetAddress host = address.getAddress();
+        if (!(host instanceof Inet6Address ipv6)) {
+            return host.getHostAddress() + ":" + address.getPort();
+        }
+        String scope = ipv6.getScopeId() == 0 ? "" : "%" + ipv6.getScopeId();
+        return "[" + NetUtil.toAddressString(host) + scope + "]:" + address.getPort();
+    }
+
+    /** One address of the host, to listen on. It may block. */
     public static InetSocketAddress resolve(String address) {
         InetSocketAddress parsed = parse(address);
         InetSocketAddress resolved = new InetSocketAddress(parsed.getHostString(), parsed.getPort());
@@ -62,6 +80,8 @@ public final class Addresses {
     }
 
     private static StillframeException invalid(String address) {
-        return new StillframeException(ErrorCode.ERR, "'" + address + "' is not an address; write it as HOST:PORT");
+        String advice = IPV6.matcher(address).matches() ? ", with an IPv6 address in brackets" : "";
+        return new StillframeException(
+                ErrorCode.ERR, "'" + address + "' is not an address; write it as HOST:PORT" + advice);
     }
 }

@@ -1,11 +1,21 @@
 package io.stillframe.net;
 
 import io.stillframe.runtime.Loop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Opens connections. Addresses are {@code host:port}. */
 public interface Network {
-    /** Returns at once; frames sent meanwhile wait. The receiver runs on the loop, and hears of a failure to connect. */
+    /**
+     * Returns at once; frames sent meanwhile wait. A name is looked up anew, and leads to any of its addresses that
+     * accepts. The receiver runs on the loop, and hears of a failure to connect.
+     */
     Connection connect(String address, Loop loop, Receiver receiver);
+
+    /** All that an address now stands for, sorted. Call it on the loop, where it also completes, perhaps after seconds. */
+    default CompletableFuture<List<String>> addressesOf(String address, Loop loop) {
+        return CompletableFuture.completedFuture(List.of(address));
+    }
 
     /** Gets one connection's frames, in order. */
     interface Receiver {

@@ -2,6 +2,7 @@ package io.stillframe.rpc;
 
 import io.stillframe.net.ClientEnvironment;
 import io.stillframe.net.Network;
+import io.stillframe.net.Seeds;
 import io.stillframe.protocol.Call;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
@@ -72,6 +73,11 @@ public final class RpcCaller implements AutoCloseable {
             pending.endOnSilence();
         });
         return pending.result;
+    }
+
+    /** The addresses that a client was given, for use on this caller's loop. */
+    public Seeds seeds(List<String> addresses) {
+        return new Seeds(network, loop, addresses);
     }
 
     /** The connection to an address, in whatever state. Only for use on the loop. */

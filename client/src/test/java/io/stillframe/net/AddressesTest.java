@@ -16,7 +16,24 @@ class AddressesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "a", ":1", "a:", "a :1", "a:1,b:2", "a:1 b:2", "redis://a:1", "\"a:1\"", "a:1:2"})
+    @ValueSource(
+            strings = {
+                "",
+                "a",
+                ":1",
+                "a:",
+                "a :1",
+                "a:1,b:2",
+                "a:1 b:2",
+                "redis://a:1",
+                "\"a:1\"",
+                "a:1:2",
+                "fd00:10:244::5",
+                "::1",
+                "[::1]",
+                "[::1:7400",
+                "::1]:7400"
+            })
     void whatIsNoAddressIsRefusedAndNotLookedUp(String text) {
         assertThatThrownBy(() -> Addresses.parse(text)).hasMessageContaining("HOST:PORT");
     }

@@ -28,6 +28,8 @@ import io.stillframe.net.Transport;
 import io.stillframe.runtime.Loop;
 import io.stillframe.runtime.LoopThread;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,11 @@ final class NettyNetwork implements ServerNetwork {
     @Override
     public Connection connect(String address, Loop loop, Receiver receiver) {
         return dialler.connect(address, loop, receiver);
+    }
+
+    @Override
+    public CompletableFuture<List<String>> addressesOf(String address, Loop loop) {
+        return dialler.addressesOf(address, loop);
     }
 
     @Override

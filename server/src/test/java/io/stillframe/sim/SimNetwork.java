@@ -3,8 +3,11 @@ package io.stillframe.sim;
 import io.stillframe.environment.ServerNetwork;
 import io.stillframe.net.Connection;
 import io.stillframe.net.Network;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Invariants;
 import io.stillframe.runtime.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** The links between machines. As with TCP, a blocked link holds frames back, and loses them only with a connection. */
@@ -26,6 +30,7 @@ public final class SimNetwork {
     private final Map<Link, Long> extraDelayNanos = new HashMap<>();
     private final Set<String> deaf = new LinkedHashSet<>();
     private final Map<String, Integer> frameBytesMax = new HashMap<>();
+    private final Map<String, Function<SimMachine, List<SimMachine>>> names = new HashMap<>();
     private long delayNanosMax = 1_000_000;
 
     private record Link(String from, String to) {}
@@ -48,6 +53,11 @@ public final class SimNetwork {
 
     public void clearExtraDelays() {
         extraDelayNanos.clear();
+    }
+
+    /** Makes a name stand for machines, perhaps for other ones at each lookup and on each machine that asks. */
+    public void publish(String name, Function<SimMachine, List<SimMachine>> answer) {
+        names.put(name, answer);
     }
 
     /** Blocks one direction. */
@@ -93,8 +103,20 @@ public final class SimNetwork {
             public Connection connect(String address, Loop loop, Receiver receiver) {
                 SimConnection connection = newConnection(process, loop);
                 connection.setReceiver(receiver);
-                simulator.after(delayNanos(), () -> reach(connection, address));
+                simulator.after(delayNanos(), () -> reachAny(connection, address));
                 return connection;
+            }
+
+            @Override
+            public CompletableFuture<List<String>> addressesOf(String address, Loop loop) {
+                if (!names.containsKey(hostOf(address))) {
+                    return ServerNetwork.super.addressesOf(address, loop);
+                }
+                List<String> found = lookUp(process, address);
+                return Futures.delay(loop, Duration.ofNanos(delayNanos()))
+                        .thenCompose(_ -> found.isEmpty()
+                                ? Futures.failed(ErrorCode.UNAVAILABLE, "unknown host " + hostOf(address))
+                                : CompletableFuture.completedFuture(found));
             }
 
             @Override
@@ -129,10 +151,41 @@ public final class SimNetwork {
         return connection;
     }
 
+    private static String hostOf(String address) {
+        return address.substring(0, address.lastIndexOf(':'));
+    }
+
+    private List<String> lookUp(SimProcess asker, String address) {
+        String port = address.substring(address.lastIndexOf(':'));
+        return names.get(hostOf(address)).apply(asker.machine()).stream()
+                .map(machine -> machine.name() + port)
+                .sorted()
+                .toList();
+    }
+
+    private void reachAny(SimConnection caller, String address) {
+        if (!names.containsKey(hostOf(address))) {
+            reach(caller, address);
+            return;
+        }
+        List<String> all = lookUp(caller.process(), address);
+        List<String> accepting = all.stream()
+                .filter(each -> listeners.containsKey(each) && !isCutOff(caller, hostOf(each)))
+                .toList();
+        if (all.isEmpty()) {
+            caller.end("unknown host");
+        } else {
+            reach(caller, simulator.pick(accepting.isEmpty() ? all : accepting));
+        }
+    }
+
+    private boolean isCutOff(SimConnection caller, String host) {
+        return deaf.contains(host) || isBlocked(caller.host(), host) || isBlocked(host, caller.host());
+    }
+
     private void reach(SimConnection caller, String address) {
-        String host = address.substring(0, address.lastIndexOf(':'));
         Listener listener = listeners.get(address);
-        if (deaf.contains(host) || isBlocked(caller.host(), host) || isBlocked(host, caller.host())) {
+        if (isCutOff(caller, hostOf(address))) {
             simulator.after(CONNECT_TIMEOUT_NANOS, () -> caller.end("connecting timed out"));
         } else if (listener == null) {
             caller.end("connection refused");
