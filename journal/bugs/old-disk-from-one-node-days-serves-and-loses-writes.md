@@ -9,8 +9,7 @@ that, gave old values, and acknowledged writes that the cluster never had.
 list.
 
 **Fix.** An only voter in doubt waits for every node that can be found. It first hears from its whole `--join` list, or from
-one member on it, and waits three seconds for members to introduce themselves. At a new address and without a list, it can
-neither ask nor be called, so it waits to be given a list.
+one member on it, and waits three seconds for members to introduce themselves.
 
 **Tests.** `JoinListTest`.
 
@@ -18,9 +17,14 @@ neither ask nor be called, so it waits to be given a list.
 now also asks those who call it.
 Introductions alone came too late in 8 of 200 seeds, so a node whose heartbeat arrives is awaited too.
 
-**Left.** At its old address and without `--join`, while no member can call it, such a disk still serves. Its files, its options and
-all that it hears are then exactly those of a lone node after a reboot. So any rule that stops the one stops the other, and no cluster
-of one node would come back from a power cut by itself. `JoinListTest` has this as a known issue.
+**Left in 0.6.0.** At its old address and without `--join`, while no member could call it, such a disk still served. So it did with only its own address as the list.
+Its files, its options and all that it hears are then exactly those of a lone node after a reboot, so no rule can tell the two apart.
 
-**Cost.** A cluster that began with one node and still has one serves about two seconds later after a reboot, and not until
-the other addresses of its `--join` list answer. If it moves to another machine and address, it must be started once with `--join`.
+**Second fix.** The operator says which it is. Without `--single-node`, a sole voter in doubt waits until it has met another node. With it, no node can join,
+so a start script that has the option cannot belong to a cluster that grew. Empty nodes behind a shared name do not count, since its records may lack the members.
+
+The other option was to take a missing `--join` for that word, which breaks no lone node's script. It leaves the bug: the old disk has no `--join` either, and a cluster
+that grew under 0.6.0 never needed one.
+
+**Cost.** A cluster of one node needs the option to come back from a reboot, and says so in its log at every start without it. An image of a whole machine from the
+one-node days has the old option too, and is believed unless a member calls within three seconds.

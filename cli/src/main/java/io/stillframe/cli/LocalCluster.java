@@ -66,6 +66,9 @@ final class LocalCluster implements AutoCloseable {
 
     /** Starts the nodes that are not running, forms the cluster if it is new, and waits until all serve. */
     Started start(LocalPlan plan, Duration timeout, Consumer<String> warn) throws IOException, InterruptedException {
+        if (plan.nodes() > 1 && savedPlan().filter(saved -> saved.nodes() == 1).isPresent()) {
+            stop(); // It runs with --single-node.
+        }
         List<LocalNode> nodes = nodes(plan);
         List<LocalNode> stopped = new ArrayList<>();
         for (LocalNode node : nodes) {

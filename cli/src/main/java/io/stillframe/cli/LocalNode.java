@@ -115,7 +115,8 @@ final class LocalNode {
         command.add(Path.of(System.getProperty("stillframe.home"), "bin", "stillframe")
                 .toString());
         command.addAll(identifyingArguments());
-        command.addAll(List.of("--listen", address(), "--join", joinList(), "--memory", plan.memoryBytes() + "B"));
+        command.addAll(List.of("--listen", address(), "--memory", plan.memoryBytes() + "B"));
+        command.addAll(plan.nodes() == 1 ? List.of("--single-node") : List.of("--join", joinList()));
         if (certs != null) {
             command.addAll(List.of("--certs", certs.toString()));
         }

@@ -42,9 +42,15 @@ final class NodeStartCommand extends Action {
             splitSynopsisLabel = ",",
             converter = Arguments.Address.class,
             paramLabel = "HOST:PORT",
-            description = "A few of the cluster's nodes; the same list on every node.")
+            description = "A few of the cluster's nodes; the same list on every node. One DNS name may stand for all.")
     @Nullable
     List<String> join;
+
+    @Option(
+            names = "--single-node",
+            description =
+                    "The cluster has only this node. It serves by itself after a reboot, and no other node can join.")
+    boolean singleNode;
 
     @Option(
             names = "--zone",
@@ -80,6 +86,9 @@ final class NodeStartCommand extends Action {
 
     @Override
     void run() throws InterruptedException {
+        if (singleNode && join != null) {
+            throw badUsage("--single-node and --join exclude each other.");
+        }
         System.setErr(LogOutput.inFrontOf(System.err));
         Path absoluteDir = dir.toAbsolutePath();
         NodeProcess node = NodeProcess.start(new NodeOptions(
@@ -87,6 +96,7 @@ final class NodeStartCommand extends Action {
                 listen,
                 advertise,
                 join == null ? List.of() : join,
+                singleNode,
                 zone,
                 lostNodes,
                 insecure,

@@ -14,6 +14,7 @@ import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,9 +36,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Gets a node with an empty disk into a cluster, and forms one when an operator says so.
  *
- * <p>Only the lowest address of a join list ever forms a cluster, and only after a majority of the list have said that
- * they are in none. Writing its own identity file is the one step that decides it; everyone else, the other founders
- * included, learns by asking. So {@code init} can be repeated, raced or interrupted, and one list gives one cluster.
+ * <p>{@link Formation} says when a node may form one. Writing its own identity file is the one step that decides it;
+ * everyone else, the other founders included, learns by asking. So {@code init} can be repeated, raced or interrupted.
  * A cluster that has outlived all the nodes of its list still {@linkplain JoinList calls} their addresses.
  */
 final class Enrolment {
@@ -52,6 +53,8 @@ final class Enrolment {
     private final NodeConfig config;
     private final Loop loop;
     private final RpcCaller caller;
+    private final Roll.Caller rolls;
+    private final Formation formation;
     private final NodeFiles files;
     private final RandomGenerator random;
     private final Candidate self;
@@ -74,14 +77,35 @@ final class Enrolment {
      * Asks a node whether it is in a cluster.
      *
      * @param join a member's join list, which invites an empty node with the same list into the member's cluster
+     * @param claimant the caller, if it is about to form a cluster
      */
-    record Probe(String from, @Nullable List<String> join) implements Call<Standing> {
+    record Probe(
+            String from,
+            @Nullable List<String> join,
+            @Nullable Candidate claimant) implements Call<Standing> {
         Probe(String from) {
-            this(from, null);
+            this(from, null, null);
         }
     }
 
-    record Standing(Candidate node, @Nullable Founding founding, int release, int nodeId) {}
+    /**
+     * A node's answer. Release 0.6.0 knows no claims.
+     *
+     * @param claiming whether it is about to form a cluster, or is saving the one that it is in
+     * @param claimants the nodes that have been about to form one with it
+     */
+    record Standing(
+            Candidate node,
+            @Nullable Founding founding,
+            int release,
+            int nodeId,
+            boolean claiming,
+            @Nullable List<Candidate> claimants) {
+        @Override
+        public List<Candidate> claimants() {
+            return claimants == null ? List.of() : claimants;
+        }
+    }
 
     record FormCluster() implements Call<Admin.Formed> {}
 
@@ -95,6 +119,8 @@ final class Enrolment {
         random = config.environment().newRandom();
         identity = saved.identity();
         self = new Candidate(identity.token(), config.address(), config.zone(), random.nextLong());
+        rolls = new Roll.Caller(config.environment().network(), loop, caller, PROBE_TIMEOUT);
+        formation = new Formation(self, config.join(), rolls);
         // A list that begins with this very disk is from an `init` that was cut short here, and that decided nothing.
         Optional<ClusterView> formerView = Optional.ofNullable(saved.view())
                 .filter(view -> view.members().stream()
@@ -142,7 +168,12 @@ final class Enrolment {
         if (!decided && probe.join() != null && Set.copyOf(probe.join()).equals(Set.copyOf(config.join()))) {
             inviter = probe.from();
         }
-        return new Standing(self, identity.founding(), config.release(), identity.nodeId());
+        if (!decided && probe.claimant() != null) {
+            formation.onClaim(probe.claimant());
+        }
+        boolean claiming = formation.isClaiming() || (decided && identity.founding() == null);
+        return new Standing(
+                self, identity.founding(), config.release(), identity.nodeId(), claiming, formation.claimants());
     }
 
     /** Tries for a moment, since a node that has just begun to listen may still be remembered as unreachable. */
@@ -154,14 +185,14 @@ final class Enrolment {
         if (decided || config.join().isEmpty()) {
             return form(gated);
         }
-        String former = Collections.min(config.join());
-        return existingCluster(
-                probeAll(config.join()),
-                _ -> caller.call(former, gated ? new FormGatedCluster() : new FormCluster(), CALL_TIMEOUT)
-                        .exceptionallyCompose(failure -> Futures.failed(
-                                Futures.codeOf(failure),
-                                former + ", which forms the cluster for this join list: "
-                                        + Futures.messageOf(failure))));
+        return existingCluster(probeAll(config.join()), answers -> {
+            Roll first = Collections.min(answers, Comparator.comparing(Roll::name));
+            return caller.call(first.first(), gated ? new FormGatedCluster() : new FormCluster(), CALL_TIMEOUT)
+                    .exceptionallyCompose(failure -> Futures.failed(
+                            Futures.codeOf(failure),
+                            first.first() + ", which forms the cluster for this join list: "
+                                    + Futures.messageOf(failure)));
+        });
     }
 
     CompletableFuture<Admin.Formed> form(boolean gated) {
@@ -175,14 +206,14 @@ final class Enrolment {
         return forming;
     }
 
-    private CompletableFuture<Map<String, Standing>> probeEveryone() {
+    private CompletableFuture<List<Roll>> probeEveryone() {
         List<String> welcome =
                 Stream.concat(contacts.stream(), inviters().stream()).toList();
         return probeAll(Stream.concat(welcome.stream(), askers.stream()).toList())
                 .thenApply(answers -> {
-                    List<String> members = answers.keySet().stream()
-                            .filter(address ->
-                                    Objects.requireNonNull(answers.get(address)).founding() != null)
+                    List<String> members = answers.stream()
+                            .filter(roll -> roll.answers().values().stream().anyMatch(node -> node.founding() != null))
+                            .map(Roll::name)
                             .toList();
                     if (!decided && !members.isEmpty() && Collections.disjoint(members, welcome)) {
                         throw new StillframeException(
@@ -196,16 +227,15 @@ final class Enrolment {
     }
 
     private CompletableFuture<Admin.Formed> existingCluster(
-            CompletableFuture<Map<String, Standing>> probed,
-            Function<Map<String, Standing>, CompletableFuture<Admin.Formed>> ifNone) {
-        return probed.thenCompose(answers -> answers.values().stream()
+            CompletableFuture<List<Roll>> probed, Function<List<Roll>, CompletableFuture<Admin.Formed>> ifNone) {
+        return probed.thenCompose(answers -> Formation.standings(answers)
                 .flatMap(standing -> Stream.ofNullable(standing.founding()))
                 .findFirst()
                 .map(founding -> CompletableFuture.completedFuture(new Admin.Formed(founding.clusterId(), true)))
                 .orElseGet(() -> ifNone.apply(answers)));
     }
 
-    private CompletableFuture<Admin.Formed> found(Map<String, Standing> answers, boolean gated) {
+    private CompletableFuture<Admin.Formed> found(List<Roll> answers, boolean gated) {
         if (decided) {
             return form(gated);
         }
@@ -215,24 +245,16 @@ final class Enrolment {
                     "this node is waiting to rejoin its cluster; start that cluster's other nodes,"
                             + " or use an empty --dir to form a new one");
         }
-        List<String> silent = contacts.stream()
-                .filter(address -> !answers.containsKey(address))
-                .toList();
-        if (!contacts.isEmpty() && 2 * silent.size() >= contacts.size()) {
-            return Futures.failed(
-                    ErrorCode.UNAVAILABLE,
-                    "a majority of the join list must be running, but these do not answer: "
-                            + String.join(", ", silent));
-        }
-        List<Candidate> candidates = Stream.concat(
-                        Stream.of(self), answers.values().stream().map(Standing::node))
-                .toList();
-        Candidate.requireOwnAddresses(candidates);
-        Candidate.requireOwnTokens(candidates);
-        int release = answers.values().stream().mapToInt(Standing::release).reduce(config.release(), Math::min);
-        Founding founding = new Founding(Identity.randomName(random), Candidate.founders(candidates), gated, release);
-        enrol(founding.founders().getFirst().id(), founding, founding.firstView());
-        return enrolled.thenApply(_ -> new Admin.Formed(founding.clusterId(), false));
+        int release = Formation.standings(answers).mapToInt(Standing::release).reduce(config.release(), Math::min);
+        String clusterId = Identity.randomName(random);
+        return formation
+                .attempt(answers, founders -> {
+                    Founding founding = new Founding(clusterId, founders, gated, release);
+                    enrol(founders.getFirst().id(), founding, founding.firstView());
+                })
+                .thenCompose(_ -> form(gated))
+                .thenApply(formed ->
+                        new Admin.Formed(formed.clusterId(), !formed.clusterId().equals(clusterId)));
     }
 
     private void poll() {
@@ -241,13 +263,15 @@ final class Enrolment {
         }
         List<String> some = Stream.concat(someOf(contacts, random).stream(), someOf(inviters(), random).stream())
                 .toList();
-        probeAll(some).thenCompose(this::joinAny).whenComplete((_, failure) -> {
-            if (failure != null && !Futures.messageOf(failure).equals(waitingFor)) {
-                waitingFor = Futures.messageOf(failure);
-                LOG.info("Could not join yet: {}", waitingFor);
-            }
-            loop.schedule(POLL_PAUSE, this::poll);
-        });
+        probe(some, addresses -> someOf(addresses, random))
+                .thenCompose(this::joinAny)
+                .whenComplete((_, failure) -> {
+                    if (failure != null && !Futures.messageOf(failure).equals(waitingFor)) {
+                        waitingFor = Futures.messageOf(failure);
+                        LOG.info("Could not join yet: {}", waitingFor);
+                    }
+                    loop.schedule(POLL_PAUSE, this::poll);
+                });
     }
 
     /** The callers whose cluster this node may join. A former member's list of peers may be too old to name any. */
@@ -268,7 +292,9 @@ final class Enrolment {
         return some;
     }
 
-    private CompletableFuture<Void> joinAny(Map<String, Standing> answers) {
+    private CompletableFuture<Void> joinAny(List<Roll> asked) {
+        Map<String, Standing> answers = new TreeMap<>();
+        asked.forEach(roll -> answers.putAll(roll.answers()));
         List<String> members = new ArrayList<>();
         answers.forEach((address, standing) -> {
             Founding founding = standing.founding();
@@ -309,18 +335,16 @@ final class Enrolment {
                 && founding.founders().stream().map(Member::token).noneMatch(formerTokens::contains);
     }
 
-    /** The answers of those that answer and are no strangers, by address. */
-    private CompletableFuture<Map<String, Standing>> probeAll(List<String> addresses) {
-        Map<String, Standing> answers = new TreeMap<>();
-        return CompletableFuture.allOf(addresses.stream()
-                        .distinct()
-                        .map(address -> caller.call(address, new Probe(self.address()), PROBE_TIMEOUT)
-                                .thenAccept(standing -> {
-                                    if (!isStranger(address, standing)) {
-                                        answers.put(address, standing);
-                                    }
-                                }))
-                        .toArray(CompletableFuture[]::new))
-                .handle((_, _) -> answers);
+    private CompletableFuture<List<Roll>> probeAll(List<String> names) {
+        return probe(names, UnaryOperator.identity());
+    }
+
+    /** Strangers count as silent. */
+    private CompletableFuture<List<Roll>> probe(List<String> names, UnaryOperator<List<String>> choice) {
+        return Futures.all(names.stream()
+                .distinct()
+                .map(name -> rolls.ask(name, new Probe(self.address()), choice)
+                        .thenApply(roll -> roll.without(standing -> isStranger(name, standing))))
+                .toList());
     }
 }

@@ -6,6 +6,7 @@ import io.stillframe.console.Console;
 import io.stillframe.gateway.Gateway;
 import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.meta.Cluster;
+import io.stillframe.meta.Release;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.net.Tls;
 import io.stillframe.protocol.Key;
@@ -71,7 +72,9 @@ final class Incarnation {
                             options.zone(),
                             options.lostNodes(),
                             Destinations::open,
-                            listener),
+                            listener,
+                            options.singleNode(),
+                            Release.CURRENT),
                     new Node.Watcher(onJoined.andThen(console::attach), console::recordWrite));
             closers.push(node::close);
             console.watchClock(node::clockUncertaintyNanos);

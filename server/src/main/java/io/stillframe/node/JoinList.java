@@ -9,6 +9,7 @@ import io.stillframe.meta.calls.Internal;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.range.olddisk.DiskAge;
 import io.stillframe.rpc.RpcCaller;
+import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.HashSet;
@@ -29,7 +30,7 @@ import org.slf4j.LoggerFactory;
  *   <li>The metadata group's voters call them all the time, so that empty nodes there join, and form no second cluster.
  *   <li>A node without a metadata leader asks them where the voters are, since those may have moved.
  *   <li>A node that founded its cluster alone, and whose disk may be old, asks them whether the cluster has grown. If
- *       it has no list and a new address, no member could find it either, so it waits to be given a list.
+ *       they lead to no other node, it cannot know, and waits unless an operator has said {@code --single-node}.
  * </ul>
  */
 final class JoinList {
@@ -45,9 +46,14 @@ final class JoinList {
     /** Time for members that the list does not name to introduce themselves, as they do to any silent peer. */
     private static final Duration INTRODUCTIONS = Duration.ofSeconds(3);
 
+    private static final String WAIT_FOR_WORD =
+            "word that its disk is not from before the cluster grew. If the cluster has"
+                    + " only this node, restart it with --single-node. Otherwise restart it with the other nodes in --join";
+
     private final NodeConfig config;
     private final Loop loop;
     private final RpcCaller caller;
+    private final Roll.Caller rolls;
     private final Candidate self;
     private final Replicas replicas;
     private final Roster roster;
@@ -55,7 +61,6 @@ final class JoinList {
     private final RandomGenerator random;
     private final List<String> addresses;
     private final boolean mayHaveGrown;
-    private final String savedAddress;
     private final long startNanos;
     private final Set<String> calling = new HashSet<>();
 
@@ -63,6 +68,7 @@ final class JoinList {
     private final Set<String> unheard = new TreeSet<>();
 
     private volatile @Nullable String waitingFor;
+    private boolean metAnotherNode;
     private boolean closed;
 
     /** Call it on the control loop. */
@@ -73,6 +79,7 @@ final class JoinList {
         this.self = self;
         this.replicas = replicas;
         this.agent = agent;
+        rolls = new Roll.Caller(config.environment().network(), loop, caller, TIMEOUT);
         roster = replicas.roster();
         random = config.environment().newRandom();
         addresses = config.join().stream()
@@ -86,7 +93,10 @@ final class JoinList {
         if (mayHaveGrown) {
             unheard.addAll(addresses);
         }
-        savedAddress = Objects.requireNonNullElse(roster.addressOf(agent.nodeId()), config.address());
+        if (!config.singleNode() && addresses.isEmpty() && roster.nodes().size() == 1) {
+            LOG.warn(
+                    "This node has neither --single-node nor another node in --join, so after a reboot it will not serve alone");
+        }
         startNanos = loop.nanoTime();
         tick();
     }
@@ -122,48 +132,52 @@ final class JoinList {
             return;
         }
         boolean astray = mayHaveGrown
-                && config.join().isEmpty()
-                && !savedAddress.equals(config.address())
+                && !config.singleNode()
+                && !metAnotherNode
+                && unheard.isEmpty()
                 && roster.nodes().size() == 1;
         if (unheard.isEmpty() && !astray) {
             replicas.ranges().hearOfAllNodes(roster.nodes());
         }
-        String reason = astray ? waitForList() : waitForUnheard();
+        String reason = astray ? WAIT_FOR_WORD : waitForUnheard();
         if (reason != null && !reason.equals(waitingFor)) {
             LOG.warn("This node is waiting for {}", reason);
         }
         waitingFor = reason;
     }
 
-    private String waitForList() {
-        return ("a --join list, since it has moved from %s and its disk may be from before the cluster grew. Restart it with"
-                        + " the other nodes' addresses or, if the cluster has only this node, with --join %s")
-                .formatted(savedAddress, config.address());
-    }
-
     private @Nullable String waitForUnheard() {
         return unheard.isEmpty() || roster.metaVoters().size() > 1
                 ? null
                 : String.join(", ", unheard) + " of its --join list to confirm that its disk is not from before the"
-                        + " cluster grew. Start those or, if the cluster has only this node, restart it with --join "
-                        + config.address();
+                        + " cluster grew. Start those or, if the cluster has only this node, restart it with --single-node";
     }
 
     /** A node of another cluster refuses the call. */
-    private void call(String address) {
-        if (calling.add(address)) {
-            caller.call(address, new Enrolment.Probe(config.address(), config.join()), TIMEOUT)
-                    .thenCompose(standing -> hear(address, standing))
-                    .whenComplete((_, _) -> calling.remove(address));
+    private void call(String name) {
+        if (calling.add(name)) {
+            Enrolment.Probe probe = new Enrolment.Probe(config.address(), config.join(), null);
+            rolls.ask(name, probe, all -> Enrolment.someOf(all, random))
+                    .thenCompose(this::hear)
+                    .whenComplete((_, _) -> calling.remove(name));
         }
     }
 
-    private CompletableFuture<Void> hear(String address, Enrolment.Standing standing) {
-        Candidate node = standing.node();
-        if (standing.founding() == null || node.equals(self)) {
-            unheard.remove(address);
-            return CompletableFuture.completedFuture(null);
+    /** Empty nodes say nothing of the members that a shared name may not show. */
+    private CompletableFuture<?> hear(Roll roll) {
+        Roll members = roll.without(
+                standing -> standing.founding() == null || standing.node().equals(self));
+        if (roll.isOneNodes() && roll.isWhole() && members.answers().isEmpty()) {
+            unheard.remove(roll.name());
+            metAnotherNode |= !roll.nodes().contains(self);
         }
+        return Futures.all(members.answers().entrySet().stream()
+                .map(answer -> hearOfMember(answer.getKey(), answer.getValue()))
+                .toList());
+    }
+
+    private CompletableFuture<Void> hearOfMember(String address, Enrolment.Standing standing) {
+        Candidate node = standing.node();
         boolean twin = node.token().equals(self.token());
         if (twin || (agent.hasLeader() && unheard.isEmpty())) {
             return CompletableFuture.completedFuture(null);

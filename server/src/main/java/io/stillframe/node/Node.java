@@ -6,6 +6,7 @@ import io.stillframe.governor.Governor;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Founding;
+import io.stillframe.meta.Join;
 import io.stillframe.meta.PeerWait;
 import io.stillframe.meta.Roster;
 import io.stillframe.net.Connection.Role;
@@ -244,6 +245,12 @@ public final class Node implements Self {
         LOG.info("This is node {} of cluster {}", nodeId(), clusterId());
         Founding founding = Objects.requireNonNull(saved.identity().founding());
         Roster roster = new Roster(Objects.requireNonNullElse(saved.view(), founding.firstView()), files::saveView);
+        if (config.singleNode() && roster.nodes().size() > 1) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "this node's cluster has the nodes " + roster.nodes()
+                            + "; start it with --join, and not with --single-node");
+        }
         return files.run(() -> {
             if (stopping) {
                 throw new StillframeException(ErrorCode.UNAVAILABLE, "the node is stopping");
@@ -259,6 +266,14 @@ public final class Node implements Self {
             return;
         }
         Services started = new Services(config, loop, files, server, caller, this, open, watcher.onWrite());
+        if (config.singleNode()) {
+            server.onCall(
+                    Join.class,
+                    Role.NODE,
+                    _ -> Futures.failed(
+                            ErrorCode.ERR,
+                            config.address() + " runs with --single-node; to add nodes, restart it with --join"));
+        }
         watcher.onJoined().accept(started.agent().forJobs());
         joinList = new JoinList(config, loop, caller, enrolment.resultNow().self(), open, started.agent());
         services.complete(started);

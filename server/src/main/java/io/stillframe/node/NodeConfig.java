@@ -10,6 +10,7 @@ import java.util.function.Function;
  * What a {@link Node} is made of, in production and in the simulator alike.
  *
  * @param address the {@code host:port} by which others reach it
+ * @param singleNode an operator's word that the cluster has only this node, which then lets no other join
  * @param lostNodes the ids of nodes that an operator says are gone for good
  * @param destinations opens a backup collection's URI
  * @param release the {@link Release} that it reports. Tests give the previous one, to hold an upgrade open
@@ -24,6 +25,7 @@ public record NodeConfig(
         List<Integer> lostNodes,
         Function<String, Destination> destinations,
         Listener listener,
+        boolean singleNode,
         int release) {
 
     public NodeConfig(
@@ -36,7 +38,7 @@ public record NodeConfig(
             List<Integer> lostNodes,
             Function<String, Destination> destinations,
             Listener listener) {
-        this(environment, disk, listen, address, join, zone, lostNodes, destinations, listener, Release.CURRENT);
+        this(environment, disk, listen, address, join, zone, lostNodes, destinations, listener, false, Release.CURRENT);
     }
 
     /** Hears why the node cannot go on, on one of its threads. Its owner must then stop it. */

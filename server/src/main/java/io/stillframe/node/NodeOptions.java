@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param listen {@code host:port} of the native protocol; Redis is on the next port, and HTTP on the one after
  * @param advertise the host (or {@code host:port}) by which others reach this node, if not the one it listens on
  * @param join native addresses of a few nodes, the same list everywhere; it may include this node
+ * @param singleNode whether the cluster has only this node, and is to stay so
  * @param zone the failure domain, or empty for none
  * @param lostNodes the ids of nodes whose data is gone for good, so that no replica waits for their word
  * @param insecure whether to allow addresses other than loopback without TLS
@@ -21,6 +22,7 @@ public record NodeOptions(
         String listen,
         @Nullable String advertise,
         List<String> join,
+        boolean singleNode,
         String zone,
         List<Integer> lostNodes,
         boolean insecure,

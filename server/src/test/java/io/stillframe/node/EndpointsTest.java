@@ -13,8 +13,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Only checks options: nothing here opens a socket. */
 class EndpointsTest {
     private static Endpoints check(String listen, String advertise, boolean insecure) {
-        return Endpoints.of(
-                new NodeOptions(Path.of("unused"), listen, advertise, List.of(), "", List.of(), insecure, null, 0));
+        return Endpoints.of(new NodeOptions(
+                Path.of("unused"), listen, advertise, List.of(), false, "", List.of(), insecure, null, 0));
     }
 
     @Test

@@ -173,6 +173,7 @@ class EveryFileTest {
                     IntStream.rangeClosed(1, size).mapToObj(TestNode::addressOf).toList();
             for (int number = 1; number <= size; number++) {
                 TestNode node = new TestNode(cluster.simulator, number, "", join, new MemoryDestination());
+                node.singleNode = size == 1;
                 cluster.nodes.add(node);
                 directories.add(DataDirectory.open(root.resolve("node-" + number), root, 128 << 20));
                 if (number < size) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
@@ -17,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node finds its cluster through its join list, and a cluster the nodes on it. */
 class JoinListTest {
@@ -66,7 +66,7 @@ class JoinListTest {
         TestNode successor = start(4, growFromOneNode(1).copy());
 
         assertGivesNoOldAnswer(successor);
-        assertThat(successor.node.describe().waitingFor()).contains("moved from n1:7400", "--join n4:7400");
+        assertThat(successor.node.describe().waitingFor()).contains("--single-node", "--join");
         successor.kill();
         successor.start();
         assertGivesNoOldAnswer(successor);
@@ -85,31 +85,61 @@ class JoinListTest {
     }
 
     /** All that this node sees is what the only node of a cluster sees after a reboot. */
-    @Test
-    void norAtItsOldAddressWithoutAJoinListWhileTheOthersAreDown() {
+    @ParameterizedTest(name = "--join {0}")
+    @ValueSource(strings = {"", "n1:7400", "localhost:7400", "db:7400"})
+    void norAtItsOldAddressWithNoOtherNodeInItsJoinListWhileTheOthersAreDown(String join) {
         SimDisk old = growFromOneNode(1);
         cluster.nodes.stream().filter(TestNode::isUp).forEach(TestNode::kill);
         TestNode first = cluster.nodes.getFirst();
+        TestNode empty = start(5, TestNode.emptyDisk());
+        cluster.simulator.network().publish("localhost", List::of);
+        cluster.simulator.network().publish("db", _ -> List.of(first.machine, empty.machine));
         first.disk = old;
+        first.join = join.isEmpty() ? List.of() : List.of(join);
 
         first.start();
 
-        KnownIssue.expectedToFail("the answer of the old disk", () -> assertGivesNoOldAnswer(first));
+        assertGivesNoOldAnswer(first);
+        assertThat(first.node.describe().waitingFor()).contains("--single-node");
     }
 
     @Test
-    void aLoneNodeMovesToAnotherMachineWithItsOwnAddressAsItsJoinList() {
+    void aSingleNodeServesAfterARebootAndOnAnotherMachine() {
         TestNode first = formAlone();
         first.cutPower();
+        first.singleNode = true;
+        first.start();
+        assertThat(readThrough(first)).isEqualTo("old");
+        first.cutPower();
 
-        TestNode moved = start(4, first.disk.copy(), 4);
-        assertThat(readThrough(moved)).isEqualTo("old");
-        cluster.runFor(Duration.ofSeconds(10));
-        moved.cutPower();
-        moved.join = List.of();
+        TestNode moved = start(4, first.disk.copy());
+        moved.kill();
+        moved.singleNode = true;
         moved.start();
 
         assertThat(readThrough(moved)).isEqualTo("old");
+    }
+
+    @Test
+    void aSingleNodeLetsNoOtherJoinAndAGrownClustersNodeIsNone() {
+        TestNode first = formAlone();
+        restart(first, true);
+        TestNode second = start(2, TestNode.emptyDisk(), 1, 2);
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(second.node.describe().waitingFor()).contains("n1:7400 runs with --single-node");
+
+        restart(first, false);
+        cluster.awaitAllOn(1, 2);
+        restart(first, true);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(first.stopReason).contains("has the nodes [1, 2]");
+    }
+
+    private static void restart(TestNode node, boolean singleNode) {
+        node.kill();
+        node.singleNode = singleNode;
+        node.start();
     }
 
     @Test

@@ -96,7 +96,11 @@ final class TestCluster {
 
     /** A client that knows only one node, and nothing of the ranges. */
     AsyncClient newClient(TestNode seed) {
-        return new AsyncClient(outside, loop, ClientOptions.of(seed.address));
+        return newClient(seed.address);
+    }
+
+    AsyncClient newClient(String seed) {
+        return new AsyncClient(outside, loop, ClientOptions.of(seed));
     }
 
     long put(String key, String value) {

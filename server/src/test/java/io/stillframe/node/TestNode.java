@@ -14,9 +14,11 @@ import java.util.function.Consumer;
 /** One simulated machine, and what its supervisor would do. */
 final class TestNode implements NodeConfig.Listener {
     final String address;
+    String advertised;
     final SimMachine machine;
     SimDisk disk = emptyDisk();
     List<Integer> lostNodes = List.of();
+    boolean singleNode;
     int release = Release.CURRENT;
     List<String> join;
     Node node;
@@ -33,6 +35,7 @@ final class TestNode implements NodeConfig.Listener {
         this.join = join;
         machine = simulator.newMachine("n" + number);
         address = addressOf(number);
+        advertised = address;
     }
 
     static String addressOf(int number) {
@@ -62,7 +65,17 @@ final class TestNode implements NodeConfig.Listener {
     void startOn(NodeDisk mounted) {
         process = machine.start();
         node = Node.start(new NodeConfig(
-                process, mounted, address, address, join, zone, lostNodes, _ -> destination, this, release));
+                process,
+                mounted,
+                address,
+                advertised,
+                join,
+                zone,
+                lostNodes,
+                _ -> destination,
+                this,
+                singleNode,
+                release));
     }
 
     void onHalt(Consumer<Throwable> handler) {
