@@ -1,7 +1,13 @@
 package io.stillframe.disk;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
 import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.invoke.MethodHandle;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -24,7 +30,7 @@ public final class Folders {
         }
         sync(Files.createDirectories(path));
         if (parent != null) {
-            sync(parent);
+            syncOrFileSystem(parent, path);
         }
         return path;
     }
@@ -44,6 +50,39 @@ public final class Folders {
     public static void sync(Path folder) throws IOException {
         try (FileChannel channel = FileChannel.open(folder)) {
             channel.force(true);
+        }
+    }
+
+    /**
+     * The same for a folder that may not be ours. If we may not list it, or its file system syncs no folders, this
+     * syncs all of the file system that holds the given file or folder below it. Any other failure is a real one.
+     */
+    public static void syncOrFileSystem(Path folder, Path below) throws IOException {
+        try {
+            sync(folder);
+        } catch (IOException e) {
+            boolean cannotAsk = e instanceof AccessDeniedException || isUnsupported(e);
+            if (!cannotAsk || !LibC.LINUX || !Linux.syncFileSystemOf(below)) {
+                throw e;
+            }
+        }
+    }
+
+    /** Whether the file system lacks the call that failed. Java gives only the C library's text for the error. */
+    public static boolean isUnsupported(IOException failure) {
+        String reason = failure instanceof FileSystemException onFile ? onFile.getReason() : failure.getMessage();
+        return LibC.LINUX && reason != null && Linux.UNSUPPORTED.stream().anyMatch(reason::startsWith);
+    }
+
+    private static final class Linux {
+        /** EPERM, EINVAL, ENOSYS and ENOTSUP. */
+        static final List<String> UNSUPPORTED =
+                Stream.of(1, 22, 38, 95).map(LibC::describe).toList();
+
+        private static final MethodHandle SYNCFS = LibC.function("syncfs", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+
+        static boolean syncFileSystemOf(Path path) {
+            return LibC.withFile(path, LibC.O_RDONLY, descriptor -> (int) SYNCFS.invoke(descriptor));
         }
     }
 }

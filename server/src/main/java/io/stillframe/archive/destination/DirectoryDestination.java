@@ -26,7 +26,6 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ObjLongConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,33 +65,6 @@ public final class DirectoryDestination implements Destination {
     @Override
     public void putInExistingFolder(String name, List<byte[]> parts, UploadLimits limits) {
         putThrough(new Draft(root.resolve(name)), name, parts, limits, () -> {});
-    }
-
-    /** Its draft lies beside the backup's folder, so that one short listing finds all of them. */
-    @Override
-    public void putInExistingFolder(String name, List<byte[]> parts, UploadLimits limits, Runnable check) {
-        String backup = Layout.backupOf(name);
-        Path beside =
-                root.resolve(Layout.folderOf(backup) + "." + root.resolve(name).getFileName());
-        requireFolder(Layout.folderOf(backup));
-        putThrough(new Draft(beside), name, parts, limits, check);
-    }
-
-    /** A draft that is gone cannot be renamed. One whose backup's folder is gone is of no use either. */
-    @Override
-    public void stopUploads(Predicate<String> ofBackup) {
-        for (String name : list(Layout.DATA)) {
-            String backup = name.split("\\.", 2)[0];
-            if (name.endsWith(Layout.DRAFT_SUFFIX)
-                    && Layout.isId(backup)
-                    && (ofBackup.test(backup) || Files.notExists(root.resolve(Layout.folderOf(backup))))) {
-                try {
-                    Files.deleteIfExists(root.resolve(Layout.DATA).resolve(name));
-                } catch (IOException e) {
-                    throw failure("delete", Layout.DATA + "/" + name, e);
-                }
-            }
-        }
     }
 
     @Override
@@ -258,18 +230,19 @@ public final class DirectoryDestination implements Destination {
 
     private void createFolderOf(String name) {
         Path folder = parent(root.resolve(name));
-        boolean firstAmongManifests = folder.equals(root.resolve(Layout.MANIFESTS)) && !Files.isDirectory(folder);
+        boolean firstRecord =
+                root.equals(folder.getParent()) && !name.startsWith(Layout.HOLDS + "/") && !Files.isDirectory(folder);
         try {
             createFolder(folder);
         } catch (IOException e) {
             throw failure("write", name, e);
         }
-        if (firstAmongManifests) {
+        if (firstRecord) {
             giveToOwnerOfData(folder);
         }
     }
 
-    /** Root may delete in a collection that has no manifest, and the nodes must still be able to add one. */
+    /** A deletion by root may write the first record of its kind, and the nodes must still be able to add more. */
     private void giveToOwnerOfData(Path folder) {
         try {
             for (String attribute : List.of(GROUP, USER)) {
@@ -286,7 +259,7 @@ public final class DirectoryDestination implements Destination {
     /** A deleted manifest must not come back after a power cut, when the files it names are gone. */
     private void settleDeletes(Path folder) {
         try {
-            Folders.sync(folder);
+            Folders.syncOrFileSystem(folder, folder);
             // An operator may have opened the folder of holds to a standby's user.
             if (!Files.isSymbolicLink(folder) && !folder.equals(root.resolve(Layout.HOLDS))) {
                 Files.delete(folder);
@@ -299,19 +272,27 @@ public final class DirectoryDestination implements Destination {
     }
 
     /** Unlike a rename, a link never replaces a file, also on NFS. */
-    private static boolean link(Path target, Path existing) throws IOException {
+    private boolean link(Path target, Path existing) throws IOException {
         try {
             Files.createLink(target, existing);
             return true;
         } catch (FileAlreadyExistsException e) {
             return false;
+        } catch (IOException e) {
+            if (Folders.isUnsupported(e)) {
+                throw new SetupException(
+                        "the file system of " + root + " has no hard links, without which two writers could destroy"
+                                + " each other's backups. Use one that has, such as NFS, or S3",
+                        e);
+            }
+            throw e;
         }
     }
 
     /** Every level, since another writer may have made a folder and not yet synced it. A clean one costs little. */
     private void syncFoldersAbove(Path file) throws IOException {
         for (Path folder = parent(file); folder != null && folder.startsWith(root); folder = folder.getParent()) {
-            Folders.sync(folder);
+            Folders.syncOrFileSystem(folder, parent(file));
         }
     }
 
@@ -319,7 +300,7 @@ public final class DirectoryDestination implements Destination {
         if (!Files.isDirectory(folder)) {
             createFolder(parent(folder));
             Files.createDirectories(folder);
-            Folders.sync(parent(folder));
+            Folders.syncOrFileSystem(parent(folder), folder);
         }
     }
 
