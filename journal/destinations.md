@@ -39,8 +39,8 @@ wrongly costs a full backup. So there are three classes, and the last has only 5
 | Needs mending (`SetupException`): any other 3xx or 4xx, permissions, the key file | Refused at once | Waits, and `status` warns after a minute |
 | Final: a missing feature, damage | Refused | Fails |
 
-Some stores ignore `If-None-Match` instead of refusing it. A backup's start therefore sends its mark a second time with
-that header, and must get 412.
+Some stores ignore `If-None-Match` instead of refusing it. A backup's start therefore sent its mark a second time with
+that header, and had to get 412. [A file of its own](real-buckets.md#testing-conditional-writes) has since taken that over.
 
 ## Retries
 

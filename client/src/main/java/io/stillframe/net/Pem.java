@@ -17,10 +17,10 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /** Reads PEM files. Netty would hand the key to Bouncy Castle, whose start adds most of a second to every command. */
-final class Pem {
+public final class Pem {
     private Pem() {}
 
-    static List<X509Certificate> certificates(Path file) throws IOException, GeneralSecurityException {
+    public static List<X509Certificate> certificates(Path file) throws IOException, GeneralSecurityException {
         CertificateFactory factory = CertificateFactory.getInstance("X.509");
         List<X509Certificate> certificates = new ArrayList<>();
         for (byte[] block : blocks(file, "CERTIFICATE")) {

@@ -33,6 +33,7 @@ import io.stillframe.archive.format.VersionSource;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -107,10 +108,15 @@ public final class Archive implements AutoCloseable {
         }
     }
 
+    /** Refuses a store that can take no backups, also where it has a copy of a collection that needs no claiming. */
+    public void requireFitStore() {
+        destination.requireConditionalWrites();
+    }
+
     /** Leaves a mark by which other nodes can prove that they see the same destination and hold the same key. */
     public void mark(String backupId) {
+        requireFitStore();
         destination.put(Layout.markOf(backupId), List.of(mark()));
-        destination.requireConditionalWrites(Layout.markOf(backupId), mark());
     }
 
     /** Claims and marks for a writer that must not start the collection again, since that may be under a bare mount point. */
@@ -120,12 +126,25 @@ public final class Archive implements AutoCloseable {
         if (!destination.putIfAbsent(name, mark(), Layout.IDENTITY)) {
             destination.putInExistingFolder(name, List.of(mark()), UploadLimits.patient(0));
         }
-        destination.requireConditionalWrites(name, mark());
     }
 
     /** Why deleting backups frees no space here, and the remedy; null if it does. Ask after reading something. */
     public @Nullable String whyDeletesFreeNothing() {
         return destination.whyDeletesFreeNothing();
+    }
+
+    /**
+     * What the store's own rules do to backups that are needed, and the remedy; null if nothing.
+     *
+     * @param keepNanos for how long backups are kept. If that is 0 they pile up, and only the newest chain counts
+     */
+    public @Nullable String whyFilesMayBeLost(Contents contents, long keepNanos, long now) {
+        List<Long> fulls = contents.backups().stream()
+                .filter(Manifest::startsChain)
+                .map(Manifest::asOf)
+                .toList();
+        long oldestNeeded = fulls.isEmpty() ? now : keepNanos > 0 ? fulls.getFirst() : fulls.getLast();
+        return destination.whyFilesMayBeLost(Duration.ofNanos(Math.max(keepNanos, now - oldestNeeded)));
     }
 
     /** Whether this destination has the mark. One that was made with another key is refused. */

@@ -23,6 +23,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes backups and their files. Stopping at any point leaves every listed backup restorable.
@@ -37,6 +38,7 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
      * {@linkplain Intents intent}, and is given the backups that others are deleting.
      */
     boolean eraseIf(List<String> ids, String deleter, Predicate<Set<String>> lastCheck) {
+        destination.requireRightToDelete();
         List<String> announced = new ArrayList<>();
         boolean passed = false;
         try {
@@ -102,6 +104,7 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
 
     /** Erases data whose job may still run. A manifest that comes too late for the check goes with the files. */
     void eraseUnfinished(String id, String deleter) {
+        destination.requireRightToDelete();
         List<String> intent = List.of(intents.announceDeletingUnfinished(id, deleter));
         if (manifests.ids().contains(id) || manifests.find(id) != null) {
             intents.withdraw(intent);
@@ -154,7 +157,7 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
     Set<String> leftOf(Set<String> named) {
         Set<String> announced = intents.beingDeleted();
         Set<String> present = new HashSet<>(manifests.ids());
-        present.addAll(destination.list(Layout.DATA));
+        present.addAll(destination.foldersWithFiles(Layout.DATA, id -> named.contains(id) && !present.contains(id)));
         Set<String> left = new TreeSet<>(named);
         left.retainAll(present);
         return !left.isEmpty() && left.stream().allMatch(id -> announced.contains(id) || hasBegunOn(id)) ? left : named;
@@ -173,11 +176,20 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
     }
 
     List<String> unfinished() {
-        List<String> folders = destination.list(Layout.DATA);
         Set<String> complete = new HashSet<>(manifests.ids());
-        return folders.stream()
-                .filter(id -> Layout.isId(id) && !complete.contains(id))
-                .toList();
+        List<String> folders =
+                destination.foldersWithFiles(Layout.DATA, id -> Layout.isId(id) && !complete.contains(id));
+        if (!folders.isEmpty()) {
+            // One may have been completed meanwhile.
+            complete.addAll(manifests.ids());
+        }
+        return folders.stream().filter(id -> !complete.contains(id)).toList();
+    }
+
+    /** Why the store wants the backup kept; null if it does not. The manifest is written last, so its lock ends last. */
+    @Nullable
+    String whyLocked(String id) {
+        return destination.whyLocked(Layout.manifestOf(id));
     }
 
     private void requireFilesOf(Manifest backup) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Deletes the rounds that wider incrementals have replaced, once those have been read back. A reader needs no hold against this: every chain to a time
@@ -22,14 +23,21 @@ import java.util.stream.Collectors;
 record FoldedRounds(
         Destination destination, Manifests manifests, Keyring keys, Holds holds, Intents intents, Eraser eraser) {
 
-    /** Uses only the incrementals that end by the time, which gives readers a while to finish. Returns what went. */
+    /** Uses only the incrementals that end by the time, which gives readers a while to finish. Returns what went.
+     * Object Lock keeps no round, since the moments stay in a backup that is locked for longer. */
     List<String> delete(String clusterId, long endedBy, Evidence evidence) {
+        // First, or the rounds that pile up would have their replacements read back again and again.
+        destination.requireRightToDelete();
         Set<String> going = intents.beingDeleted();
         Contents contents = manifests.readNewButLost();
         long heldFrom = holds.oldest(clusterId, endedBy).map(Holds.Hold::from).orElse(Long.MAX_VALUE);
         List<String> folded = new ArrayList<>();
         Set<Manifest> replacements = new LinkedHashSet<>();
-        List<String> stored = destination.list(Layout.DATA).stream()
+        Set<String> complete = contents.backups().stream().map(Manifest::id).collect(Collectors.toSet());
+        List<String> unfinished =
+                destination.foldersWithFiles(Layout.DATA, id -> RoundId.isRound(id) && !complete.contains(id));
+        List<String> stored = Stream.concat(complete.stream(), unfinished.stream())
+                .sorted()
                 .filter(id -> !contents.unreadable().contains(id))
                 .toList();
         RestorableTimes timeline = new RestorableTimes(contents.backups()).without(going);

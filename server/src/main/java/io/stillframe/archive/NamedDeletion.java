@@ -27,10 +27,18 @@ record NamedDeletion(
         List<String> order = Stream.concat(
                         going.stream().map(Manifest::id), ids.stream().filter(contents.damaged()::containsKey))
                 .toList();
+        order.forEach(this::requireUnlocked);
         Predicate<Set<String>> check = goingToo -> evidence.askFor(replacements(goingToo));
         // First without an intent, which would keep new incrementals from backups that stay after all.
         if (check.test(intents.beingDeleted())) {
             eraser.eraseIf(order, "delete-" + now, check);
+        }
+    }
+
+    private void requireUnlocked(String id) {
+        String lock = eraser.whyLocked(id);
+        if (lock != null) {
+            throw ArchiveException.refused("nothing was deleted, because backup " + id + " is locked: " + lock);
         }
     }
 

@@ -5,7 +5,9 @@ import io.stillframe.archive.format.Holds;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +30,13 @@ record Pruner(Manifests manifests, Keyring keys, Ownership ownership, Holds hold
         }
         List<Manifest> ofCluster = new RestorableTimes(contents.backups()).backupsOf(retention.clusterId());
         long keepFrom = oldestNeeded(ofCluster, retention);
+        Map<String, Boolean> locked = new HashMap<>();
         Manifest base = baseAmong(
                 ofCluster.reversed().stream()
                         .filter(backup -> backup.asOf() <= keepFrom && !going.contains(backup.id()))
                         .toList(),
                 full -> !Configuration.mayLackKeys(full, keys)
-                        && !replacedBy(full, ofCluster, contents, retention).isEmpty(),
+                        && mayGo(replacedBy(full, ofCluster, contents, retention), locked),
                 evidence);
         if (base == null) {
             return List.of();
@@ -63,6 +66,12 @@ record Pruner(Manifests manifests, Keyring keys, Ownership ownership, Holds hold
                 .filter(replacesSome)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Whether there is something to delete, and the store's locks allow all of it. The newest is the likeliest to have one. */
+    private boolean mayGo(List<String> newestFirst, Map<String, Boolean> locked) {
+        return !newestFirst.isEmpty()
+                && newestFirst.stream().noneMatch(id -> locked.computeIfAbsent(id, _ -> eraser.whyLocked(id) != null));
     }
 
     /**

@@ -68,17 +68,17 @@ record Publisher(
         List<String> intent = List.of(intents.announce(spec, random));
         Set<String> going = intents.beingDeleted();
         if (!manifest.startsChain() && !followsChain(manifest, going)) {
-            intents.withdraw(intent);
+            destination.deleteIfAllowed(intent);
             throw new ChainBroken();
         }
         if (going.contains(spec.id()) || !eraser.isUntouched(manifest)) {
-            intents.withdraw(intent);
+            destination.deleteIfAllowed(intent);
             // A take-over bars a backup too, and is the better reason.
             manifests.requireNotShutOut(spec.id());
             throw new BackupRejected("the files of backup " + spec.id() + " were deleted as it was being completed");
         }
         Manifest published = manifests.publish(manifest);
-        intents.withdraw(intent);
+        destination.deleteIfAllowed(intent);
         return published;
     }
 

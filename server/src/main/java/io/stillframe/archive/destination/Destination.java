@@ -1,5 +1,6 @@
 package io.stillframe.archive.destination;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.ObjLongConsumer;
@@ -23,17 +24,6 @@ public interface Destination extends AutoCloseable {
         put(name, parts);
     }
 
-    /**
-     * The same for a backup's data, but {@link #stopUploads} can end it. The check runs once that is so, before the first
-     * byte. An object store has no way to end an upload, and leaves the check out.
-     */
-    default void putInExistingFolder(String name, List<byte[]> parts, UploadLimits limits, Runnable check) {
-        putInExistingFolder(name, parts, limits);
-    }
-
-    /** Makes such uploads for these backups fail if they have passed their check, and deletes what they have written. */
-    default void stopUploads(Predicate<String> ofBackup) {}
-
     /** Stores a file unless the name is taken, and says whether it did. Of racing calls, at most one succeeds. */
     boolean putIfAbsent(String name, byte[] content);
 
@@ -50,11 +40,32 @@ public interface Destination extends AutoCloseable {
         return read(name, offset, length);
     }
 
-    /** The names, without the folder, of the files and folders directly in it, in order. An absent folder has none. */
+    /**
+     * The names, without the folder, of the files directly in it, in order. An absent folder has none. In {@code data}
+     * and below it gives folders too; elsewhere it may.
+     */
     List<String> list(String folder);
+
+    /** The first of those names, for the price of one request. They are all, or at least a thousand. */
+    default List<String> listFirst(String folder) {
+        return list(folder);
+    }
+
+    /** Those that sort after this one, which need not exist. */
+    default List<String> listAfter(String folder, String name) {
+        return list(folder).stream().filter(other -> other.compareTo(name) > 0).toList();
+    }
 
     /** Gives the name, without the folder, and the size of each file directly in it, in no order. */
     void listSizes(String folder, ObjLongConsumer<String> action);
+
+    /**
+     * The wanted ones of the folders in this one, in order. Unlike {@link #list}, it leaves out those that a versioned
+     * bucket goes on showing after their files were deleted. That costs a request for each, so want few.
+     */
+    default List<String> foldersWithFiles(String parent, Predicate<String> wanted) {
+        return list(parent).stream().filter(wanted).toList();
+    }
 
     /** Runs small reads side by side, if each mostly waits for an answer. */
     default Executor concurrentReads() {
@@ -64,8 +75,36 @@ public interface Destination extends AutoCloseable {
     /** Deletes those of the files that exist, and fails if the whole collection has vanished. A folder goes with its last file. */
     void delete(List<String> names);
 
-    /** Refuses a store that would let {@link #putIfAbsent} replace a file. It is tried on this one, which exists. */
-    default void requireConditionalWrites(String name, byte[] content) {}
+    /** The same for files that do no harm if they stay, as they do with a key that may not delete. */
+    default void deleteIfAllowed(List<String> names) {
+        try {
+            delete(names);
+        } catch (SetupException forbidden) {
+            // Whoever has backups to delete reports that.
+        }
+    }
+
+    /** Refuses a store that would let {@link #putIfAbsent} replace a file. That call does so too, but it may come late. */
+    default void requireConditionalWrites() {}
+
+    /**
+     * Throws a {@link SetupException} if deletes are forbidden. Ask before recording that a backup is going, which would
+     * otherwise hide it from everybody. A directory may find out only when it is too late.
+     */
+    default void requireRightToDelete() {}
+
+    /**
+     * Why the file must stay, as under Object Lock; null if it need not, or is not there. It fails if it cannot tell.
+     * {@link #delete} does not ask, and would hide such a file.
+     */
+    default @Nullable String whyLocked(String name) {
+        return null;
+    }
+
+    /** What the store does by itself to files that must stay readable for this long, and the remedy; null if nothing. */
+    default @Nullable String whyFilesMayBeLost(Duration neededFor) {
+        return null;
+    }
 
     /** Why deleting frees no space here, and the remedy; null if it does. It judges by the files read so far. */
     default @Nullable String whyDeletesFreeNothing() {

@@ -1,141 +1,148 @@
 package io.stillframe.archive.destination;
 
-import java.io.DataInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stillframe.archive.destination.S3Errors.Action;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
-import software.amazon.awssdk.core.exception.RetryableException;
-import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
-import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
-import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
-import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** A prefix in a bucket. Each file is one request, so an upload that is cut off leaves nothing behind. */
 final class S3Destination implements Destination {
     private static final int PRECONDITION_FAILED = 412;
-    private static final int RANGE_NOT_SATISFIABLE = 416;
-    private static final int DELETES_PER_REQUEST_MAX = 1_000;
+    private static final int NAMES_PER_PAGE = 1_000;
 
-    private final S3Location location;
-    private final S3Clients clients;
-    private @Nullable S3Client client;
-    private @Nullable S3Uploader uploader;
-    private volatile boolean versioned;
+    /** It stays, so that a later test takes one request, which is refused, and no right to delete. */
+    private static final String CONDITIONS_TEST = "conditional-writes";
+
+    private static final byte[] CONDITIONS_TEST_CONTENT =
+            "Stillframe tests with this file that the store will not replace it.\n".getBytes(UTF_8);
+
+    /** Never written. It is among the data, since a policy may go by the prefix. */
+    private static final String DELETES_TEST = Layout.DATA + "/right-to-delete.test";
+
+    private final S3Bucket bucket;
+    private final S3Findings findings;
 
     S3Destination(S3Location location, AwsCredentialsProvider credentials, S3Clients.Timeouts timeouts) {
         this(location, new S3Clients(location, credentials, timeouts, S3Clients.Transport.HTTP));
     }
 
     S3Destination(S3Location location, S3Clients clients) {
-        this.location = location;
-        this.clients = clients;
+        this(new S3Bucket(location, clients), new S3Findings());
+    }
+
+    S3Destination(S3Bucket bucket, S3Findings findings) {
+        this.bucket = bucket;
+        this.findings = findings;
     }
 
     /** Returns the interface, so that code which never uses S3 loads none of the SDK. */
     static Destination open(S3Location location) {
-        return new S3Destination(location, DefaultCredentialsProvider.builder().build(), S3Clients.Timeouts.DEFAULT);
+        S3Bucket bucket = new S3Bucket(location, S3Clients.ofProcess(location));
+        return location.versionsAt() == null
+                ? new S3Destination(bucket, S3Findings.of(location))
+                : new S3Past(bucket, location.versionsAt());
+    }
+
+    /**
+     * A name that ends in a slash is free beside the same without one. So whoever may start a collection anywhere could
+     * plant what looks like a record of this one, if folders were listed among the records.
+     */
+    static boolean mayHaveFolders(String folder) {
+        return (folder + "/").startsWith(Layout.DATA + "/");
     }
 
     @Override
     public void put(String name, List<byte[]> parts) {
         S3Body body = new S3Body(parts);
-        call("write", name, s3 -> s3.putObject(putRequest(name, body).build(), body.content()));
+        bucket.call(
+                Action.WRITE,
+                name,
+                s3 -> s3.putObject(putRequest(name).contentMD5(body.md5()).build(), body.content()));
     }
 
     @Override
     public void putInExistingFolder(String name, List<byte[]> parts, UploadLimits limits) {
-        call("write", name, _ -> {
-            uploader().put(location.bucket(), keyOf(name), parts, limits);
+        bucket.call(Action.WRITE, name, _ -> {
+            bucket.uploader().put(putRequest(name).build(), parts, limits);
             return true;
         });
     }
 
     @Override
-    public void requireConditionalWrites(String name, byte[] content) {
-        if (putIfAbsent(name, content)) {
-            throw ArchiveException.refused(
-                    location + " replaced a file that it was asked to keep. " + S3Errors.NEEDS_CONDITIONAL_WRITES);
+    public void requireConditionalWrites() {
+        if (findings.honoursConditions) {
+            return;
         }
+        boolean mayBeNew = isTestFileWritten();
+        if (mayBeNew && isTestFileWritten()) {
+            throw lacksConditions("replaced a file that it was asked to keep");
+        }
+        findings.honoursConditions = true;
     }
 
     @Override
     public boolean putIfAbsent(String name, byte[] content) {
-        S3Body body = new S3Body(List.of(content));
-        return call("write", name, s3 -> {
-            try {
-                s3.putObject(putRequest(name, body).ifNoneMatch("*").build(), body.content());
-                return true;
-            } catch (S3Exception e) {
-                if (e.statusCode() == PRECONDITION_FAILED) {
-                    return false;
-                }
-                throw e;
-            }
-        });
+        requireConditionalWrites();
+        return bucket.call(Action.WRITE, name, s3 -> create(s3, name, content));
     }
 
     @Override
     public byte @Nullable [] read(String name, long offset, int length) {
-        String range = "bytes=" + offset + "-" + (offset + length - 1);
-        return this.<byte @Nullable []>call("read", name, s3 -> {
-            try {
-                return s3.getObject(
-                        get -> get.bucket(location.bucket()).key(keyOf(name)).range(range),
-                        (answer, body) -> receive(answer, body, length));
-            } catch (NoSuchKeyException e) {
-                return null;
-            } catch (S3Exception e) {
-                if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
-                    return new byte[0];
-                }
-                throw e;
-            }
-        });
+        return bucket.read(name, null, offset, length);
     }
 
     @Override
     public List<String> list(String folder) {
-        String prefix = keyOf(folder) + "/";
-        return call("list", folder, s3 -> {
-            List<String> keys = new ArrayList<>();
-            for (ListObjectsV2Response page : pages(s3, prefix)) {
-                page.contents().forEach(object -> keys.add(object.key()));
-                page.commonPrefixes().forEach(child -> keys.add(child.prefix()));
-            }
-            return keys.stream()
-                    .map(key -> key.substring(prefix.length()).replace("/", ""))
-                    .filter(name -> !name.isEmpty())
-                    .sorted()
-                    .toList();
-        });
+        return names(folder, "", Integer.MAX_VALUE);
+    }
+
+    @Override
+    public List<String> listFirst(String folder) {
+        return names(folder, "", NAMES_PER_PAGE);
+    }
+
+    @Override
+    public List<String> listAfter(String folder, String name) {
+        return names(folder, name, Integer.MAX_VALUE);
     }
 
     @Override
     public void listSizes(String folder, ObjLongConsumer<String> action) {
-        String prefix = keyOf(folder) + "/";
-        call("list", folder, s3 -> {
-            for (ListObjectsV2Response page : pages(s3, prefix)) {
-                page.contents().stream()
-                        .filter(object -> !object.key().equals(prefix))
-                        .forEach(object -> action.accept(object.key().substring(prefix.length()), object.size()));
+        S3Listing.offer(bucket, folder, "", entry -> {
+            if (!entry.isFolder()) {
+                action.accept(entry.name(), entry.bytes());
             }
             return true;
         });
+    }
+
+    @Override
+    public List<String> foldersWithFiles(String parent, Predicate<String> wanted) {
+        List<String> listed = list(parent);
+        Set<String> stillListed = Set.copyOf(listed);
+        String start = parent + "/";
+        findings.emptyFolders.removeIf(
+                path -> path.startsWith(start) && !stillListed.contains(path.substring(start.length())));
+        return listed.stream()
+                .filter(name -> !findings.emptyFolders.contains(start + name) && wanted.test(name))
+                .gather(Gatherers.mapConcurrent(
+                        S3Clients.CALLS_AT_ONCE, name -> Optional.of(name).filter(_ -> hasFiles(start + name))))
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     @Override
@@ -143,16 +150,25 @@ final class S3Destination implements Destination {
         return Thread::startVirtualThread;
     }
 
-    @Override
-    public void delete(List<String> names) {
-        names.stream().gather(Gatherers.windowFixed(DELETES_PER_REQUEST_MAX)).forEach(this::deleteBatch);
-    }
-
     /** Old versions are left alone: keeping them from whoever holds these credentials is what versioning is for. */
     @Override
+    public void delete(List<String> names) {
+        new S3Deleter(bucket, findings).delete(names);
+    }
+
+    @Override
+    public void requireRightToDelete() {
+        delete(List.of(DELETES_TEST));
+    }
+
+    @Override
+    public @Nullable String whyLocked(String name) {
+        return new S3Locks(bucket).whyLocked(name);
+    }
+
+    @Override
     public @Nullable String whyDeletesFreeNothing() {
-        if (!versioned
-                || call("read the lifecycle rules for", "", s3 -> S3Lifecycle.expiresOldVersions(s3, location))) {
+        if (!bucket.seemsVersioned() || S3Lifecycle.read(bucket).expiresOldVersions()) {
             return null;
         }
         return "the bucket keeps every version, so deleted backups still take space. Give it a lifecycle rule with"
@@ -160,99 +176,76 @@ final class S3Destination implements Destination {
     }
 
     @Override
-    public synchronized void close() {
-        if (client != null) {
-            client.close();
-        }
-        if (uploader != null) {
-            uploader.close();
-        }
+    public @Nullable String whyFilesMayBeLost(Duration neededFor) {
+        return S3Lifecycle.read(bucket).harmWithin(neededFor);
     }
 
-    /** Reads straight into an array of the right size, where the SDK would copy the bytes three times. */
-    private byte[] receive(GetObjectResponse answer, InputStream body, int lengthMax) {
-        if (answer.versionId() != null && !answer.versionId().equals("null")) {
-            versioned = true;
-        }
-        try {
-            if (answer.contentLength() == null || answer.contentLength() > lengthMax) {
-                return body.readAllBytes();
+    @Override
+    public void close() {
+        bucket.close();
+    }
+
+    private List<String> names(String folder, String after, int countMax) {
+        List<String> names = new ArrayList<>();
+        S3Listing.offer(bucket, folder, after, entry -> {
+            if (!entry.isFolder() || mayHaveFolders(folder)) {
+                names.add(entry.name());
             }
-            byte[] bytes = new byte[answer.contentLength().intValue()];
-            new DataInputStream(body).readFully(bytes);
-            return bytes;
-        } catch (IOException e) {
-            throw RetryableException.create("the answer broke off", e);
+            return names.size() < countMax;
+        });
+        return names.stream().sorted().toList();
+    }
+
+    private boolean hasFiles(String folder) {
+        boolean empty = S3Listing.offer(bucket, folder, "", _ -> false);
+        if (empty) {
+            findings.emptyFolders.add(folder);
         }
+        return !empty;
     }
 
-    private Iterable<ListObjectsV2Response> pages(S3Client s3, String prefix) {
-        return s3.listObjectsV2Paginator(
-                list -> list.bucket(location.bucket()).prefix(prefix).delimiter("/"));
-    }
-
-    private void deleteBatch(List<String> names) {
-        List<ObjectIdentifier> objects = names.stream()
-                .map(name -> ObjectIdentifier.builder().key(keyOf(name)).build())
-                .toList();
-        DeleteObjectsResponse response = call(
-                "delete",
-                names.getFirst(),
-                s3 -> s3.deleteObjects(request -> request.bucket(location.bucket())
-                        .delete(delete -> delete.objects(objects).quiet(true))));
-        // The request as a whole succeeds even when some of its deletes fail.
-        if (!response.errors().isEmpty()) {
-            S3Error error = response.errors().getFirst();
-            throw S3Errors.refusedDelete(
-                    "cannot delete s3://" + location.bucket() + "/" + error.key() + ": ", error.code());
-        }
-    }
-
-    private PutObjectRequest.Builder putRequest(String name, S3Body body) {
-        return PutObjectRequest.builder()
-                .bucket(location.bucket())
-                .key(keyOf(name))
-                .contentMD5(body.md5());
-    }
-
-    private String keyOf(String name) {
-        return location.prefix() + name;
-    }
-
-    private <T extends @Nullable Object> T call(String verb, String name, Function<S3Client, T> request) {
-        String what = "cannot " + verb + " s3://" + location.bucket() + "/" + keyOf(name) + ": ";
-        try {
-            return request.apply(client());
-        } catch (S3Exception e) {
-            throw S3Errors.refusal(what, e);
-        } catch (SdkException | UncheckedIOException | IllegalStateException e) {
-            // The last is how the SDK reports a credential process that failed, or a closed connection pool.
-            throw new ArchiveException(what + e.getMessage(), true, e);
-        }
-    }
-
-    /** Made on first use, since finding credentials or a region may block. */
-    private synchronized S3Client client() {
-        if (client == null) {
+    private boolean isTestFileWritten() {
+        return bucket.call(Action.WRITE, CONDITIONS_TEST, s3 -> {
             try {
-                client = clients.forCalls();
-            } catch (SdkException e) {
-                // A role's credentials come over the network, so their absence may pass.
-                throw new ArchiveException(
-                        "found no AWS credentials or no region for " + location
-                                + ". Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or a profile or role, for this"
-                                + " process, and AWS_REGION or ?region=NAME",
-                        true,
-                        null);
+                return create(s3, CONDITIONS_TEST, CONDITIONS_TEST_CONTENT);
+            } catch (S3Exception e) {
+                boolean unknownOption =
+                        e.statusCode() == HttpStatusCode.BAD_REQUEST || e.statusCode() == S3Errors.NOT_IMPLEMENTED;
+                if (!unknownOption || S3Errors.mayPass(e)) {
+                    throw e;
+                }
+                // The condition is to blame only if the write works without it.
+                put(CONDITIONS_TEST, List.of(CONDITIONS_TEST_CONTENT));
+                throw lacksConditions("answered " + e.statusCode() + " to a write with a condition");
             }
-        }
-        return client;
+        });
     }
 
-    private synchronized S3Uploader uploader() {
-        if (uploader == null) {
-            uploader = new S3Uploader(clients.forUploads());
+    private boolean create(S3Client s3, String name, byte[] content) {
+        S3Body body = new S3Body(List.of(content));
+        try {
+            s3.putObject(
+                    putRequest(name).contentMD5(body.md5()).ifNoneMatch("*").build(), body.content());
+            return true;
+        } catch (S3Exception e) {
+            if (e.statusCode() == PRECONDITION_FAILED) {
+                return false;
+            }
+            throw e;
         }
-        return uploader;
+    }
+
+    private ArchiveException lacksConditions(String how) {
+        return ArchiveException.refused(bucket.location() + " " + how
+                + ". The store must support conditional writes (If-None-Match), or two writers could destroy each"
+                + " other's backups");
+    }
+
+    private PutObjectRequest.Builder putRequest(String name) {
+        return PutObjectRequest.builder()
+                .bucket(bucket.name())
+                .key(bucket.keyOf(name))
+                .serverSideEncryption(bucket.location().encryption())
+                .ssekmsKeyId(bucket.location().kmsKey());
     }
 }

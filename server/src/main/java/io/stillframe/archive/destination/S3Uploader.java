@@ -35,9 +35,7 @@ final class S3Uploader implements AutoCloseable {
         this.client = client;
     }
 
-    void put(String bucket, String key, List<byte[]> parts, UploadLimits limits) {
-        PutObjectRequest file =
-                PutObjectRequest.builder().bucket(bucket).key(key).build();
+    void put(PutObjectRequest file, List<byte[]> parts, UploadLimits limits) {
         S3Body body = new S3Body(parts, limits.bytesPerSecond());
         Checksums checksums = body.bytes() < LARGE_FILE_BYTES ? Checksums.MD5 : forLargeFiles;
         if (checksums == Checksums.MD5 || !tryWithCrc32c(file, body, limits, checksums == Checksums.BOTH)) {

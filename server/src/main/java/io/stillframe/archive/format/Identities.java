@@ -39,7 +39,7 @@ public final class Identities {
     public boolean takesWritesOf(int node) {
         try {
             destination.putInExistingFolder(Layout.probeOf(node), List.of(), UploadLimits.patient(0));
-            destination.delete(List.of(Layout.probeOf(node)));
+            destination.deleteIfAllowed(List.of(Layout.probeOf(node)));
             return true;
         } catch (ArchiveException refusal) {
             return false;

@@ -241,16 +241,19 @@ public final class ContinuousBackup implements AutoCloseable {
         deletedAtFold = folded;
         String clusterId = term.cluster().clusterId();
         Evidence evidence = readBacks.evidence();
-        deleteOn(evidence, folded)
+        CompletableFuture<Void> deleted = deleteOn(evidence, folded)
                 .thenCompose(_ -> readBacks.supply(location(), evidence))
                 .thenCompose(
-                        more -> more && !closed ? deleteOn(readBacks.evidence(), folded) : CompletableFuture.allOf())
+                        more -> more && !closed ? deleteOn(readBacks.evidence(), folded) : CompletableFuture.allOf());
+        // Gaps are looked for even with a key that may not delete.
+        deleted.exceptionally(_ -> null)
                 .thenCompose(_ -> closed
                         ? completedFuture(true)
                         : collection.call(archive -> !archive.exists() || archive.covers(clusterId, folded)))
                 .whenComplete((covered, failure) -> {
                     deleting = false;
-                    deletingTrouble = noted(deletingTrouble, failure);
+                    deletingTrouble = noted(
+                            deletingTrouble, deleted.isCompletedExceptionally() ? deleted.exceptionNow() : failure);
                     if (failure == null && !covered) {
                         host.onGap();
                     }

@@ -18,6 +18,7 @@ public final class Claim {
 
     /** Returns the collection's id. It may be repeated. */
     public String makeOn(Archive archive) {
+        archive.requireFitStore();
         String collectionId = archive.ownership().claim(clusterId, takeOver, random);
         if (takeOver) {
             // Only now, so that every backup that still found the former owner in the identity has its folder.

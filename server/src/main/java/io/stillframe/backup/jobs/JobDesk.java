@@ -71,6 +71,7 @@ final class JobDesk {
                 call.requestId(),
                 call.incremental() ? JobKind.INCREMENTAL : JobKind.FULL,
                 Location.parse(call.uri(), call.keyFile())
+                        .knownToAll(term.cluster().isUpgraded())
                         .withTakeOver(call.takeOver())
                         .withPace(call.pace())
                         .withFingerprint(call.fingerprint()),
@@ -80,7 +81,7 @@ final class JobDesk {
                 Order.BY_OPERATOR);
     }
 
-    private static Order orderFor(JobCalls.StartRestore call, RestoreMode mode) {
+    private Order orderFor(JobCalls.StartRestore call, RestoreMode mode) {
         if (mode == RestoreMode.FOLLOW && call.asOf() != JobCalls.NEWEST) {
             throw new StillframeException(
                     ErrorCode.ERR, "--follow goes on to the newest state, so it takes no --as-of");
@@ -93,7 +94,9 @@ final class JobDesk {
         if (call.prefix().length() > Limits.KEY_BYTES_MAX) {
             throw new StillframeException(ErrorCode.TOOLARGE, "the prefix is longer than any key");
         }
-        Location location = Location.parse(call.uri(), call.keyFile()).withCluster(call.cluster());
+        Location location = Location.parse(call.uri(), call.keyFile())
+                .knownToAll(term.cluster().isUpgraded())
+                .withCluster(call.cluster());
         Span span = Span.ofPrefix(call.prefix());
         return new Order(
                 call.requestId(), JobKind.RESTORE, location, call.asOf(), false, span, Order.BY_OPERATOR, mode);

@@ -3,6 +3,7 @@ package io.stillframe.backup.schedule;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.archive.Archive;
+import io.stillframe.archive.Contents;
 import io.stillframe.archive.Evidence;
 import io.stillframe.archive.Retention;
 import io.stillframe.backup.api.JobKind;
@@ -34,7 +35,8 @@ final class Pruning {
     private record Findings(
             @Nullable String collectionId,
             Collection<String> damaged,
-            @Nullable String whyNothingIsFreed) {}
+            @Nullable String whyNothingIsFreed,
+            @Nullable String whyFilesMayBeLost) {}
 
     private final Term term;
     private final Coordinator coordinator;
@@ -96,10 +98,12 @@ final class Pruning {
                     }
                     archive.finishDeleting();
                     archive.unfinished().stream().filter(abandoned::contains).forEach(archive::discard);
+                    Contents contents = archive.contents();
                     return new Findings(
                             archive.ownership().collectionId(),
-                            archive.contents().damaged().values(),
-                            schedule.keepNanos() > 0 ? archive.whyDeletesFreeNothing() : null);
+                            contents.damaged().values(),
+                            schedule.keepNanos() > 0 ? archive.whyDeletesFreeNothing() : null,
+                            archive.whyFilesMayBeLost(contents, schedule.keepNanos(), now));
                 })
                 .whenComplete((findings, failure) -> {
                     troubles.remove(schedule.id());
@@ -123,6 +127,9 @@ final class Pruning {
     private void note(long id, Findings findings) {
         if (findings.whyNothingIsFreed() != null) {
             troubles.put(id, "frees no space: " + findings.whyNothingIsFreed());
+        }
+        if (findings.whyFilesMayBeLost() != null) {
+            troubles.put(id, "may lose backups: " + findings.whyFilesMayBeLost());
         }
         findings.damaged().stream()
                 .findFirst()

@@ -55,8 +55,10 @@ final class ScheduleDesk {
     }
 
     private CompletableFuture<ScheduleInfo> create(CreateSchedule call) {
-        Location location =
-                Location.parse(call.uri(), call.keyFile()).withPace(call.pace()).withFingerprint(call.fingerprint());
+        Location location = Location.parse(call.uri(), call.keyFile())
+                .knownToAll(term.cluster().isUpgraded())
+                .withPace(call.pace())
+                .withFingerprint(call.fingerprint());
         Series full = Series.starting(call.full(), term.time());
         String cron = call.incremental() == null && call.continuous() ? FOLD_ROUNDS_BY_DEFAULT : call.incremental();
         Series incremental = cron == null ? null : Series.starting(cron, term.time());
@@ -192,7 +194,9 @@ final class ScheduleDesk {
                                 term.archives().run(location, archive -> archive.discard(probe));
                             }
                         }))
-                .thenCompose(_ -> ask(location, archive -> archive.discard(probe)));
+                .thenCompose(_ -> ask(location, archive -> archive.discard(probe))
+                        // The mark does no harm, and the store's key may have no right to delete it.
+                        .exceptionally(_ -> 0));
     }
 
     /** The command may have named a copy, so the schedule takes the key only if its own collection has it. */

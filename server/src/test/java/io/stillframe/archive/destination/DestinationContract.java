@@ -66,12 +66,16 @@ abstract class DestinationContract {
 
         assertThat(destination().list("data")).containsExactly("a", "ab");
         assertThat(destination().list("data/a")).isEqualTo(names);
+        assertThat(destination().listFirst("data/a"))
+                .startsWith(names.subList(0, 1000).toArray(String[]::new));
+        assertThat(destination().listAfter("data/a", names.get(9))).isEqualTo(names.subList(10, names.size()));
 
         destination().delete(names.stream().map(name -> "data/a/" + name).toList());
         destination().delete(List.of("data/a/absent"));
 
         assertThat(destination().list("data/a")).isEmpty();
         assertThat(destination().list("data/ab")).containsExactly("other");
+        assertThat(destination().foldersWithFiles("data", _ -> true)).containsExactly("ab");
     }
 
     @Test

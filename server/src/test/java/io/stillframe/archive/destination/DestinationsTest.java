@@ -61,6 +61,9 @@ class DestinationsTest {
                         location.region()))
                 .containsExactly("bucket", "a/b/", "http://127.0.0.1:1", "eu-west-1");
         assertThat(S3Location.parse("s3://bucket").prefix()).isEmpty();
+        assertThat(S3Location.parse("s3://bucket?versions-at=2030-01-05 10:00:00+01:00")
+                        .versionsAt())
+                .isEqualTo("2030-01-05T09:00:00Z");
     }
 
     @ParameterizedTest
@@ -74,6 +77,11 @@ class DestinationsTest {
                 "s3://bucket/a?endpoint=http://127.0.0.1/?token=hunter2",
                 "s3://bucket/a?endpoint=hunter2 %",
                 "s3://bucket/a?region=a&region=b",
+                "s3://bucket/a?sse=hunter2",
+                "s3://bucket/a?sse=AES256&sse-kms-key-id=k",
+                "s3://bucket/a?profile=",
+                "s3://bucket/a?versions-at=2030-01-05T09:00:00",
+                "s3://bucket/a&sse=AES256",
                 "s3://",
                 "s3:/bucket",
                 "s3:bucket/a",

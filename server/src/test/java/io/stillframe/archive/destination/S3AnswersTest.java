@@ -49,7 +49,7 @@ class S3AnswersTest {
             handler.handle(exchange);
         });
         store.start();
-        destination = open(SeaweedFs.credentials("secret"), S3Clients.Timeouts.DEFAULT);
+        destination = open(SeaweedFs.credentials("secret"), MockS3.BRIEF_PAUSES);
     }
 
     @AfterEach
@@ -165,7 +165,8 @@ class S3AnswersTest {
             LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
             answer(exchange, 200, "");
         };
-        S3Clients.Timeouts brief = new S3Clients.Timeouts(Duration.ofSeconds(1), Duration.ofSeconds(1));
+        S3Clients.Timeouts brief =
+                new S3Clients.Timeouts(Duration.ofSeconds(1), Duration.ofSeconds(1), Duration.ofMillis(10));
         try (Destination impatient = open(SeaweedFs.credentials("secret"), brief)) {
             impatient.putInExistingFolder("data/a/file", FILE, UploadLimits.patient(0));
 

@@ -8,12 +8,15 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
 import io.stillframe.archive.RestoreProcess;
 import io.stillframe.archive.destination.FaultyProxy.Fault;
+import io.stillframe.archive.format.Manifest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -23,6 +26,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
 
 /** Against a real SeaweedFS, behind a faulty proxy. */
 class S3DestinationTest extends DestinationContract {
@@ -51,7 +56,7 @@ class S3DestinationTest extends DestinationContract {
     void connect() throws IOException {
         proxy = new FaultyProxy(server.port());
         uri = SeaweedFs.uri("my collections/" + COLLECTIONS.incrementAndGet(), proxy.port());
-        destination = open(uri, SeaweedFs.SECRET_KEY, S3Clients.Timeouts.DEFAULT);
+        destination = open(uri, SeaweedFs.SECRET_KEY, MockS3.BRIEF_PAUSES);
     }
 
     @AfterEach
@@ -94,7 +99,8 @@ class S3DestinationTest extends DestinationContract {
     @EnumSource(names = {"SERVER_ERROR", "HANG"})
     void everyCallEndsAsAnOutage(Fault fault) throws IOException {
         proxy.spoil(fault, Integer.MAX_VALUE);
-        S3Clients.Timeouts brief = new S3Clients.Timeouts(Duration.ofMillis(100), Duration.ofMillis(500));
+        S3Clients.Timeouts brief =
+                new S3Clients.Timeouts(Duration.ofMillis(100), Duration.ofMillis(500), Duration.ofMillis(10));
         try (Destination impatient = open(uri, SeaweedFs.SECRET_KEY, brief)) {
             assertOutage(() -> impatient.put("data/a/file", List.of(CONTENT)));
             assertOutage(() -> impatient.putIfAbsent("data/a/file", CONTENT));
@@ -132,6 +138,52 @@ class S3DestinationTest extends DestinationContract {
                 open(uri.replace(SeaweedFs.BUCKET, "absent"), SeaweedFs.SECRET_KEY, S3Clients.Timeouts.DEFAULT)) {
             assertThatThrownBy(() -> absent.list("manifests")).hasMessageContaining("bucket's name");
         }
+    }
+
+    @Test
+    void aLockedBackupIsNeitherDeletedNorPrunedAndCanBeRestoredEvenIfItsFilesAreHidden() throws InterruptedException {
+        String locked = uri.replace(SeaweedFs.BUCKET, "locked");
+        S3Location location = S3Location.parse(locked);
+        History history = History.random(5, 300, 100);
+        try (S3Client s3 = clients(location).forCalls();
+                Archive archive = new Archive(new S3Destination(location, clients(location)), null)) {
+            s3.createBucket(create -> create.bucket("locked").objectLockEnabledForBucket(true));
+            history.backUp(archive, History.full(50), History.full(100));
+            s3.putObjectLockConfiguration(put -> put.bucket("locked")
+                    .objectLockConfiguration(lock -> lock.objectLockEnabled("Enabled")
+                            .rule(rule -> rule.defaultRetention(
+                                    keep -> keep.mode("COMPLIANCE").days(1)))));
+            history.backUp(archive, History.incremental(100, 150), History.full(200));
+
+            assertThatThrownBy(() -> archive.delete(Set.of("inc-100-150"), 0, Runnable::run))
+                    .hasMessageContaining("Object Lock keeps it until");
+            assertThat(History.prune(archive, History.CLUSTER, 300)).containsExactly("full-50");
+            assertThat(History.restore(archive, 120L)).isEqualTo(history.stateAt(120));
+
+            Instant before = Instant.now();
+            // Versions are dated in whole seconds.
+            Thread.sleep(1_100);
+            s3.listObjectsV2(list -> list.bucket("locked")).contents().forEach(file -> {
+                s3.putObject(put -> put.bucket("locked").key(file.key()), RequestBody.fromString("ransom"));
+                s3.deleteObject(delete -> delete.bucket("locked").key(file.key()));
+            });
+            assertThat(archive.list()).isEmpty();
+            try (Archive past = new Archive(new S3Past(new S3Bucket(location, clients(location)), before), null)) {
+                assertThat(past.list()).extracting(Manifest::id).containsExactly("full-100", "inc-100-150", "full-200");
+                assertThat(past.verify(null, Runnable::run).problems()).isEmpty();
+                assertThat(past.unfinished()).isEmpty();
+                assertThat(History.restore(past, 120L)).isEqualTo(history.stateAt(120));
+                assertThatThrownBy(() -> past.mark("new")).hasMessageContaining("cannot be changed");
+            }
+        }
+    }
+
+    private static S3Clients clients(S3Location location) {
+        return new S3Clients(
+                location,
+                SeaweedFs.credentials(SeaweedFs.SECRET_KEY),
+                S3Clients.Timeouts.DEFAULT,
+                S3Clients.Transport.HTTP);
     }
 
     private static void assertOutage(Runnable call) {

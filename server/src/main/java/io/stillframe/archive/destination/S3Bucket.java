@@ -1,0 +1,142 @@
+package io.stillframe.archive.destination;
+
+import io.stillframe.archive.destination.S3Errors.Action;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.HttpStatusCode;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Makes the calls on one collection's objects, and turns their failures into {@link ArchiveException}s. */
+final class S3Bucket implements AutoCloseable {
+    private static final int RANGE_NOT_SATISFIABLE = 416;
+
+    private final S3Location location;
+    private final S3Clients clients;
+    private @Nullable S3Client client;
+    private @Nullable S3Uploader uploader;
+    private volatile boolean versioned;
+    private volatile boolean expiring;
+
+    S3Bucket(S3Location location, S3Clients clients) {
+        this.location = location;
+        this.clients = clients;
+    }
+
+    S3Location location() {
+        return location;
+    }
+
+    String name() {
+        return location.bucket();
+    }
+
+    String keyOf(String name) {
+        return location.prefix() + name;
+    }
+
+    /** Whether a file that was read has shown that the bucket keeps old versions. That takes no further right. */
+    boolean seemsVersioned() {
+        return versioned;
+    }
+
+    /** The same for a lifecycle rule that deletes files. */
+    boolean seemsToExpireFiles() {
+        return expiring;
+    }
+
+    /** As {@link Destination#read}, of one version or the current one. */
+    byte @Nullable [] read(String name, @Nullable String version, long offset, int length) {
+        String range = "bytes=" + offset + "-" + (offset + length - 1);
+        return this.<byte @Nullable []>call(version == null ? Action.READ : Action.READ_VERSION, name, s3 -> {
+            try {
+                return s3.getObject(
+                        get -> get.bucket(name())
+                                .key(keyOf(name))
+                                .versionId(version)
+                                .range(range),
+                        (answer, body) -> receive(answer, body, offset, length));
+            } catch (NoSuchKeyException e) {
+                return null;
+            } catch (S3Exception e) {
+                if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
+                    return new byte[0];
+                }
+                throw e;
+            }
+        });
+    }
+
+    <T extends @Nullable Object> T call(Action action, String name, Function<S3Client, T> request) {
+        try {
+            return request.apply(client());
+        } catch (S3Exception e) {
+            throw S3Errors.refusal(action, addressOf(name), e);
+        } catch (SdkException | UncheckedIOException | IllegalStateException e) {
+            // The last is how the SDK reports a credential process that failed, or a closed connection pool.
+            throw S3Errors.noAnswer(action, addressOf(name), e);
+        }
+    }
+
+    String addressOf(String name) {
+        return "s3://" + name() + "/" + keyOf(name);
+    }
+
+    synchronized S3Uploader uploader() {
+        if (uploader == null) {
+            uploader = new S3Uploader(clients.forUploads());
+        }
+        return uploader;
+    }
+
+    @Override
+    public synchronized void close() {
+        if (client != null) {
+            client.close();
+        }
+        if (uploader != null) {
+            uploader.close();
+        }
+    }
+
+    /** Reads straight into an array of the right size, where the SDK would copy the bytes three times. */
+    private byte[] receive(GetObjectResponse answer, InputStream body, long offset, int lengthMax) {
+        if (answer.versionId() != null && !answer.versionId().equals("null")) {
+            versioned = true;
+        }
+        if (answer.expiration() != null && answer.expiration().contains("expiry-date")) {
+            expiring = true;
+        }
+        // HTTP lets a store, or a proxy before it, ignore the range and send the whole file.
+        boolean whole = answer.sdkHttpResponse().statusCode() == HttpStatusCode.OK && answer.contentRange() == null;
+        long skipped = whole ? offset : 0;
+        try {
+            if (answer.contentLength() == null) {
+                body.skipNBytes(skipped);
+                return body.readNBytes(lengthMax);
+            }
+            body.skipNBytes(Math.min(skipped, answer.contentLength()));
+            byte[] bytes = new byte[Math.clamp(answer.contentLength() - skipped, 0, lengthMax)];
+            new DataInputStream(body).readFully(bytes);
+            return bytes;
+        } catch (IOException e) {
+            throw RetryableException.create("the answer broke off", e);
+        }
+    }
+
+    /** Made on first use, since finding credentials or a region may block. */
+    private synchronized S3Client client() {
+        if (client == null) {
+            client = clients.forCalls();
+        }
+        return client;
+    }
+}

@@ -1,0 +1,55 @@
+package io.stillframe.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.destination.MockS3;
+import io.stillframe.archive.format.Manifest;
+import io.stillframe.backup.api.Pace;
+import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
+import io.stillframe.backup.work.Location;
+import io.stillframe.sim.Simulator;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class RestrictedBucketTest {
+    private final Simulator simulator = new Simulator(1);
+
+    @Test
+    void newOptionsWaitForTheUpgrade() {
+        Location encrypting = Location.parse("s3://backups/prod?sse=AES256", null);
+        Location plain = Location.parse("s3://backups/prod?region=r", null);
+
+        assertThatThrownBy(() -> encrypting.knownToAll(false)).hasMessageContaining("once every node runs");
+        assertThat(encrypting.knownToAll(true)).isEqualTo(encrypting);
+        assertThat(plain.knownToAll(false)).isEqualTo(plain);
+    }
+
+    @Test
+    void roundsGoOnWithAKeyThatMayNotDeleteAndStatusNamesTheBucketsRules() throws IOException {
+        try (MockS3 store = new MockS3();
+                Archive archive = new Archive(store.open(), null)) {
+            store.rule = request ->
+                    request.query().containsKey("lifecycle") ? request.answer(200, """
+                            <LifecycleConfiguration><Rule><Status>Enabled</Status><Filter/>
+                            <Expiration><Days>9</Days></Expiration></Rule></LifecycleConfiguration>""") : MockS3.refuseDeletes(request);
+            TestCluster cluster = new TestCluster(simulator, "a", 1, _ -> store.open());
+            cluster.load(10, 10);
+
+            cluster.call(new CreateSchedule(
+                    1, TestCluster.URI, null, "0 0 29 2 *", null, 0, false, true, Pace.USUAL, false));
+            simulator.runFor(Duration.ofSeconds(20));
+
+            assertThat(archive.list())
+                    .filteredOn(backup -> backup.id().contains("-round0-"))
+                    .extracting(Manifest::from)
+                    .hasSizeGreaterThan(4)
+                    .doesNotHaveDuplicates();
+            assertThat(cluster.status().warnings())
+                    .anyMatch(warning -> warning.contains("s3:DeleteObject"))
+                    .anyMatch(warning -> warning.contains("deletes the collection's files after 9 days"));
+        }
+    }
+}
