@@ -14,6 +14,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import io.stillframe.audit.SpanHasher;
 import io.stillframe.backup.admission.Admission;
 import io.stillframe.backup.admission.Permit;
+import io.stillframe.protocol.Codec;
 import io.stillframe.range.SealedData;
 import io.stillframe.storage.Store;
 import java.util.List;
@@ -93,6 +94,20 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .belongToAnyOf(Admission.class, Permit.class)
+                .check(PRODUCT);
+    }
+
+    /** Otherwise a change to a request or a reply would change what is on disk. */
+    @Test
+    void whatRangesStoreIsWrittenWithoutTheWiresCodec() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.stillframe.range.state")
+                .should()
+                .accessTargetWhere(target(owner(assignableTo(Codec.class)))
+                        .or(target(name("writeVersion")))
+                        .or(target(name("readVersion")))
+                        .or(target(name("readEnum"))))
                 .check(PRODUCT);
     }
 

@@ -237,7 +237,7 @@ public final class Parcels implements ParcelPost {
                 applied.completeExceptionally(refusal("cannot use the parcel"));
             } else {
                 parcel.stage = Stage.KEPT;
-                replica.propose(command.encode(), this::onOutcome);
+                replica.propose(command.encode(node.logForm()), this::onOutcome);
             }
             return true;
         }

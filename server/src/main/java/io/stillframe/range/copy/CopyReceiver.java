@@ -160,7 +160,7 @@ public final class CopyReceiver {
         } else if (makesWayFor(from, offer)) {
             verdict = Verdict.REFUSED;
         } else {
-            RangeState state = RangeState.decodeFlat(offer.state());
+            RangeState state = RangeState.decodeOffer(offer.state());
             verdict = judge(state, tombstone);
             Reservation memory = verdict == Verdict.SEND_NEXT ? budget.tryReserve(COPY_BYTES) : null;
             if (memory != null) {

@@ -47,7 +47,7 @@ final class CopySource implements AutoCloseable {
         this.range = state.shape().descriptor();
         this.index = state.applied().index();
         this.snapshot = store.snapshot();
-        this.offer = new CopyOffer(range.id(), copyId, state.encodeFlat(false), snapshot.gcThreshold());
+        this.offer = new CopyOffer(range.id(), copyId, state.encodeOffer(), snapshot.gcThreshold());
         byte[] all = state.encodeReceipts();
         for (int at = 0; at < all.length; at += PART.scannedBytes()) {
             receipts.add(Arrays.copyOfRange(all, at, Math.min(all.length, at + PART.scannedBytes())));

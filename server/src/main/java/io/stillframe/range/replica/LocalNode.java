@@ -4,6 +4,7 @@ import io.stillframe.environment.Environment;
 import io.stillframe.environment.Knob;
 import io.stillframe.environment.Tuning;
 import io.stillframe.range.RangeListener;
+import io.stillframe.range.state.LogForm;
 import io.stillframe.runtime.Loop;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -11,11 +12,22 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** This node, as each part of the range layer knows it. Only the range loop may use {@code random} and {@code listener}. */
-public record LocalNode(int id, Environment environment, Loop loop, RandomGenerator random, RangeListener listener)
+public record LocalNode(
+        int id,
+        Environment environment,
+        Loop loop,
+        RandomGenerator random,
+        RangeListener listener,
+        Supplier<LogForm> logForms)
         implements Tuning {
     @Override
     public long valueOf(Knob knob) {
         return environment.valueOf(knob);
+    }
+
+    /** The form in which to encode a new entry. Once it is tagged, it stays so. */
+    public LogForm logForm() {
+        return logForms.get();
     }
 
     /** Runs work on other threads, and then hands its result to the range loop. */

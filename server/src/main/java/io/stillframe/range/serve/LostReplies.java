@@ -1,7 +1,6 @@
 package io.stillframe.range.serve;
 
 import io.stillframe.protocol.ErrorCode;
-import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.replica.LocalNode;
@@ -41,7 +40,7 @@ final class LostReplies {
         node.offLoop(worker, () -> replyTo(LogCommand.attemptIn(command), timestamp), reply);
     }
 
-    private Response replyTo(Request.Attempt attempt, long timestamp) {
+    private Response replyTo(LogCommand.Attempt attempt, long timestamp) {
         Replica replica = replicas.floor(attempt.routingKey());
         if (replica == null) {
             return MOVED;

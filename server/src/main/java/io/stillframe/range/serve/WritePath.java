@@ -6,6 +6,7 @@ import io.stillframe.protocol.Response;
 import io.stillframe.range.WriteTrace;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.replica.Footprint;
+import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.state.LogCommand;
 import java.util.function.Consumer;
@@ -16,6 +17,7 @@ import java.util.function.Consumer;
  * entry is applied, in {@code range.state}.
  */
 final class WritePath {
+    private final LocalNode node;
     private final ClusterClock clock;
     private final WaitingRoom room;
     private final EarlyReads earlyReads;
@@ -23,11 +25,13 @@ final class WritePath {
     private final LostReplies lostReplies;
 
     WritePath(
+            LocalNode node,
             ClusterClock clock,
             WaitingRoom room,
             EarlyReads earlyReads,
             CommitWait commitWait,
             LostReplies lostReplies) {
+        this.node = node;
         this.clock = clock;
         this.room = room;
         this.earlyReads = earlyReads;
@@ -72,7 +76,7 @@ final class WritePath {
         private PendingWrite(Request request, Footprint footprint, long notBefore, Consumer<Response> reply) {
             super(room, request.routingKey(), notBefore, reply);
             this.footprint = footprint;
-            this.command = new LogCommand.Client(request).encode();
+            this.command = LogCommand.of(request).encode(node.logForm());
             this.isAttempt = request instanceof Request.Attempt;
         }
 

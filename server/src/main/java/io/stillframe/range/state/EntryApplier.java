@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,9 @@ final class EntryApplier {
     private final Store.Batch batch;
     private final Journal journal;
     private final ReplyRoom replies;
+    private final Function<Key, Version> latest = this::latest;
+    private final Consumer<Version> put = this::put;
+    private RunningHash effects;
     private @Nullable RangeState born;
     private long timestamp;
 
@@ -49,14 +54,16 @@ final class EntryApplier {
         this.batch = batch;
         this.journal = journal;
         this.replies = replies;
+        this.effects = new RunningHash(state.hash);
     }
 
     Applied run() {
         List<Entry> entries = task.entries();
         List<Response> outcomes = new ArrayList<>(entries.size());
+        long[] hashes = new long[entries.size()];
         if (state.parked && entries.getFirst().index() > state.applied.index() + 1) {
             // This task was on its way when the one before it stopped. Its entries will be handed over again.
-            return new Applied(state.shape, state.applied, outcomes, null, List.of());
+            return new Applied(state.shape, state.applied, outcomes, hashes, null, List.of());
         }
         for (Entry entry : entries) {
             check(entry.index() == state.applied.index() + 1, "entries are applied in order");
@@ -68,26 +75,56 @@ final class EntryApplier {
             }
             state.applied = LogPosition.of(entry);
             timestamp = entry.timestamp();
-            outcomes.add(command == null ? applyBare(entry) : apply(command));
+            outcomes.add(applyAndHash(entry, command));
+            hashes[outcomes.size() - 1] = state.hash;
         }
         state.sweep(state.applied.timestamp());
         List<Key> coldKeys = state.parked ? coldKeysOf(entries.subList(outcomes.size(), entries.size())) : List.of();
-        return new Applied(state.shape, state.applied, outcomes, born, coldKeys);
+        return new Applied(state.shape, state.applied, outcomes, hashes, born, coldKeys);
+    }
+
+    private Response applyAndHash(Entry entry, @Nullable LogCommand command) {
+        if (state.form == LogForm.POSITIONAL && command != null && turnsTagged(entry)) {
+            state.form = LogForm.TAGGED;
+            effects = new RunningHash(0);
+        }
+        RangeShape before = state.shape;
+        Response response = command == null ? applyBare(entry) : apply(command);
+        if (state.shape != before) {
+            effects.addReshaped(state.shape, timestamp);
+        }
+        state.hash = state.form == LogForm.TAGGED ? effects.value() : 0;
+        if (born != null) {
+            born.form = state.form;
+            born.hash = state.hash;
+        }
+        return response;
+    }
+
+    /** A frozen range keeps its form and its hash, since its replicas may be at different entries when they are merged. */
+    private boolean turnsTagged(Entry entry) {
+        RangeState absorbed = task.absorbed();
+        return (LogCommand.formOf(entry.payload()) == LogForm.TAGGED && !state.shape.isFrozen())
+                || (absorbed != null && absorbed.form == LogForm.TAGGED);
+    }
+
+    private void put(Version version) {
+        if (state.form == LogForm.TAGGED) {
+            effects.addVersion(version);
+        }
+        batch.put(version);
     }
 
     private @Nullable LogCommand commandIn(Entry entry) {
         LargeWrite large = task.large();
         return switch (entry.kind()) {
             case EMPTY, MEMBERSHIP -> null;
-            case DATA, CONTROL ->
-                large == null ? LogCommand.decode(entry.payload()) : new LogCommand.Client(large.attempt());
+            case DATA, CONTROL -> large == null ? LogCommand.decode(entry.payload()) : large.attempt;
         };
     }
 
     static List<Key> keysRead(@Nullable LogCommand command) {
-        return command instanceof LogCommand.Client(Request.Attempt attempt)
-                ? WriteEvaluator.keysRead(attempt.write())
-                : List.of();
+        return command instanceof LogCommand.Attempt attempt ? WriteEvaluator.keysRead(attempt.write()) : List.of();
     }
 
     private boolean areAtHand(List<Key> keys) {
@@ -136,16 +173,20 @@ final class EntryApplier {
 
     private Response apply(LogCommand command) {
         switch (command) {
-            case LogCommand.Client(Request request) -> {
-                return serve(request);
+            case LogCommand.Routed routed -> {
+                return serve(routed);
             }
             case LogCommand.Ingest ingest -> {
                 if (!ingest.fits(state.shape)) {
                     return NOT_SERVED;
                 }
                 batch.ingest(ingest.parcel(), timestamp);
+                effects.addIngested(ingest.parcel(), timestamp);
             }
-            case LogCommand.SetRows(List<Version> rows) -> MetaRows.write(rows, batch);
+            case LogCommand.SetRows(List<Version> rows) -> {
+                MetaRows.write(rows, batch);
+                rows.forEach(effects::addVersion);
+            }
             case LogCommand.Split split -> split(split);
             case LogCommand.TakeRole(MergeRole role) -> takeRole(role);
             case LogCommand.Merge _ -> merge(requireNonNull(task.absorbed()));
@@ -153,25 +194,24 @@ final class EntryApplier {
         return done();
     }
 
-    private Response serve(Request request) {
+    private Response serve(LogCommand.Routed command) {
         Span span = state.shape.span();
-        if (state.shape.isFrozen() || !span.contains(request.routingKey())) {
+        if (state.shape.isFrozen() || !span.contains(command.routingKey())) {
             return NOT_SERVED;
         }
         Fences fences = state.shape.fences();
-        return switch (request) {
-            case Request.Attempt attempt -> write(attempt);
-            case Request.Load load -> load(load);
-            case Request.Fence fence -> setFences(fences.raise(fence.job(), span.intersect(fence.span()), timestamp));
-            case Request.Discard discard -> discard(discard.job(), span.intersect(discard.span()));
-            case Request.Unfence lift ->
+        return switch (command) {
+            case LogCommand.Attempt attempt -> write(attempt);
+            case LogCommand.Load load -> load(load);
+            case LogCommand.Fence fence ->
+                setFences(fences.raise(fence.job(), span.intersect(fence.span()), timestamp));
+            case LogCommand.Discard discard -> discard(discard.job(), span.intersect(discard.span()));
+            case LogCommand.Unfence lift ->
                 setFences(fences.lift(lift.job(), span.intersect(lift.span()), lift.visibleAt()));
-            case Request.Get _, Request.Scan _, Request.Time _ ->
-                throw new IllegalStateException("reads are not logged");
         };
     }
 
-    private Response write(Request.Attempt attempt) {
+    private Response write(LogCommand.Attempt attempt) {
         Sessions sessions = state.sessions(timestamp);
         Response screened = sessions.screen(attempt, timestamp);
         if (screened != null) {
@@ -180,15 +220,16 @@ final class EntryApplier {
         if (isFenced(attempt.write())) {
             return Fences.REFUSAL;
         }
-        Response outcome = evaluate(attempt.write());
+        Outcome outcome = evaluate(attempt.write());
+        effects.addOutcome(outcome);
         Receipt receipt = sessions.add(Receipt.of(attempt, outcome), timestamp);
         journal.addReceipt(state, receipt);
-        return receipt.hasLostItsReply() ? replies.admit(outcome) : outcome;
+        return receipt.hasLostItsReply() ? replies.admit(outcome) : outcome.toResponse();
     }
 
-    private Response evaluate(Write write) {
+    private Outcome evaluate(Write write) {
         LargeWrite large = task.large();
-        return large == null ? WriteEvaluator.apply(write, timestamp, this::latest, batch::put) : large.applyTo(batch);
+        return large == null ? WriteEvaluator.apply(write, timestamp, latest, put) : large.applyTo(put);
     }
 
     private boolean isFenced(Write write) {
@@ -210,7 +251,7 @@ final class EntryApplier {
     }
 
     /** Loads the rows that lie in this range. The reply's span tells the sender which those were. */
-    private Response load(Request.Load load) {
+    private Response load(LogCommand.Load load) {
         Span span = state.shape.span();
         Fences fences = state.shape.fences();
         List<Version> rows =
@@ -219,7 +260,7 @@ final class EntryApplier {
             return Fences.REFUSAL;
         }
         for (Version row : rows) {
-            batch.put(new Version(row.key(), timestamp, row.value()));
+            put(new Version(row.key(), timestamp, row.value()));
         }
         return done();
     }
@@ -229,6 +270,7 @@ final class EntryApplier {
             return Fences.REFUSAL;
         }
         batch.clear(part);
+        effects.addCleared(part);
         return done();
     }
 
@@ -284,6 +326,7 @@ final class EntryApplier {
                         span,
                         left.membership(),
                         left.descriptor().pinned());
+        effects.addMerged(right.hash);
         state.sessions(timestamp).addAll(right.sessions(timestamp), timestamp);
     }
 

@@ -1,7 +1,5 @@
 package io.stillframe.range.state;
 
-import io.stillframe.protocol.ByteReader;
-import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -23,7 +21,7 @@ public final class Fences {
 
     private static final long STANDING = Long.MAX_VALUE;
 
-    private record Fence(long job, Span span, long since, long until) {
+    record Fence(long job, Span span, long since, long until) {
         boolean stands() {
             return until == STANDING;
         }
@@ -36,7 +34,7 @@ public final class Fences {
 
     private final List<Fence> fences;
 
-    private Fences(List<Fence> fences) {
+    Fences(List<Fence> fences) {
         this.fences = fences;
     }
 
@@ -151,15 +149,8 @@ public final class Fences {
         return new Fences(both);
     }
 
-    static Fences read(ByteReader in) {
-        return new Fences(in.readList(_ -> new Fence(in.readLong(), in.readSpan(), in.readLong(), in.readLong())));
-    }
-
-    void write(ByteWriter out) {
-        out.writeList(fences, (_, fence) -> {
-            out.writeLong(fence.job()).writeSpan(fence.span());
-            out.writeLong(fence.since()).writeLong(fence.until());
-        });
+    List<Fence> all() {
+        return fences;
     }
 
     boolean isEmpty() {

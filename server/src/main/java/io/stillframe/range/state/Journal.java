@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps every {@link RangeState} in the store, atomically with its keys, at the cost of one row a batch.
@@ -28,11 +29,15 @@ import java.util.TreeMap;
  */
 final class Journal {
     private static final int FLAT_FORMAT = 1;
-    private static final int FORMAT = 2;
+    private static final int POSITIONAL_FORMAT = 2;
+    private static final int TAGGED_FORMAT = 3;
     private static final Key STATES = Key.of("range/");
     private static final Key PAGES = Key.of("journal/");
     private static final int POSITION = 1;
     private static final int RECEIPT = 2;
+
+    /** A record with one field, whose number is one of those two. */
+    private static final int TAGGED = 3;
 
     /** A range is saved once this many bytes of pages have followed its first unsaved change. */
     private static final Knob UNSAVED_BYTES_MAX = Knob.limit("unsaved bytes of the journal", 8 << 20);
@@ -60,6 +65,7 @@ final class Journal {
 
     private long trimmedBelow;
     private final ByteWriter page = new ByteWriter(16 << 10);
+    private final FieldWriter pageFields = new FieldWriter(page);
 
     /** For each range with unsaved changes, the first page that has some; oldest first. */
     private final SequencedMap<RangeState, Long> unsavedSince = new LinkedHashMap<>();
@@ -72,18 +78,28 @@ final class Journal {
 
     /** Notes a receipt of the entry that the range has just applied. */
     void addReceipt(RangeState state, Receipt receipt) {
-        page.writeByte(RECEIPT).writeVarint(state.shape.id()).writeLong(state.applied.timestamp());
-        receipt.write(page);
+        if (state.form == LogForm.TAGGED) {
+            page.writeByte(TAGGED).writeVarint(state.shape.id());
+            TaggedReceipts.writeReceipt(pageFields, RECEIPT, receipt, state.applied.timestamp());
+        } else {
+            page.writeByte(RECEIPT).writeVarint(state.shape.id()).writeLong(state.applied.timestamp());
+            PositionalStates.writeReceipt(page, receipt);
+        }
     }
 
-    /** Notes the entries that the range has applied in this batch, none of which changed its shape. */
+    /** Notes the entries that the range has applied in this batch, none of which changed its shape or form. */
     void addPosition(RangeState state, Store.Batch batch) {
         if (state.savedBytes > SMALL_ROW_BYTES && !state.hasReceipts()) {
             save(state, batch);
             return;
         }
         batchBytes += memory.onUsed(state, pageNumber);
-        state.applied.write(page.writeByte(POSITION).writeVarint(state.shape.id()));
+        if (state.form == LogForm.TAGGED) {
+            page.writeByte(TAGGED).writeVarint(state.shape.id());
+            TaggedStates.writeProgress(pageFields, POSITION, state);
+        } else {
+            PositionalStates.writePosition(page.writeByte(POSITION).writeVarint(state.shape.id()), state.applied);
+        }
         unsavedSince.putIfAbsent(state, pageNumber);
     }
 
@@ -95,7 +111,8 @@ final class Journal {
 
     private void write(RangeState state, Store.Batch batch) {
         unsavedSince.remove(state);
-        ByteWriter row = new ByteWriter(256).writeByte(FORMAT).writeVarint(pageNumber);
+        int format = state.form == LogForm.TAGGED ? TAGGED_FORMAT : POSITIONAL_FORMAT;
+        ByteWriter row = new ByteWriter(256).writeByte(format).writeVarint(pageNumber);
         batch.putSystem(
                 numbered(STATES, state.shape.id()),
                 row.writeBytes(state.encode()).toBytes());
@@ -156,8 +173,14 @@ final class Journal {
         static Saved decode(byte[] row) {
             ByteReader in = new ByteReader(row);
             Saved saved = switch (in.readByte()) {
-                case FLAT_FORMAT -> new Saved(in.readVarint(), RangeState.decodeFlat(in.readBytes()));
-                case FORMAT -> new Saved(in.readVarint(), RangeState.decode(in.readBytes()));
+                case FLAT_FORMAT ->
+                    new Saved(
+                            in.readVarint(),
+                            PositionalStates.readState(
+                                    new ByteReader(in.readBytes()), PositionalStates::readFlatSessions));
+                case POSITIONAL_FORMAT ->
+                    new Saved(in.readVarint(), RangeState.decode(LogForm.POSITIONAL, in.readBytes()));
+                case TAGGED_FORMAT -> new Saved(in.readVarint(), RangeState.decode(LogForm.TAGGED, in.readBytes()));
                 default -> throw ByteReader.malformed("a range was saved by a newer Stillframe; upgrade this node");
             };
             saved.state.savedBytes = row.length;
@@ -195,22 +218,37 @@ final class Journal {
             int kind = in.readByte();
             long id = in.readVarint();
             RangeState state = savedInPage.getOrDefault(id, Long.MAX_VALUE) < pageNumber ? states.get(id) : null;
-            if (kind == POSITION) {
-                LogPosition position = LogPosition.read(in);
-                if (state != null) {
-                    state.applied = position;
-                    unsavedSince.putIfAbsent(state, pageNumber);
-                    memory.onUsed(state, NO_PAGE);
+            switch (kind) {
+                case POSITION -> replay(state, new TaggedStates.Progress(PositionalStates.readPosition(in), 0));
+                case RECEIPT -> {
+                    long timestamp = in.readLong();
+                    replay(state, new Receipt.Replayed(PositionalStates.readReceipt(in), timestamp));
                 }
-            } else if (kind == RECEIPT) {
-                long timestamp = in.readLong();
-                Receipt receipt = Receipt.read(in);
-                if (state != null) {
-                    state.replay(receipt, timestamp);
+                case TAGGED -> {
+                    FieldReader field = FieldReader.ofOne(in);
+                    switch (field.number()) {
+                        case POSITION -> replay(state, TaggedStates.readProgress(field.fields()));
+                        case RECEIPT -> replay(state, TaggedReceipts.readReceipt(field.fields()));
+                        default -> field.skip();
+                    }
                 }
-            } else {
-                throw ByteReader.malformed("the journal of ranges has a record of unknown kind " + kind);
+                default -> throw ByteReader.malformed("the journal of ranges has a record of unknown kind " + kind);
             }
+        }
+    }
+
+    private void replay(@Nullable RangeState state, TaggedStates.Progress progress) {
+        if (state != null) {
+            state.applied = progress.applied();
+            state.hash = progress.hash();
+            unsavedSince.putIfAbsent(state, pageNumber);
+            memory.onUsed(state, NO_PAGE);
+        }
+    }
+
+    private static void replay(@Nullable RangeState state, Receipt.Replayed replayed) {
+        if (state != null) {
+            state.replay(replayed.receipt(), replayed.timestamp());
         }
     }
 

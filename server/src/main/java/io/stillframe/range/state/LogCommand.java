@@ -1,27 +1,78 @@
 package io.stillframe.range.state;
 
-import io.stillframe.protocol.ByteReader;
-import io.stillframe.protocol.ByteWriter;
-import io.stillframe.protocol.Codec;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
 import io.stillframe.raft.Entry;
 import io.stillframe.storage.run.Parcel;
 import java.util.List;
 
 /** The payload of a log entry. A leader proposes a control command only when it is valid, and one at a time. */
 public sealed interface LogCommand {
-    /** An attempt at a write, or a restore's fence, load or unfence. */
-    record Client(Request request) implements LogCommand {}
+    /** What a client or a restore asked for. It has no effect if the range no longer serves its key. */
+    sealed interface Routed extends LogCommand {
+        Key routingKey();
+    }
+
+    /** What replicas need of a {@link Request.Attempt}. The leader has resolved its watches. */
+    record Attempt(long session, long sequence, long settledBelow, long issuedAt, long[] follows, Write write)
+            implements Routed {
+        private static final long[] NO_SEQUENCES = {};
+
+        static long[] sequences(List<Long> numbers) {
+            return numbers.isEmpty()
+                    ? NO_SEQUENCES
+                    : numbers.stream().mapToLong(Long::longValue).toArray();
+        }
+
+        @Override
+        public Key routingKey() {
+            return write.routingKey();
+        }
+    }
+
+    /** Closes the span to all but a restore job. */
+    record Fence(long job, Span span) implements Routed {
+        @Override
+        public Key routingKey() {
+            return span.start();
+        }
+    }
+
+    /** Writes rows behind the job's fence. They take the entry's timestamp. */
+    record Load(long job, List<Version> rows) implements Routed {
+        @Override
+        public Key routingKey() {
+            return rows.getFirst().key();
+        }
+    }
+
+    /** Removes every version behind the fence of a job that is undoing its work. */
+    record Discard(long job, Span span) implements Routed {
+        @Override
+        public Key routingKey() {
+            return span.start();
+        }
+    }
+
+    /** Lifts the job's fence for good. */
+    record Unfence(long job, Span span, long visibleAt) implements Routed {
+        @Override
+        public Key routingKey() {
+            return span.start();
+        }
+    }
 
     /** Adds a parcel's rows behind a restore's fence. Every member of this generation has the file on its disk. */
     record Ingest(long job, long generation, Parcel parcel) implements LogCommand {
-        private static final int TAG = 7;
-
         public static boolean isIn(Entry entry) {
-            return entry.kind() == Entry.Kind.DATA && entry.payload().length > 0 && entry.payload()[0] == TAG;
+            byte[] payload = entry.payload();
+            return entry.kind() == Entry.Kind.DATA
+                    && payload.length > 0
+                    && (payload[0] == PositionalEntries.INGEST || payload[0] == TaggedEntries.INGEST);
         }
 
         /** If not, the entry has no effect, and needs no file. */
@@ -44,58 +95,61 @@ public sealed interface LogCommand {
     /** Takes in the right range, every replica of which knows that its freeze at this index is committed. */
     record Merge(long rightId, long freezeIndex) implements LogCommand {}
 
-    default Entry.Kind kind() {
-        return this instanceof Client || this instanceof Ingest || this instanceof SetRows
-                ? Entry.Kind.DATA
-                : Entry.Kind.CONTROL;
+    /** The request must not be a read. */
+    static Routed of(Request request) {
+        return switch (request) {
+            case Request.Attempt attempt ->
+                new Attempt(
+                        attempt.session(),
+                        attempt.sequence(),
+                        attempt.settledBelow(),
+                        attempt.issuedAt(),
+                        attempt.follows(),
+                        attempt.write());
+            case Request.Fence(long job, Span span) -> new Fence(job, span);
+            case Request.Load(long job, List<Version> rows) -> new Load(job, rows);
+            case Request.Discard(long job, Span span) -> new Discard(job, span);
+            case Request.Unfence(long job, Span span, long visibleAt) -> new Unfence(job, span, visibleAt);
+            default -> throw new IllegalArgumentException("reads are not logged");
+        };
     }
 
-    default byte[] encode() {
-        ByteWriter out = new ByteWriter(400);
-        switch (this) {
-            case Client(Request.Load load) -> {
-                return PackedLoads.pack(6, load);
-            }
-            case Client(Request request) -> Codec.writeRequest(out.writeByte(1), request);
-            case Ingest(long job, long generation, Parcel parcel) ->
-                parcel.write(out.writeByte(Ingest.TAG).writeVarint(job).writeVarint(generation));
-            case SetRows(List<Version> rows) -> out.writeByte(2).writeList(rows, ByteWriter::writeVersion);
-            case Split split ->
-                out.writeByte(3)
-                        .writeKey(split.key())
-                        .writeVarint(split.rightId())
-                        .writeBoolean(split.pinned());
-            case TakeRole(MergeRole role) -> role.write(out.writeByte(4));
-            case Merge merge -> out.writeByte(5).writeVarint(merge.rightId()).writeVarint(merge.freezeIndex());
-        }
-        return out.toBytes();
+    default Entry.Kind kind() {
+        return switch (this) {
+            case Routed _, Ingest _, SetRows _ -> Entry.Kind.DATA;
+            case Split _, TakeRole _, Merge _ -> Entry.Kind.CONTROL;
+        };
+    }
+
+    default byte[] encode(LogForm form) {
+        return switch (form) {
+            case POSITIONAL -> PositionalEntries.encode(this);
+            case TAGGED -> TaggedEntries.encode(this);
+        };
+    }
+
+    static LogForm formOf(byte[] payload) {
+        return payload.length > 0 && payload[0] >= TaggedEntries.FIRST_KIND ? LogForm.TAGGED : LogForm.POSITIONAL;
+    }
+
+    static LogCommand decode(byte[] payload) {
+        return switch (formOf(payload)) {
+            case POSITIONAL -> PositionalEntries.decode(payload);
+            case TAGGED -> TaggedEntries.decode(payload);
+        };
     }
 
     /** Whether the payload is a write that names very many keys. It costs little, however many there are. */
     static boolean isLargeWrite(byte[] payload) {
-        if (payload.length <= Limits.ORDINARY_KEYS_MAX) {
-            return false;
-        }
-        ByteReader in = new ByteReader(payload);
-        return in.readByte() == 1 && Codec.isLargeRequest(in);
+        return payload.length > Limits.ORDINARY_KEYS_MAX
+                && switch (formOf(payload)) {
+                    case POSITIONAL -> PositionalEntries.isLargeWrite(payload);
+                    case TAGGED -> TaggedEntries.isLargeWrite(payload);
+                };
     }
 
     /** The payload must hold an attempt at a write. */
-    static Request.Attempt attemptIn(byte[] payload) {
-        return (Request.Attempt) ((Client) decode(payload)).request();
-    }
-
-    static LogCommand decode(byte[] payload) {
-        ByteReader in = new ByteReader(payload);
-        return switch (in.readByte()) {
-            case 1 -> new Client(Codec.readRequest(in));
-            case 2 -> new SetRows(in.readList(ByteReader::readVersion));
-            case 3 -> new Split(in.readKey(), in.readVarint(), in.readBoolean());
-            case 4 -> new TakeRole(MergeRole.read(in));
-            case 5 -> new Merge(in.readVarint(), in.readVarint());
-            case 6 -> new Client(PackedLoads.unpack(in));
-            case Ingest.TAG -> new Ingest(in.readVarint(), in.readVarint(), Parcel.read(in));
-            default -> throw ByteReader.malformed("unknown command");
-        };
+    static Attempt attemptIn(byte[] payload) {
+        return (Attempt) decode(payload);
     }
 }

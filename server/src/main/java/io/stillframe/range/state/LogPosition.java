@@ -1,7 +1,5 @@
 package io.stillframe.range.state;
 
-import io.stillframe.protocol.ByteReader;
-import io.stillframe.protocol.ByteWriter;
 import io.stillframe.raft.Entry;
 import io.stillframe.raft.Raft;
 
@@ -17,13 +15,5 @@ public record LogPosition(long index, long term, long timestamp) {
 
     static LogPosition of(Entry entry) {
         return new LogPosition(entry.index(), entry.term(), entry.timestamp());
-    }
-
-    static LogPosition read(ByteReader in) {
-        return new LogPosition(in.readVarint(), in.readVarint(), in.readLong());
-    }
-
-    void write(ByteWriter out) {
-        out.writeVarint(index).writeVarint(term).writeLong(timestamp);
     }
 }

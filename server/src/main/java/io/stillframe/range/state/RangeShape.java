@@ -1,8 +1,5 @@
 package io.stillframe.range.state;
 
-import io.stillframe.protocol.ByteReader;
-import io.stillframe.protocol.ByteWriter;
-import io.stillframe.protocol.Codec;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
 import io.stillframe.raft.Membership;
@@ -64,15 +61,5 @@ public record RangeShape(RangeDescriptor descriptor, MergeRole merge, Fences fen
         RangeDescriptor next =
                 new RangeDescriptor(newId, afterGeneration + 1, newSpan, members.voters(), members.learners(), pinned);
         return new RangeShape(next, merge, fences.within(newSpan));
-    }
-
-    static RangeShape read(ByteReader in) {
-        return new RangeShape(Codec.readRangeDescriptor(in), MergeRole.read(in), Fences.read(in));
-    }
-
-    void write(ByteWriter out) {
-        Codec.writeRangeDescriptor(out, descriptor);
-        merge.write(out);
-        fences.write(out);
     }
 }

@@ -12,8 +12,21 @@ import org.jspecify.annotations.Nullable;
  * it as a handle and learns of changes from {@link Applied}.
  */
 public final class RangeState {
+    /** Starts a tagged offer. A positional one starts with the range's id, which is never 0. */
+    private static final int TAGGED_OFFER = 0;
+
     RangeShape shape;
     LogPosition applied;
+
+    /** It turns tagged with the first tagged entry, so at the same point of the log on every replica. */
+    LogForm form = LogForm.POSITIONAL;
+
+    /** The {@link RunningHash} of its entries since then, and 0 before. */
+    long hash;
+
+    /** Whether a majority's hash has contradicted this one. */
+    boolean differs;
+
     private Sessions sessions;
 
     /** If present, it stands in for the sessions. */
@@ -49,49 +62,55 @@ public final class RangeState {
         return new RangeState(RangeShape.of(descriptor), LogPosition.NONE, new Sessions());
     }
 
-    /** Reads a copy's offer, or a state that version 0.5.0 or an earlier one saved. */
-    public static RangeState decodeFlat(byte[] bytes) {
-        ByteReader in = new ByteReader(bytes);
-        return new RangeState(RangeShape.read(in), LogPosition.read(in), Sessions.readFlat(in));
+    /** All but its receipts, which follow by {@link #encodeReceipts}. */
+    public byte[] encodeOffer() {
+        ByteWriter out = new ByteWriter(256);
+        return write(form == LogForm.TAGGED ? out.writeByte(TAGGED_OFFER) : out, new Sessions());
     }
 
-    /** The form that every version reads. Without receipts, they must follow by {@link #encodeReceipts}. */
-    public byte[] encodeFlat(boolean withReceipts) {
-        ByteWriter out = writeHead();
-        (withReceipts ? peekAtSessions() : new Sessions()).writeFlat(out);
-        return out.toBytes();
+    /** A sender of 0.6.0 that does not know its peers' releases yet puts a flat list of receipts in its offer. */
+    public static RangeState decodeOffer(byte[] bytes) {
+        return bytes.length > 0 && bytes[0] == TAGGED_OFFER
+                ? TaggedStates.readState(FieldReader.of(bytes, 1))
+                : PositionalStates.readState(new ByteReader(bytes), PositionalStates::readFlatSessions);
     }
 
     /** Empty if there are none. */
     public byte[] encodeReceipts() {
         Sessions all = peekAtSessions();
         ByteWriter out = new ByteWriter(256);
-        if (!all.isEmpty()) {
-            all.write(out);
+        if (form == LogForm.TAGGED) {
+            TaggedReceipts.writeSessions(new FieldWriter(out), all);
+        } else if (!all.isEmpty()) {
+            PositionalStates.writeSessions(out, all);
         }
         return out.toBytes();
     }
 
     void decodeReceipts(byte[] bytes) {
-        sessions = Sessions.read(new ByteReader(bytes));
-    }
-
-    static RangeState decode(byte[] bytes) {
-        ByteReader in = new ByteReader(bytes);
-        return new RangeState(RangeShape.read(in), LogPosition.read(in), Sessions.read(in));
+        sessions = switch (form) {
+            case POSITIONAL -> PositionalStates.readSessions(new ByteReader(bytes));
+            case TAGGED -> TaggedReceipts.readSessions(FieldReader.of(bytes, 0));
+        };
     }
 
     byte[] encode() {
-        ByteWriter out = writeHead();
-        peekAtSessions().write(out);
-        return out.toBytes();
+        return write(new ByteWriter(256), peekAtSessions());
     }
 
-    private ByteWriter writeHead() {
-        ByteWriter out = new ByteWriter(256);
-        shape.write(out);
-        applied.write(out);
-        return out;
+    static RangeState decode(LogForm form, byte[] bytes) {
+        return switch (form) {
+            case POSITIONAL -> PositionalStates.readState(new ByteReader(bytes), PositionalStates::readSessions);
+            case TAGGED -> TaggedStates.readState(FieldReader.of(bytes, 0));
+        };
+    }
+
+    private byte[] write(ByteWriter out, Sessions included) {
+        switch (form) {
+            case POSITIONAL -> PositionalStates.writeState(out, this, included);
+            case TAGGED -> TaggedStates.writeState(new FieldWriter(out), this, included);
+        }
+        return out.toBytes();
     }
 
     /** The sessions, for an entry with this timestamp. Any that are shelved come back into memory. */

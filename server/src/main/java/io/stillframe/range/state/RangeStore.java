@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +25,10 @@ import org.jspecify.annotations.Nullable;
 public final class RangeStore {
     private static final Key TOMBSTONES = Key.of("gone/");
 
-    /** Receipts are among the replicas' own state, which lives in what {@link NodeMemory}'s shares leave over. */
-    private static final int HEAP_BYTES_PER_RECEIPT_BYTE = 20;
-
     private final Store store;
     private final Journal journal;
     private volatile long highestBuriedId = -1;
+    private volatile boolean writesTagged;
 
     /**
      * What the store held at start-up.
@@ -39,11 +38,17 @@ public final class RangeStore {
     public record Recovered(List<RangeState> states, Map<Long, Tombstone> tombstones) {}
 
     public RangeStore(Store store) {
-        this(store, Tuning.USUAL, NodeMemory.ofThisProcess().heapBytes() / HEAP_BYTES_PER_RECEIPT_BYTE);
+        this(
+                store,
+                Tuning.USUAL,
+                NodeMemory.ofThisProcess().budget(NodeMemory.Share.RECEIPTS).limitBytes());
     }
 
     public RangeStore(Store store, Environment environment) {
-        this(store, environment, environment.memory().heapBytes() / HEAP_BYTES_PER_RECEIPT_BYTE);
+        this(
+                store,
+                environment,
+                environment.memory().budget(NodeMemory.Share.RECEIPTS).limitBytes());
     }
 
     RangeStore(Store store, Tuning tuning, long receiptBytesMax) {
@@ -58,6 +63,7 @@ public final class RangeStore {
     public Recovered recover(Set<Long> rangesWithLogs) {
         try (Store.Snapshot snapshot = store.snapshot()) {
             Map<Long, RangeState> states = journal.recover(snapshot);
+            states.values().forEach(this::noteForm);
             Map<Long, Tombstone> tombstones = new TreeMap<>();
             snapshot.forEachSystem(Span.ofPrefix(TOMBSTONES), (key, row) -> {
                 long id = Journal.numberOf(key);
@@ -73,6 +79,23 @@ public final class RangeStore {
     /** No range with a higher id has a tombstone in the store. Any thread may call this. */
     public long highestBuriedId() {
         return highestBuriedId;
+    }
+
+    /**
+     * The form for this node's next entry. A tagged state shows that every node has been upgraded, even while the metadata
+     * group cannot say so. Any thread may call this.
+     */
+    public LogForm logForm(BooleanSupplier isUpgraded) {
+        if (!writesTagged && isUpgraded.getAsBoolean()) {
+            writesTagged = true;
+        }
+        return writesTagged ? LogForm.TAGGED : LogForm.POSITIONAL;
+    }
+
+    private void noteForm(RangeState state) {
+        if (state.form == LogForm.TAGGED) {
+            writesTagged = true;
+        }
     }
 
     public Tombstone tombstone(long rangeId) {
@@ -118,10 +141,12 @@ public final class RangeStore {
     private Applied apply(ApplyTask task, Store.Batch batch, ReplyRoom replies) {
         RangeState state = task.state();
         RangeShape before = state.shape;
+        LogForm formBefore = state.form;
         Applied result = new EntryApplier(task, batch, journal, replies).run();
-        if (state.shape == before) {
+        if (state.shape == before && state.form == formBefore) {
             journal.addPosition(state, batch);
         } else {
+            noteForm(state);
             journal.save(state, batch);
         }
         if (result.born() != null) {
@@ -177,6 +202,7 @@ public final class RangeStore {
         if (receipts.length > 0) {
             copied.decodeReceipts(receipts);
         }
+        noteForm(copied);
         commit(batch -> journal.save(copied, batch));
     }
 

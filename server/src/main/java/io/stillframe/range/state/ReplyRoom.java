@@ -15,8 +15,8 @@ final class ReplyRoom {
     private long bytes;
 
     /** The outcome if there is still room for it, and otherwise a failure that says that it was lost. */
-    Response admit(Response outcome) {
+    Response admit(Outcome outcome) {
         bytes += Receipt.replyBytes(outcome);
-        return bytes <= BYTES_MAX ? outcome : DROPPED;
+        return bytes <= BYTES_MAX ? outcome.toResponse() : DROPPED;
     }
 }

@@ -1,7 +1,6 @@
 package io.stillframe.range.state;
 
 import io.stillframe.protocol.ByteReader;
-import io.stillframe.protocol.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -60,8 +59,7 @@ final class SequenceSet {
         return (long) Long.BYTES * bounds.length;
     }
 
-    static SequenceSet read(ByteReader in) {
-        List<Long> steps = in.readList(ByteReader::readVarint);
+    static SequenceSet ofSteps(List<Long> steps) {
         if (steps.size() % 2 != 0) {
             throw ByteReader.malformed("a run of sequence numbers has no end");
         }
@@ -72,10 +70,10 @@ final class SequenceSet {
         return bounds.length == 0 ? EMPTY : new SequenceSet(bounds);
     }
 
-    void write(ByteWriter out) {
-        out.writeVarint(bounds.length);
-        for (int i = 0; i < bounds.length; i++) {
-            out.writeVarint(i == 0 ? bounds[i] : bounds[i] - bounds[i - 1]);
-        }
+    /** Each bound less the one before it, as they are stored. */
+    List<Long> toSteps() {
+        return IntStream.range(0, bounds.length)
+                .mapToObj(i -> i == 0 ? bounds[i] : bounds[i] - bounds[i - 1])
+                .toList();
     }
 }

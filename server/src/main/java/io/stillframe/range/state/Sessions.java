@@ -1,13 +1,11 @@
 package io.stillframe.range.state;
 
-import io.stillframe.protocol.ByteReader;
-import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
-import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,14 +35,14 @@ final class Sessions {
 
     /** The answer to an attempt that must not be applied now, or null if it should be. */
     @Nullable
-    Response screen(Request.Attempt attempt, long timestamp) {
+    Response screen(LogCommand.Attempt attempt, long timestamp) {
         if (isExpired(attempt.issuedAt(), timestamp)) {
             return EXPIRED;
         }
         Session session = live(attempt.session(), timestamp);
         if (session != null && session.hasSettledOrApplied(attempt.sequence())) {
             Receipt receipt = session.receipt(attempt.sequence());
-            return receipt == null ? EXPIRED : receipt.outcome();
+            return receipt == null ? EXPIRED : receipt.outcome().toResponse();
         }
         for (long earlier : attempt.follows()) {
             if (earlier >= attempt.settledBelow() && (session == null || !session.hasSettledOrApplied(earlier))) {
@@ -171,31 +169,12 @@ final class Sessions {
         return issuedAt < timestamp - Limits.RETRY_WINDOW_NANOS;
     }
 
-    static Sessions read(ByteReader in) {
-        Sessions sessions = new Sessions();
-        for (int left = in.readInt(); left > 0; left--) {
-            Session session = Session.read(in);
-            sessions.sessions.put(session.id, session);
-            sessions.count(session, 1);
-        }
-        return sessions;
+    void addSaved(Session session) {
+        sessions.put(session.id, session);
+        count(session, 1);
     }
 
-    void write(ByteWriter out) {
-        out.writeList(new TreeMap<>(sessions).values(), (_, session) -> session.write(out));
-    }
-
-    /** Reads the form of version 0.5.0 and earlier, which is one list of receipts. */
-    static Sessions readFlat(ByteReader in) {
-        Sessions sessions = new Sessions();
-        for (int left = in.readInt(); left > 0; left--) {
-            sessions.add(Receipt.read(in), 0);
-        }
-        return sessions;
-    }
-
-    void writeFlat(ByteWriter out) {
-        out.writeList(
-                sessions.values().stream().flatMap(Session::flatten).toList(), (_, receipt) -> receipt.write(out));
+    Collection<Session> byId() {
+        return new TreeMap<>(sessions).values();
     }
 }

@@ -6,10 +6,8 @@ import java.util.function.Supplier;
 
 /** A range's {@link Sessions} while they are only in the store, because the node has too many receipts in memory. */
 final class ShelvedSessions {
-    private record Replayed(Receipt receipt, long timestamp) {}
-
     private final Supplier<Sessions> saved;
-    private final List<Replayed> later = new ArrayList<>(0);
+    private final List<Receipt.Replayed> later = new ArrayList<>(0);
     private long newestIssuedAt;
 
     ShelvedSessions(Supplier<Sessions> saved, long newestIssuedAt) {
@@ -19,7 +17,7 @@ final class ShelvedSessions {
 
     /** Adds a receipt that recovery has found in a page after the saved state. */
     void add(Receipt receipt, long timestamp) {
-        later.add(new Replayed(receipt.within(0), timestamp));
+        later.add(new Receipt.Replayed(receipt.within(0), timestamp));
         newestIssuedAt = Math.max(newestIssuedAt, receipt.issuedAt());
     }
 

@@ -1,5 +1,6 @@
 package io.stillframe.range.state;
 
+import static io.stillframe.protocol.Response.Failure.WRITE_RETURNS_TOO_MUCH;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.stillframe.protocol.Condition;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 /** Works out one write's conditions and steps, and gives out the versions that result. */
 public final class WriteEvaluator {
     private static final List<StepResult> ONE_STEP_DONE = List.of(StepResult.DONE);
+    private static final Outcome RETURNS_TOO_MUCH =
+            new Outcome.Failed(WRITE_RETURNS_TOO_MUCH.code(), WRITE_RETURNS_TOO_MUCH.message());
     private static final int INTEGER_BYTES_MAX = 20;
 
     private final Consumer<Version> put;
@@ -44,17 +47,17 @@ public final class WriteEvaluator {
         this.timestamp = timestamp;
     }
 
-    static Response apply(Write write, long timestamp, Function<Key, Version> latest, Consumer<Version> put) {
+    static Outcome apply(Write write, long timestamp, Function<Key, Version> latest, Consumer<Version> put) {
         boolean single = write.conditions().isEmpty() && write.steps().size() == 1;
         if (single && write.steps().getFirst() instanceof Step.Set set && isBlind(set)) {
             put.accept(new Version(set.key(), timestamp, set.value()));
-            return new Response.Written(timestamp, true, ONE_STEP_DONE);
+            return new Outcome.Written(timestamp, ONE_STEP_DONE);
         }
         WriteEvaluator evaluator =
                 new WriteEvaluator(latest, put, timestamp, write.steps().size());
         for (Condition condition : write.conditions()) {
             if (!evaluator.holds(condition)) {
-                return new Response.Written(timestamp, false, List.of());
+                return new Outcome.ConditionFailed(timestamp);
             }
         }
         return evaluator.applySteps(write);
@@ -63,7 +66,8 @@ public final class WriteEvaluator {
     /** The reply of a write that was applied at this timestamp, worked out again from the versions just before it. */
     public static Response replyOf(Write write, long timestamp, Store.Snapshot history) {
         Write steps = new Write(List.of(), write.steps(), write.continueOnError());
-        return apply(steps, timestamp, key -> history.get(key, timestamp - 1), _ -> {});
+        return apply(steps, timestamp, key -> history.get(key, timestamp - 1), _ -> {})
+                .toResponse();
     }
 
     /** The keys whose stored versions the write may look at. */
@@ -100,20 +104,20 @@ public final class WriteEvaluator {
         return set.when() == Step.When.ALWAYS && !set.returnPrevious();
     }
 
-    private Response applySteps(Write write) {
+    private Outcome applySteps(Write write) {
         List<StepResult> results = new ArrayList<>(write.steps().size());
         for (Step step : write.steps()) {
             StepResult result = applyStep(step);
             if (!write.continueOnError() && result.status() == Status.NOT_AN_INTEGER) {
-                return new Response.Failure(ErrorCode.ERR, "value is not an integer or out of range");
+                return new Outcome.Failed(ErrorCode.ERR, "value is not an integer or out of range");
             }
             if (!write.continueOnError() && result.status() == Status.OVERFLOW) {
-                return new Response.Failure(ErrorCode.ERR, "increment or decrement would overflow");
+                return new Outcome.Failed(ErrorCode.ERR, "increment or decrement would overflow");
             }
             byte[] returned = result.value();
             returnedBytes += returned == null ? 0 : returned.length;
             if (returnedBytes > Limits.REQUEST_BYTES_MAX) {
-                return Response.Failure.WRITE_RETURNS_TOO_MUCH;
+                return RETURNS_TOO_MUCH;
             }
             results.add(result);
         }
@@ -121,8 +125,8 @@ public final class WriteEvaluator {
             changed.values().forEach(put);
         }
         // A receipt keeps the results for a while.
-        return new Response.Written(
-                timestamp, true, results.equals(ONE_STEP_DONE) ? ONE_STEP_DONE : StepResult.compact(results));
+        return new Outcome.Written(
+                timestamp, results.equals(ONE_STEP_DONE) ? ONE_STEP_DONE : StepResult.compact(results));
     }
 
     private StepResult applyStep(Step step) {

@@ -1,7 +1,5 @@
 package io.stillframe.storage.run;
 
-import io.stillframe.protocol.ByteReader;
-import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Span;
 import io.stillframe.storage.row.Interval;
 import java.util.random.RandomGenerator;
@@ -22,18 +20,6 @@ public record Parcel(long id, Span span, int rowBytes, int indexOffset, int file
 
     public static boolean isId(long segmentId) {
         return segmentId >= ID_MIN;
-    }
-
-    public static Parcel read(ByteReader in) {
-        return new Parcel(in.readLong(), in.readSpan(), in.readInt(), in.readInt(), in.readInt(), (int) in.readLong());
-    }
-
-    public void write(ByteWriter out) {
-        out.writeLong(id).writeSpan(span);
-        out.writeVarint(rowBytes)
-                .writeVarint(indexOffset)
-                .writeVarint(fileBytes)
-                .writeLong(indexChecksum);
     }
 
     /** All of its rows, at this timestamp. Reads nothing. */

@@ -12,8 +12,8 @@ public final class PeerFuzzTarget {
 
     public static void fuzzerTestOneInput(byte[] input) {
         Decoding.check(input, PeerCodec::read, PeerFuzzTarget::encode);
-        Decoding.check(input, LogCommand::decode, LogCommand::encode);
-        Decoding.check(input, RangeState::decodeFlat, state -> state.encodeFlat(true));
+        Decoding.check(input, LogCommand::decode, command -> command.encode(LogCommand.formOf(input)));
+        Decoding.check(input, RangeState::decodeOffer, RangeState::encodeOffer);
         ReceiptsFuzzing.check(input);
     }
 

@@ -7,7 +7,6 @@ import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Request;
-import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Write;
@@ -21,8 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The journal is trimmed only after megabytes of receipts, which no simulated cluster writes. */
+@ParameterizedClass
+@EnumSource
 class JournalTest {
     private static final int RANGES = 20;
     private static final int VALUE_BYTES = 15 << 10;
@@ -30,7 +33,12 @@ class JournalTest {
     private final Simulator simulator = new Simulator(1);
     private final SimProcess process = simulator.newMachine("node").start();
     private final Store store = new MemoryDisk().open(process, process.newLoop("timers"));
+    private final LogForm form;
     private long timestamp;
+
+    JournalTest(LogForm form) {
+        this.form = form;
+    }
 
     @Test
     void everyRangeRecoversItsPositionAndReceiptsWhileTheJournalStaysSmall() {
@@ -71,14 +79,14 @@ class JournalTest {
 
         assertThat(digests(new RangeStore(store).recover().states())).isEqualTo(digests(List.of(state)));
         assertThat(state.applied().timestamp()).isEqualTo(timestamp);
-        assertThat(RangeState.decode(state.encode()).encode()).isEqualTo(state.encode());
+        assertThat(RangeState.decode(form, state.encode()).encode()).isEqualTo(state.encode());
     }
 
     @Test
     void aRecordOfUnknownKindIsRefused() {
         Store.Batch batch = store.batch();
         ByteWriter page = new ByteWriter(0).writeByte(9).writeVarint(2).writeLong(1);
-        new Receipt(7, 1, 1, 1, new Response.Written(1, false, List.of()), null).write(page);
+        PositionalStates.writeReceipt(page, new Receipt(7, 1, 1, 1, new Outcome.ConditionFailed(1), null));
         batch.putSystem(Journal.numbered(Key.of("journal/"), 0), page.toBytes());
         batch.commit();
 
@@ -107,7 +115,7 @@ class JournalTest {
                 0,
                 new long[0],
                 new Write(List.of(), List.of(step), false));
-        byte[] command = new LogCommand.Client(attempt).encode();
+        byte[] command = LogCommand.of(attempt).encode(form);
         // Unless its key has been fetched, the write would only be parked.
         return new ApplyTask(
                 state,

@@ -83,7 +83,7 @@ class LargeValuesTest {
             return new Version(key, 5, large);
         };
 
-        List<StepResult> results = ((Response.Written) WriteEvaluator.apply(write, 6, counting, _ -> {})).results();
+        List<StepResult> results = ((Outcome.Written) WriteEvaluator.apply(write, 6, counting, _ -> {})).results();
 
         assertThat(results.subList(0, 300)).noneMatch(result -> result.status() == StepResult.Status.DONE);
         assertThat(results.getLast()).isEqualTo(new StepResult(StepResult.Status.DONE, large));
@@ -97,7 +97,12 @@ class LargeValuesTest {
                 .mapToObj(sequence -> {
                     long index = state.applied().index() + 1 + sequence - firstSequence;
                     Request attempt = new Request.Attempt(7, sequence, 1, 1, 0, new long[0], write);
-                    return new Entry(index, 1, index, Entry.Kind.DATA, new LogCommand.Client(attempt).encode());
+                    return new Entry(
+                            index,
+                            1,
+                            index,
+                            Entry.Kind.DATA,
+                            LogCommand.of(attempt).encode(LogForm.TAGGED));
                 })
                 .toList();
         return ranges.apply(List.of(new ApplyTask(state, entries, null)))

@@ -3,9 +3,7 @@ package io.stillframe.range.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.environment.Tuning;
-import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
-import io.stillframe.protocol.Codec;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.RangeDescriptor;
@@ -42,6 +40,7 @@ class ReceiptsTest {
     private RangeStore ranges = new RangeStore(store, Tuning.USUAL, BYTES_MAX);
     private long timestamp = WINDOW;
     private long nextId = 3;
+    private LogForm form = LogForm.TAGGED;
 
     ReceiptsTest() {
         states.put(Key.EMPTY, RangeState.founded(new RangeDescriptor(2, 1, Span.ALL, List.of(1), List.of(), false)));
@@ -92,7 +91,7 @@ class ReceiptsTest {
         LongStream.range(1, 50).forEach(i -> split(key(i)));
         Store.Batch batch = store.batch();
         for (RangeState state : states.values()) {
-            byte[] flat = new RangeState(state.shape, state.applied, inherited).encodeFlat(true);
+            byte[] flat = flat(state, inherited);
             ByteWriter row = new ByteWriter(0).writeByte(1).writeVarint(0).writeBytes(flat);
             batch.putSystem(Journal.numbered(Key.of("range/"), state.shape.id()), row.toBytes());
         }
@@ -110,23 +109,14 @@ class ReceiptsTest {
         assertThat(states.values()).allMatch(state -> state.savedBytes < 100);
     }
 
-    @Test
-    void anOfferHoldsNothingThatVersion05WouldMisread() {
-        write(attempt(7, 1, Step.put(key(0), new byte[20_000])));
-        write(attempt(7, 2, new Step.Increment(key(0), 1)));
-        write(attempt(7, 3, new Step.Set(key(0), new byte[1], Step.When.ALWAYS, null, true)));
-        write(attempt(7, 4, Step.put(key(9), new byte[1])));
-        split(key(5));
-
-        ByteReader in = new ByteReader(states.firstEntry().getValue().encodeFlat(true));
-        RangeShape.read(in);
-        LogPosition.read(in);
-        // That version reads each outcome as if it ended a frame.
-        List<Receipt> receipts = in.readList(_ -> new Receipt(
-                in.readLong(), in.readVarint(), in.readVarint(), in.readLong(), Codec.readResponse(in), null));
-
-        assertThat(receipts).extracting(Receipt::sequence).containsExactly(1L, 2L, 3L, 4L);
-        assertThat(receipts.subList(1, 4)).allMatch(receipt -> receipt.outcome() instanceof Response.Redirect);
+    /** As version 0.5.0 saved it: the empty list that ends a positional state is one of all receipts. */
+    private static byte[] flat(RangeState state, Sessions sessions) {
+        byte[] head = new RangeState(state.shape, state.applied, new Sessions()).encode();
+        ByteWriter out = new ByteWriter(0).writeRaw(head, 0, head.length - 1);
+        List<Receipt> receipts = sessions.byId().stream()
+                .flatMap(session -> session.receipts().stream())
+                .toList();
+        return out.writeList(receipts, PositionalStates::writeReceipt).toBytes();
     }
 
     static LongStream seeds() {
@@ -148,6 +138,8 @@ class ReceiptsTest {
             Map<Long, ModelSession> sessions = model.get(start);
             timestamp += random.nextLong(WINDOW / 50);
             sessions.values().removeIf(session -> session.issuedAt < timestamp + 1 - WINDOW);
+            // During an upgrade, a leader that has heard of it can be followed by one that has not.
+            form = step > 300 && random.nextInt(1_200) < step - 300 ? LogForm.TAGGED : LogForm.POSITIONAL;
             int choice = random.nextInt(100);
             if (choice < 4 && !start.equals(key)) {
                 split(key);
@@ -162,7 +154,7 @@ class ReceiptsTest {
             } else if (choice < 11) {
                 restart(1L << random.nextInt(16));
             } else if (choice < 14) {
-                copy(start, random.nextBoolean());
+                copy(start);
             } else {
                 long sequence = step / 10L + random.nextInt(12);
                 long settledBelow = Math.max(0, sequence - 5 - random.nextInt(20));
@@ -217,13 +209,13 @@ class ReceiptsTest {
     private Response write(Request.Attempt attempt) {
         Key key = attempt.routingKey();
         RangeState state = states.floorEntry(key).getValue();
-        Entry entry = next(state, Entry.Kind.DATA, new LogCommand.Client(attempt).encode());
+        Entry entry = next(state, Entry.Kind.DATA, LogCommand.of(attempt).encode(form));
         ApplyTask task = new ApplyTask(state, List.of(entry), null, null, Map.of(key, store.latest(key)));
         return ranges.apply(List.of(task)).getFirst().outcomes().getFirst();
     }
 
     private void split(Key key) {
-        byte[] command = new LogCommand.Split(key, nextId++, false).encode();
+        byte[] command = new LogCommand.Split(key, nextId++, false).encode(form);
         states.put(
                 key,
                 apply(states.floorEntry(key).getValue(), Entry.Kind.CONTROL, command, null)
@@ -234,14 +226,14 @@ class ReceiptsTest {
         RangeState right = states.remove(start);
         RangeState left = states.floorEntry(start).getValue();
         MergeRole frozen = new MergeRole.Frozen(left.shape.id(), left.shape.generation(), 0, 0);
-        apply(right, Entry.Kind.CONTROL, new LogCommand.TakeRole(frozen).encode(), null);
-        apply(left, Entry.Kind.CONTROL, new LogCommand.Merge(right.shape.id(), 0).encode(), right);
+        apply(right, Entry.Kind.CONTROL, new LogCommand.TakeRole(frozen).encode(form), null);
+        apply(left, Entry.Kind.CONTROL, new LogCommand.Merge(right.shape.id(), 0).encode(form), right);
     }
 
-    private void copy(Key start, boolean receiptsApart) {
+    private void copy(Key start) {
         RangeState state = states.get(start);
-        RangeState copied = RangeState.decodeFlat(state.encodeFlat(!receiptsApart));
-        byte[] receipts = receiptsApart ? state.encodeReceipts() : new byte[0];
+        RangeState copied = RangeState.decodeOffer(state.encodeOffer());
+        byte[] receipts = state.encodeReceipts();
         ranges.replace(state, RangeState.hollow(state.shape.descriptor()));
         ranges.complete(copied, receipts);
         states.put(start, copied);

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
+import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
 import io.stillframe.range.peer.PeerCodec;
 import io.stillframe.range.peer.PeerFrame;
 import io.stillframe.range.peer.PeerMessage;
@@ -50,31 +52,50 @@ class RecordsTest {
     }
 
     @RepeatedTest(ROUNDS)
-    void everyCommandIgnoresTheBytesBehindIt(RepetitionInfo round) {
+    void everyPositionalCommandIgnoresTheBytesBehindIt(RepetitionInfo round) {
         random.setSeed(round.getCurrentRepetition());
         oneOfEach(LogCommand.class).forEach(command -> {
-            byte[] encoded = command.encode();
+            byte[] encoded = command.encode(LogForm.POSITIONAL);
             byte[] followed = Arrays.copyOf(encoded, encoded.length + 9);
             Arrays.fill(followed, encoded.length, followed.length, (byte) 1);
 
-            assertThat(LogCommand.decode(followed).encode()).isEqualTo(encoded);
+            assertThat(LogCommand.decode(followed)).usingRecursiveComparison().isEqualTo(command);
         });
     }
 
     @RepeatedTest(ROUNDS)
-    void everyPartOfAStateLeavesTheBytesBehindItUnread(RepetitionInfo round) {
+    void everyPartOfEveryTaggedCommandIsReadBack(RepetitionInfo round) {
+        random.setSeed(round.getCurrentRepetition());
+        oneOfEach(LogCommand.class)
+                .forEach(command -> assertThat(LogCommand.decode(command.encode(LogForm.TAGGED)))
+                        .usingRecursiveComparison()
+                        .isEqualTo(command));
+    }
+
+    @RepeatedTest(ROUNDS)
+    void everyPartOfAStateIsReadBackAndLeavesTheBytesBehindItUnread(RepetitionInfo round) {
         random.setSeed(round.getCurrentRepetition());
         Sessions sessions = new Sessions();
-        oneOfEach(Response.class).forEach(outcome -> {
+        oneOfEach(Outcome.class).forEach(outcome -> {
             Receipt receipt = new Receipt(random.nextInt(3), random.nextInt(1000), 0, 1, outcome, null);
-            requireRoundTrip(receipt, Receipt::write, Receipt::read);
+            requireRoundTrip(receipt, PositionalStates::writeReceipt, PositionalStates::readReceipt);
+            requireRoundTrip(
+                    new Receipt.Replayed(receipt, 5),
+                    (out, replayed) -> TaggedReceipts.writeReceipt(new FieldWriter(out), 1, receipt, 5),
+                    in -> TaggedReceipts.readReceipt(FieldReader.ofOne(in).fields()));
             sessions.add(receipt, 1);
         });
+        RangeState state = new RangeState(
+                (RangeShape) any(RangeShape.class), (LogPosition) any(LogPosition.class), sessions.half(Span.ALL, 1));
 
-        requireRoundTrip(sessions.half(Span.ALL, 1), Sessions::write, Sessions::read);
-        requireRoundTrip(sessions, Sessions::writeFlat, Sessions::readFlat);
-        requireRoundTrip((RangeShape) any(RangeShape.class), RangeShape::write, RangeShape::read);
-        requireRoundTrip((LogPosition) any(LogPosition.class), LogPosition::write, LogPosition::read);
+        requireRoundTrip(
+                state,
+                (out, _) -> PositionalStates.writeState(out, state, state.sessions(1)),
+                in -> PositionalStates.readState(in, PositionalStates::readSessions));
+        state.form = LogForm.TAGGED;
+        state.hash = random.nextLong();
+        state.differs = random.nextBoolean();
+        assertSame(RangeState.decode(LogForm.TAGGED, state.encode()), state);
     }
 
     @Test
@@ -88,7 +109,7 @@ class RecordsTest {
 
         for (Runnable read : List.<Runnable>of(
                 () -> LogCommand.decode(unknown),
-                () -> MergeRole.read(new ByteReader(unknown)),
+                () -> PositionalStates.readRole(new ByteReader(unknown)),
                 () -> PeerCodec.read(frame.toBytes()))) {
             assertThatThrownBy(read::run)
                     .isInstanceOf(StillframeException.class)
@@ -96,18 +117,18 @@ class RecordsTest {
         }
     }
 
-    private <T> void requireRoundTrip(T value, BiConsumer<T, ByteWriter> write, Function<ByteReader, T> read) {
+    private <T> void requireRoundTrip(T value, BiConsumer<ByteWriter, T> write, Function<ByteReader, T> read) {
         ByteWriter out = new ByteWriter(0);
-        write.accept(value, out);
-        byte[] alone = out.toBytes();
+        write.accept(out, value);
         long behind = random.nextLong();
         ByteReader in = new ByteReader(out.writeLong(behind).toBytes());
 
-        ByteWriter again = new ByteWriter(0);
-        write.accept(read.apply(in), again);
-
-        assertThat(again.toBytes()).isEqualTo(alone);
+        assertSame(read.apply(in), value);
         assertThat(in.readLong()).isEqualTo(behind);
+    }
+
+    private static void assertSame(Object read, Object written) {
+        assertThat(read).usingRecursiveComparison().isEqualTo(written);
     }
 
     private <T> Stream<T> oneOfEach(Class<T> type) {
@@ -140,6 +161,9 @@ class RecordsTest {
             case "long[]" -> new long[] {random.nextLong()};
             case "String" -> "text";
             case "Key" -> Key.of(bytes);
+            case "Version" -> new Version(Key.of(bytes), 0, random.nextBoolean() ? bytes : null);
+            case "UnchangedSince" -> construct(Condition.HasVersion.class);
+            case "Failed" -> new Outcome.Failed(ErrorCode.TOOLARGE, "text");
             default -> construct(kind);
         };
     }

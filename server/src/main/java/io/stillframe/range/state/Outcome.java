@@ -1,0 +1,33 @@
+package io.stillframe.range.state;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StepResult;
+import java.util.List;
+
+/** What came of a write, as its receipt keeps it. */
+sealed interface Outcome {
+    record Written(long timestamp, List<StepResult> results) implements Outcome {}
+
+    record ConditionFailed(long timestamp) implements Outcome {}
+
+    /** It was written, but its results were too large to keep. The leader works them out again for a retry. */
+    record ResultsDropped(long timestamp) implements Outcome {}
+
+    /** A step failed, so nothing was written. */
+    record Failed(ErrorCode code, String message) implements Outcome {}
+
+    /** Stored by version 0.6.0 for a write of which a copy told only the number. A retry can do nothing with it. */
+    record Untold() implements Outcome {}
+
+    default Response toResponse() {
+        return switch (this) {
+            case Written(long timestamp, List<StepResult> results) -> new Response.Written(timestamp, true, results);
+            case ConditionFailed(long timestamp) -> new Response.Written(timestamp, false, List.of());
+            case ResultsDropped(long timestamp) -> new Response.Done(timestamp, Span.ALL);
+            case Failed(ErrorCode code, String message) -> new Response.Failure(code, message);
+            case Untold() -> new Response.Redirect(null);
+        };
+    }
+}

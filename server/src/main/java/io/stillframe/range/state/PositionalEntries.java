@@ -1,0 +1,221 @@
+package io.stillframe.range.state;
+
+import static io.stillframe.protocol.ByteReader.malformed;
+import static io.stillframe.range.state.StoredNumbers.WHENS;
+
+import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.ByteWriter;
+import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import io.stillframe.storage.run.Parcel;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Log entries as versions up to 0.6.0 wrote them. Nothing may be added: what is new goes in {@link TaggedEntries}. */
+final class PositionalEntries {
+    private static final int REQUEST = 1;
+    private static final int SET_ROWS = 2;
+    private static final int SPLIT = 3;
+    private static final int TAKE_ROLE = 4;
+    private static final int MERGE = 5;
+    private static final int PACKED_REQUEST = 6;
+    static final int INGEST = 7;
+
+    private static final int ATTEMPT = 3;
+    private static final int FENCE = 4;
+    private static final int LOAD = 5;
+    private static final int UNFENCE = 6;
+    private static final int DISCARD = 7;
+
+    private static final int HAS_VERSION = 0;
+    private static final int SET = 0;
+    private static final int INCREMENT = 1;
+    private static final int READ = 2;
+
+    private static final int ITEMS_MAX = 1 << 20;
+
+    private PositionalEntries() {}
+
+    static byte[] encode(LogCommand command) {
+        ByteWriter out = new ByteWriter(400);
+        switch (command) {
+            case LogCommand.Attempt attempt ->
+                writeAttempt(out.writeByte(REQUEST).writeByte(ATTEMPT), attempt);
+            case LogCommand.Fence(long job, Span span) -> writeJob(out, FENCE, job, span);
+            case LogCommand.Discard(long job, Span span) -> writeJob(out, DISCARD, job, span);
+            case LogCommand.Unfence(long job, Span span, long visibleAt) ->
+                writeJob(out, UNFENCE, job, span).writeLong(visibleAt);
+            case LogCommand.Load load -> out = pack(load);
+            case LogCommand.Ingest(long job, long generation, Parcel parcel) ->
+                writeParcel(out.writeByte(INGEST).writeVarint(job).writeVarint(generation), parcel);
+            case LogCommand.SetRows(List<Version> rows) ->
+                out.writeByte(SET_ROWS).writeList(rows, PositionalEntries::writeRow);
+            case LogCommand.Split(Key key, long rightId, boolean pinned) ->
+                out.writeByte(SPLIT).writeKey(key).writeVarint(rightId).writeBoolean(pinned);
+            case LogCommand.TakeRole(MergeRole role) -> PositionalStates.writeRole(out.writeByte(TAKE_ROLE), role);
+            case LogCommand.Merge(long rightId, long freezeIndex) ->
+                out.writeByte(MERGE).writeVarint(rightId).writeVarint(freezeIndex);
+        }
+        return out.toBytes();
+    }
+
+    static LogCommand decode(byte[] payload) {
+        ByteReader in = new ByteReader(payload);
+        return switch (in.readByte()) {
+            case REQUEST -> readRequest(in);
+            case SET_ROWS -> new LogCommand.SetRows(in.readList(PositionalEntries::readRow));
+            case SPLIT -> new LogCommand.Split(in.readKey(), in.readVarint(), in.readBoolean());
+            case TAKE_ROLE -> new LogCommand.TakeRole(PositionalStates.readRole(in));
+            case MERGE -> new LogCommand.Merge(in.readVarint(), in.readVarint());
+            case PACKED_REQUEST ->
+                readRequest(new ByteReader(new PackedLoad(in.readInt(), in.readBytes(), in.readBytes()).unpack()));
+            case INGEST -> new LogCommand.Ingest(in.readVarint(), in.readVarint(), readParcel(in));
+            default -> throw malformed("unknown command");
+        };
+    }
+
+    static boolean isLargeWrite(byte[] payload) {
+        ByteReader in = new ByteReader(payload);
+        if (in.readByte() != REQUEST || in.readByte() != ATTEMPT) {
+            return false;
+        }
+        in.readLong();
+        in.readVarint();
+        in.readVarint();
+        in.skip(2 * Long.BYTES);
+        return skipUnlessMany(in, ByteReader::readVarint)
+                || skipUnlessMany(in, PositionalEntries::readCondition)
+                || in.readInt() > Limits.ORDINARY_KEYS_MAX;
+    }
+
+    /** Returns whether the list is too long to skip. */
+    private static boolean skipUnlessMany(ByteReader in, Consumer<ByteReader> skipItem) {
+        int count = in.readInt();
+        if (count > Limits.ORDINARY_KEYS_MAX) {
+            return true;
+        }
+        for (int i = 0; i < count; i++) {
+            skipItem.accept(in);
+        }
+        return false;
+    }
+
+    private static ByteWriter writeJob(ByteWriter out, int kind, long job, Span span) {
+        return out.writeByte(REQUEST).writeByte(kind).writeVarint(job).writeSpan(span);
+    }
+
+    private static ByteWriter pack(LogCommand.Load load) {
+        PackedLoad rows = PackedLoad.pack(PackedLoad.writerFor(load.rows())
+                .writeByte(LOAD)
+                .writeVarint(load.job())
+                .writeList(load.rows(), PositionalEntries::writeRow));
+        return rows.newWriter()
+                .writeByte(PACKED_REQUEST)
+                .writeVarint(rows.plainBytes())
+                .writeBytes(rows.packed())
+                .writeBytes(rows.padding());
+    }
+
+    private static LogCommand readRequest(ByteReader in) {
+        return switch (in.readByte()) {
+            case ATTEMPT -> readAttempt(in);
+            case FENCE -> new LogCommand.Fence(in.readVarint(), in.readSpan());
+            case LOAD -> new LogCommand.Load(in.readVarint(), in.readList(ITEMS_MAX, PositionalEntries::readRow));
+            case UNFENCE -> new LogCommand.Unfence(in.readVarint(), in.readSpan(), in.readLong());
+            case DISCARD -> new LogCommand.Discard(in.readVarint(), in.readSpan());
+            default -> throw malformed("unknown kind of request");
+        };
+    }
+
+    /** The 0 stands where the client's highest timestamp did, which only the leader ever needed. */
+    private static void writeAttempt(ByteWriter out, LogCommand.Attempt attempt) {
+        out.writeLong(attempt.session()).writeVarint(attempt.sequence()).writeVarint(attempt.settledBelow());
+        out.writeLong(attempt.issuedAt()).writeLong(0).writeVarint(attempt.follows().length);
+        for (long sequence : attempt.follows()) {
+            out.writeVarint(sequence);
+        }
+        if (attempt.write() instanceof Write(List<Condition> conditions, List<Step> steps, boolean continueOnError)) {
+            out.writeList(conditions, PositionalEntries::writeCondition)
+                    .writeList(steps, PositionalEntries::writeStep)
+                    .writeBoolean(continueOnError);
+        }
+    }
+
+    private static LogCommand.Attempt readAttempt(ByteReader in) {
+        long session = in.readLong();
+        long sequence = in.readVarint();
+        long settledBelow = in.readVarint();
+        long issuedAt = in.readLong();
+        in.skip(Long.BYTES);
+        long[] follows = LogCommand.Attempt.sequences(in.readList(ITEMS_MAX, ByteReader::readVarint));
+        Write write = new Write(
+                in.readList(ITEMS_MAX, PositionalEntries::readCondition),
+                in.readList(ITEMS_MAX, PositionalEntries::readStep),
+                in.readBoolean());
+        return new LogCommand.Attempt(session, sequence, settledBelow, issuedAt, follows, write);
+    }
+
+    private static void writeCondition(ByteWriter out, Condition condition) {
+        switch (condition) {
+            case Condition.HasVersion(Key key, long timestamp) ->
+                out.writeByte(HAS_VERSION).writeKey(key).writeLong(timestamp);
+            case Condition.UnchangedSince _ -> throw new IllegalStateException("the leader resolves this condition");
+        }
+    }
+
+    private static Condition readCondition(ByteReader in) {
+        if (in.readByte() != HAS_VERSION) {
+            throw malformed("unknown kind of condition");
+        }
+        return new Condition.HasVersion(in.readKey(), in.readLong());
+    }
+
+    private static void writeStep(ByteWriter out, Step step) {
+        switch (step) {
+            case Step.Set(Key key, var value, Step.When when, var expected, boolean returnPrevious) -> {
+                out.writeByte(SET).writeKey(key).writeNullableBytes(value).writeByte(WHENS.numberOf(when));
+                out.writeNullableBytes(expected).writeBoolean(returnPrevious);
+            }
+            case Step.Increment(Key key, long delta) ->
+                out.writeByte(INCREMENT).writeKey(key).writeVarint(delta);
+            case Step.Read(Key key) -> out.writeByte(READ).writeKey(key);
+        }
+    }
+
+    private static Step readStep(ByteReader in) {
+        return switch (in.readByte()) {
+            case SET ->
+                new Step.Set(
+                        in.readKey(),
+                        in.readNullableBytes(),
+                        WHENS.constantOf(in.readByte()),
+                        in.readNullableBytes(),
+                        in.readBoolean());
+            case INCREMENT -> new Step.Increment(in.readKey(), in.readVarint());
+            case READ -> new Step.Read(in.readKey());
+            default -> throw malformed("unknown kind of step");
+        };
+    }
+
+    private static void writeRow(ByteWriter out, Version row) {
+        out.writeKey(row.key()).writeLong(row.timestamp()).writeNullableBytes(row.value());
+    }
+
+    private static Version readRow(ByteReader in) {
+        return new Version(in.readKey(), in.readLong(), in.readNullableBytes());
+    }
+
+    private static void writeParcel(ByteWriter out, Parcel parcel) {
+        out.writeLong(parcel.id()).writeSpan(parcel.span()).writeVarint(parcel.rowBytes());
+        out.writeVarint(parcel.indexOffset()).writeVarint(parcel.fileBytes()).writeLong(parcel.indexChecksum());
+    }
+
+    private static Parcel readParcel(ByteReader in) {
+        return new Parcel(in.readLong(), in.readSpan(), in.readInt(), in.readInt(), in.readInt(), (int) in.readLong());
+    }
+}

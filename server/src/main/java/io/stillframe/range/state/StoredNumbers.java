@@ -1,0 +1,60 @@
+package io.stillframe.range.state;
+
+import static io.stillframe.runtime.Invariants.check;
+
+import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.StepResult;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The numbers under which an enum's constants are stored, whatever their order in the source. Add new ones last. */
+final class StoredNumbers<E extends Enum<E>> {
+    static final StoredNumbers<Step.When> WHENS = new StoredNumbers<>(
+            List.of(Step.When.ALWAYS, Step.When.IF_ABSENT, Step.When.IF_PRESENT, Step.When.IF_EQUAL));
+
+    static final StoredNumbers<StepResult.Status> STATUSES = new StoredNumbers<>(List.of(
+            StepResult.Status.DONE,
+            StepResult.Status.SKIPPED,
+            StepResult.Status.NOT_AN_INTEGER,
+            StepResult.Status.OVERFLOW));
+
+    static final StoredNumbers<ErrorCode> ERROR_CODES = new StoredNumbers<>(List.of(
+            ErrorCode.ERR,
+            ErrorCode.CROSSGROUP,
+            ErrorCode.TOOLARGE,
+            ErrorCode.TOOOLD,
+            ErrorCode.UNAVAILABLE,
+            ErrorCode.OVERLOADED,
+            ErrorCode.UNKNOWN,
+            ErrorCode.NOPERM,
+            ErrorCode.FUTURE,
+            ErrorCode.RESTORING,
+            ErrorCode.NOT_HERE,
+            ErrorCode.EXPIRED));
+
+    private final List<E> constants;
+    private final int[] byOrdinal;
+
+    private StoredNumbers(List<E> constants) {
+        this.constants = constants;
+        this.byOrdinal = Stream.of(constants.getFirst().getDeclaringClass().getEnumConstants())
+                .mapToInt(constants::indexOf)
+                .toArray();
+    }
+
+    @SuppressWarnings("EnumOrdinal") // It only indexes a table in memory.
+    int numberOf(E constant) {
+        int number = byOrdinal[constant.ordinal()];
+        check(number >= 0, "every constant that is stored has a number");
+        return number;
+    }
+
+    E constantOf(int number) {
+        if (number >= constants.size()) {
+            throw ByteReader.malformed("unknown constant " + number);
+        }
+        return constants.get(number);
+    }
+}

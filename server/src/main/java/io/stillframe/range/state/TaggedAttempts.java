@@ -1,0 +1,214 @@
+package io.stillframe.range.state;
+
+import static io.stillframe.range.state.FieldWriter.skippable;
+import static io.stillframe.range.state.StoredNumbers.WHENS;
+
+import io.stillframe.protocol.ByteWriter;
+import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Write;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The fields of a logged write. Its parts are taken apart by record patterns, so a new component or kind of step does not
+ * compile until it has a field here.
+ */
+final class TaggedAttempts {
+    /** The length of its longest list. It comes first, and only in a large write. */
+    private static final int ITEMS = 1;
+
+    private static final int SESSION = 2;
+    private static final int SEQUENCE = 3;
+    private static final int SETTLED_BELOW = 4;
+    private static final int ISSUED_AT = 5;
+    private static final int FOLLOWS = 6;
+    private static final int CONTINUE_ON_ERROR = 7;
+    private static final int HAS_VERSION = 8;
+    private static final int SET = 9;
+    private static final int INCREMENT = 10;
+    private static final int READ = 11;
+
+    // The fields of a condition or a step.
+    private static final int KEY = 1;
+    private static final int VALUE = 2;
+    private static final int WHEN = 3;
+    private static final int EXPECTED = 4;
+    private static final int RETURN_PREVIOUS = 5;
+    private static final int DELTA = 6;
+    private static final int TIMESTAMP = 7;
+
+    private static final int HEAD_BYTES = 48;
+    private static final int BYTES_PER_STEP = 24;
+
+    private TaggedAttempts() {}
+
+    static byte[] encode(LogCommand.Attempt attempt) {
+        Write write = attempt.write();
+        ByteWriter bytes = new ByteWriter(expectedBytes(write)).writeByte(TaggedEntries.ATTEMPT);
+        FieldWriter out = new FieldWriter(bytes);
+        int items = Math.max(
+                attempt.follows().length,
+                Math.max(write.conditions().size(), write.steps().size()));
+        out.varint(skippable(ITEMS), items > Limits.ORDINARY_KEYS_MAX ? items : 0);
+        out.fixed(SESSION, attempt.session()).varint(SEQUENCE, attempt.sequence());
+        out.varint(SETTLED_BELOW, attempt.settledBelow()).fixed(ISSUED_AT, attempt.issuedAt());
+        for (long sequence : attempt.follows()) {
+            out.item(FOLLOWS, sequence);
+        }
+        if (write instanceof Write(List<Condition> conditions, List<Step> steps, boolean continueOnError)) {
+            out.flag(CONTINUE_ON_ERROR, continueOnError);
+            for (Condition condition : conditions) {
+                writeCondition(out, condition);
+            }
+            for (Step step : steps) {
+                writeStep(out, step);
+            }
+        }
+        return bytes.toBytes();
+    }
+
+    static boolean isLarge(FieldReader in) {
+        return in.next() && in.number() == ITEMS && in.count() > Limits.ORDINARY_KEYS_MAX;
+    }
+
+    static LogCommand.Attempt read(FieldReader in) {
+        long session = 0;
+        long sequence = 0;
+        long settledBelow = 0;
+        long issuedAt = 0;
+        boolean continueOnError = false;
+        List<Long> follows = List.of();
+        List<Condition> conditions = List.of();
+        List<Step> steps = List.of();
+        while (in.next()) {
+            switch (in.number()) {
+                case SESSION -> session = in.fixed();
+                case SEQUENCE -> sequence = in.varint();
+                case SETTLED_BELOW -> settledBelow = in.varint();
+                case ISSUED_AT -> issuedAt = in.fixed();
+                case FOLLOWS -> follows = plus(follows, in.varint());
+                case CONTINUE_ON_ERROR -> continueOnError = in.flag();
+                case HAS_VERSION -> conditions = plus(conditions, readHasVersion(in.fields()));
+                case SET -> steps = plus(steps, readSet(in.fields()));
+                case INCREMENT -> steps = plus(steps, readIncrement(in.fields()));
+                case READ -> steps = plus(steps, readRead(in.fields()));
+                default -> in.skip();
+            }
+        }
+        Write write = new Write(conditions, steps, continueOnError);
+        return new LogCommand.Attempt(
+                session, sequence, settledBelow, issuedAt, LogCommand.Attempt.sequences(follows), write);
+    }
+
+    /** Most lists have one item or none, and need no array. */
+    private static <T> List<T> plus(List<T> items, T item) {
+        if (items.isEmpty()) {
+            return List.of(item);
+        }
+        List<T> more = items.size() == 1 ? new ArrayList<>(items) : items;
+        more.add(item);
+        return more;
+    }
+
+    private static int expectedBytes(Write write) {
+        int bytes = HEAD_BYTES;
+        for (Condition condition : write.conditions()) {
+            bytes += BYTES_PER_STEP + condition.key().length();
+        }
+        for (Step step : write.steps()) {
+            byte[] value = step instanceof Step.Set set ? set.value() : null;
+            bytes += BYTES_PER_STEP + step.key().length() + (value == null ? 0 : value.length);
+        }
+        return bytes;
+    }
+
+    private static void writeCondition(FieldWriter out, Condition condition) {
+        switch (condition) {
+            case Condition.HasVersion(Key key, long timestamp) -> {
+                int start = out.begin(HAS_VERSION);
+                out.bytes(KEY, key.bytes()).fixed(TIMESTAMP, timestamp).end(start);
+            }
+            case Condition.UnchangedSince _ -> throw new IllegalStateException("the leader resolves this condition");
+        }
+    }
+
+    private static void writeStep(FieldWriter out, Step step) {
+        switch (step) {
+            case Step.Set(Key key, var value, Step.When when, var expected, boolean returnPrevious) -> {
+                int start = out.begin(SET);
+                out.bytes(KEY, key.bytes()).nullableBytes(VALUE, value).varint(WHEN, WHENS.numberOf(when));
+                out.nullableBytes(EXPECTED, expected)
+                        .flag(RETURN_PREVIOUS, returnPrevious)
+                        .end(start);
+            }
+            case Step.Increment(Key key, long delta) -> {
+                int start = out.begin(INCREMENT);
+                out.bytes(KEY, key.bytes()).varint(DELTA, delta).end(start);
+            }
+            case Step.Read(Key key) -> {
+                int start = out.begin(READ);
+                out.bytes(KEY, key.bytes()).end(start);
+            }
+        }
+    }
+
+    private static Condition readHasVersion(FieldReader in) {
+        Key key = Key.EMPTY;
+        long timestamp = 0;
+        while (in.next()) {
+            switch (in.number()) {
+                case KEY -> key = in.key();
+                case TIMESTAMP -> timestamp = in.fixed();
+                default -> in.skip();
+            }
+        }
+        return new Condition.HasVersion(key, timestamp);
+    }
+
+    private static Step readSet(FieldReader in) {
+        Key key = Key.EMPTY;
+        byte[] value = null;
+        Step.When when = Step.When.ALWAYS;
+        byte[] expected = null;
+        boolean returnPrevious = false;
+        while (in.next()) {
+            switch (in.number()) {
+                case KEY -> key = in.key();
+                case VALUE -> value = in.bytes();
+                case WHEN -> when = WHENS.constantOf(in.count());
+                case EXPECTED -> expected = in.bytes();
+                case RETURN_PREVIOUS -> returnPrevious = in.flag();
+                default -> in.skip();
+            }
+        }
+        return new Step.Set(key, value, when, expected, returnPrevious);
+    }
+
+    private static Step readIncrement(FieldReader in) {
+        Key key = Key.EMPTY;
+        long delta = 0;
+        while (in.next()) {
+            switch (in.number()) {
+                case KEY -> key = in.key();
+                case DELTA -> delta = in.varint();
+                default -> in.skip();
+            }
+        }
+        return new Step.Increment(key, delta);
+    }
+
+    private static Step readRead(FieldReader in) {
+        Key key = Key.EMPTY;
+        while (in.next()) {
+            if (in.number() == KEY) {
+                key = in.key();
+            } else {
+                in.skip();
+            }
+        }
+        return new Step.Read(key);
+    }
+}
