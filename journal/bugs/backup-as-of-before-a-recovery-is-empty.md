@@ -18,10 +18,14 @@ Without such a manifest, a restore of all keys refuses a moment that has no key 
 
 **Cost.** That also refuses such a moment of a cluster that really was empty, unless [its full says so](really-empty-moment-is-refused.md). Finding no key can read the whole full.
 
-**Left.** If its cluster adds no backup with 0.6.0 in those 14 days, such a moment is listed as restorable, and then refused
-(`norAreTheFirstMomentsOfOneWithHistory`, expected to fail). A plain full without any version is the exception: its manifest shows
-all that a restore asks. A listing has only manifests and no key, so it cannot see when the keys of a full with history begin, nor
-whether an encrypted one vouches for its past.
+**The listing.** If its cluster added no backup with 0.6.0 in those 14 days, such a moment was still listed as restorable, and then
+refused. A listing has only manifests, so it cannot see when the keys of a full with history begin. Reading the data would tell,
+but where there are no keys that reads the whole full. So `backup list` now promises only what manifests prove, and calls the rest
+*unproven* (`ProvenPast`). A cluster behind its gate starts no backup and has no version, so its first job, or its first backup with a
+version, proves all later moments. One full with `sound_past` proves them all.
+
+The restore's guard asks the same function, so nothing that is listed as restorable is refused. The guard had been only in the
+restore: `fingerprint URI` gave the hash of no keys without a word. Both now go through `Archive.state`.
 
 **Test.** `DisasterTest.aMomentBeforeTheRecoveryIsNeitherBackedUpNorFingerprinted` and
-`theHistoryOfARecoveredClusterStartsWithItsRecovery`; `EarlierRecoveryTest`.
+`theHistoryOfARecoveredClusterStartsWithItsRecovery`; `EarlierRecoveryTest`; `EarlierReleasesTest`.

@@ -19,5 +19,10 @@ promotion looks there. Readers take that name from the manifest, and 0.5.0 resto
 
 **Cost.** Such a restore lists the folder of each damaged backup that looks older, once. If that listing fails, so does the choice, unless `--as-of` is given, and a promotion waits. [A standby follows on](old-folder-stops-a-standby.md).
 
-**Left.** A backup that 0.5.0 or earlier completed has no such name (`evenIfAnEarlierReleaseWroteTheDamagedOne`, expected to fail), nor has one that lost its
-catalog too. Asking for `--as-of` beside every damaged manifest would stop recoveries for an old one again. `backup delete` of an unreadable backup still goes by the ids.
+**A time that is not known.** A backup that 0.5.0 or earlier completed has no such name, nor has one that lost its catalog too.
+Version 0.6.0 took those for old, so that an old manifest would not stop a recovery. That was a guess, and when it was wrong, writes were
+missing without a word. Now such a backup may be the newest. The refusal gives the `--as-of` that restores the newest of the others, so
+it costs one more command; a promotion needs `--at-once`. A round's id holds its time, so its folder is not listed. The tests are
+`aDamagedManifestOfAnEarlierReleaseMayBeTheNewest` and `aDamagedManifestWithoutAFolderMayBeTheNewest`.
+
+**Left.** `backup delete` of an unreadable backup still goes by the ids.

@@ -3,6 +3,7 @@ package io.stillframe.cli;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Contents;
+import io.stillframe.archive.IncompleteBackups;
 import io.stillframe.archive.Ownership;
 import io.stillframe.archive.Period;
 import io.stillframe.archive.Proof;
@@ -146,7 +147,8 @@ final class BackupCommands extends Helpful {
 
     @Command(name = "list", description = "List a collection's complete backups. Needs no cluster.")
     static final class ListBackups extends OnCollection {
-        private record Listed(List<Backup> backups, List<Period> restorable, List<String> damaged) {}
+        private record Listed(
+                List<Backup> backups, List<Period> restorable, List<Period> unproven, List<String> damaged) {}
 
         private record Backup(
                 String id,
@@ -179,16 +181,29 @@ final class BackupCommands extends Helpful {
         @Override
         void run(Archive archive) {
             Contents contents = archive.contents();
-            List<Manifest> beforeRecovery = contents.beforeRecovery();
+            Set<Manifest> beforeRecovery = Set.copyOf(contents.beforeRecovery());
+            IncompleteBackups incomplete = archive.incomplete(contents);
             Listed listed = new Listed(
                     contents.backups().stream()
                             .map(backup ->
-                                    new Backup(backup, archive.mayLackKeys(backup), beforeRecovery.contains(backup)))
+                                    new Backup(backup, incomplete.mayLackKeys(backup), beforeRecovery.contains(backup)))
                             .toList(),
-                    contents.restorable(),
+                    archive.restorable(contents),
+                    archive.unproven(contents),
                     List.copyOf(contents.damaged().keySet()));
             contents.damaged().values().forEach(damage -> note("Warning: " + damage + "."));
-            answer(listed, () -> table(listed.backups()) + "\n\n" + periods("RESTORABLE FROM", listed.restorable()));
+            answer(
+                    listed,
+                    () -> table(listed.backups()) + "\n\n" + periods("RESTORABLE FROM", listed.restorable())
+                            + unproven(listed.unproven()));
+        }
+
+        private static String unproven(List<Period> periods) {
+            return periods.isEmpty()
+                    ? ""
+                    : "\n\n" + periods("UNPROVEN FROM", periods)
+                            + "\nThe cluster may have had yet to be restored then, so a moment without keys is refused."
+                            + " For encrypted backups, --key-file may settle that.";
         }
 
         private static Table table(List<Backup> backups) {

@@ -34,12 +34,18 @@ final class FingerprintCommand extends ClusterAction {
     @Nullable
     String clusterId;
 
+    @Mixin
+    IncompleteOption incomplete;
+
     record Result(String fingerprint, long keys, @Timestamp long asOf) {}
 
     @Override
     void run() throws InterruptedException {
         if (uri == null && clusterId != null) {
             throw badUsage("--cluster chooses among a collection's backups, so it needs URI.");
+        }
+        if (uri == null && incomplete.accepted) {
+            throw badUsage("--accept-incomplete is about a collection's backups, so it needs URI.");
         }
         Result result = uri == null ? ofCluster(cluster(), timestampOf(asOf), err()) : ofCollection(uri);
         answer(
@@ -59,8 +65,9 @@ final class FingerprintCommand extends ClusterAction {
 
     private Result ofCollection(String collection) {
         try (Archive archive = key.open(collection)) {
+            Long timestamp = asOf == null ? null : asOf.timestamp(() -> Moment.nanosOf(Instant.now()));
             Chain chain =
-                    archive.chain(asOf == null ? null : asOf.timestamp(() -> Moment.nanosOf(Instant.now())), clusterId);
+                    archive.state(timestamp, clusterId, incomplete.accepted).chain();
             Fingerprint fingerprint = archive.fingerprint(chain, Span.ALL, ReadThreads.POOL);
             return new Result(fingerprint.hex(), fingerprint.keys(), chain.asOf());
         }

@@ -32,6 +32,9 @@ final class InitCommand extends ClusterAction {
     @Option(names = "--follow", description = RestoreCommand.FOLLOW_HELP)
     boolean follow;
 
+    @Mixin
+    IncompleteOption incomplete;
+
     @Option(names = "--detach", description = "Return once the restore has started.")
     boolean detach;
 
@@ -41,8 +44,9 @@ final class InitCommand extends ClusterAction {
             formAndRestore(Destinations.normalize(collection));
             return;
         }
-        if (key.file != null || asOf != null || clusterId != null || follow || detach) {
-            throw badUsage("--key-file, --as-of, --cluster, --follow and --detach go with --restore URI.");
+        if (key.file != null || asOf != null || clusterId != null || follow || incomplete.accepted || detach) {
+            throw badUsage(
+                    "--key-file, --as-of, --cluster, --follow, --accept-incomplete and --detach go with --restore URI.");
         }
         Admin.Formed formed = cluster().callAnyNode(new Admin.Init());
         answer(
@@ -54,8 +58,8 @@ final class InitCommand extends ClusterAction {
         cluster().callAnyNode(new Admin.InitForRestore());
         // An age means another timestamp each time, so the request's id must show that this is a repeat.
         long requestId = asOf instanceof Moment.Ago ago ? ago.age().toNanos() : Remote.newRequestId();
-        RestoreCluster restore =
-                new RestoreCluster(requestId, uri, key.keyFile(), timestampOf(asOf), clusterId, follow);
+        RestoreCluster restore = new RestoreCluster(
+                requestId, uri, key.keyFile(), timestampOf(asOf), clusterId, follow, incomplete.accepted);
         JobWatch.answer(this, cluster().call(restore), detach);
     }
 }

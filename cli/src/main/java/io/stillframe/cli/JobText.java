@@ -18,7 +18,9 @@ final class JobText {
                 .field("Error", job.error())
                 .field(
                         "Warning",
-                        job.mayLackKeys() ? "the backup may lack keys, since version 0.4.0 took part in it" : null)
+                        job.mayLackKeys()
+                                ? "the backups may lack keys or changes, since version 0.4.0 may have written them"
+                                : null)
                 .field("Collection", job.uri())
                 .field("Backup", job.id())
                 .field("Schedule", job.schedule())

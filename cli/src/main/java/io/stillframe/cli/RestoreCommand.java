@@ -41,6 +41,9 @@ final class RestoreCommand extends ClusterAction {
             description = "Roll the live keys under --prefix back, all at once. Later writes are lost.")
     boolean replace;
 
+    @Mixin
+    IncompleteOption incomplete;
+
     @Option(names = "--detach", description = "Return once the job has started.")
     boolean detach;
 
@@ -50,7 +53,13 @@ final class RestoreCommand extends ClusterAction {
             throw badUsage("--follow and --replace cannot be combined.");
         }
         StartRestore restore = new StartRestore(
-                Remote.newRequestId(), collection.uri(), collection.keyFile(), timestampOf(asOf), prefix, clusterId);
+                Remote.newRequestId(),
+                collection.uri(),
+                collection.keyFile(),
+                timestampOf(asOf),
+                prefix,
+                clusterId,
+                incomplete.accepted);
         Call<JobInfo> call = restore;
         if (follow) {
             call = new JobCalls.StartStandby(restore);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stillframe.cli.Launcher.Outcome;
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -81,6 +83,29 @@ class CollectionCommandsTest {
         JsonNode saved = cli.json("fingerprint", "rekeyed", "--key-file", "new.key");
         assertThat(saved)
                 .isEqualTo(cli.json("fingerprint", "--as-of", saved.get("as_of").textValue()));
+    }
+
+    @Test
+    void aBackupOfVersion04IsUsedOnlyIfThatIsAccepted() throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(Path.of("../server/src/test/resources/backup-continuous.zip"));
+                Stream<Path> files = Files.walk(zip.getPath("/"))) {
+            for (Path file : files.toList()) {
+                Files.copy(file, dir.resolve("of-0.4" + file));
+            }
+        }
+
+        assertThat(cli.json("backup", "list", "of-0.4").findValuesAsText("may_lack_keys"))
+                .containsOnly("true");
+        assertRefused(cli.run("fingerprint", "of-0.4"), "--accept-incomplete");
+        assertRefused(cli.run("restore", "of-0.4", "--prefix", "a"), "--accept-incomplete");
+
+        assertThat(cli.json("fingerprint", "of-0.4", "--accept-incomplete")
+                        .get("keys")
+                        .asInt())
+                .isEqualTo(2);
+        assertThat(cli.run("restore", "of-0.4", "--prefix", "a", "--accept-incomplete")
+                        .output())
+                .contains("complete", "may lack keys");
     }
 
     @Test

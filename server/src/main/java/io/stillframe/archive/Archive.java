@@ -295,6 +295,24 @@ public final class Archive implements AutoCloseable {
         return readable(contents().chain(asOf, clusterId, keys, catalogNames::timeOf));
     }
 
+    /** A state that may be given to a user. {@code mayLackKeys} only if that was accepted. */
+    public record State(Chain chain, boolean mayLackKeys) {}
+
+    /** As {@link #chain(Long, String)}, but it refuses a state that earlier releases may have saved wrongly. */
+    public State state(@Nullable Long asOf, @Nullable String clusterId, boolean acceptsIncomplete) {
+        Contents contents = contents();
+        Chain chain = readable(contents.chain(asOf, clusterId, keys, catalogNames::timeOf));
+        RestorableTimes timeline = new RestorableTimes(contents.backups());
+        IncompleteBackups incomplete = new IncompleteBackups(timeline, keys);
+        if (!acceptsIncomplete) {
+            incomplete.requireNoneIn(chain);
+        }
+        if (timeline.isUnproven(chain, keys) && !liveKeys(chain, Span.ALL).hasNext()) {
+            throw ProvenPast.refusalOfEmpty(chain);
+        }
+        return new State(chain, incomplete.firstIn(chain).isPresent());
+    }
+
     /** The cluster's newest state, with no more care than {@link #quickDoubtAboutNewest} takes. */
     public Chain quickNewestChain(String clusterId) {
         return readable(contents().chain(null, clusterId, keys, _ -> 0));
@@ -374,15 +392,19 @@ public final class Archive implements AutoCloseable {
                 .orElse(null);
     }
 
-    /** Whether version 0.4.0 took part in this full. Of an encrypted one, only its key can tell. */
-    public boolean mayLackKeys(Manifest backup) {
-        return Configuration.mayLackKeys(backup, keys);
+    /** Tells which of the backups version 0.4.0 may have written. */
+    public IncompleteBackups incomplete(Contents contents) {
+        return new IncompleteBackups(new RestorableTimes(contents.backups()), keys);
     }
 
-    /** See {@link Configuration#soundPast}. */
-    public boolean hasSoundPast(Chain chain) {
-        Manifest full = chain.backups().getFirst();
-        return Configuration.hasSoundPast(full, keys.keyOf(full));
+    /** The periods, with both ends, in which every moment can be restored. */
+    public List<Period> restorable(Contents contents) {
+        return new RestorableTimes(contents.backups()).restorable(keys);
+    }
+
+    /** The periods, with both ends, of which only those moments can be restored that have keys. See {@link ProvenPast}. */
+    public List<Period> unproven(Contents contents) {
+        return new RestorableTimes(contents.backups()).unproven(keys);
     }
 
     /** As they were at the chain's full backup. */

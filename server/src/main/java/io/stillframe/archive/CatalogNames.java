@@ -3,6 +3,7 @@ package io.stillframe.archive;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.format.RoundId;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,8 +27,12 @@ final class CatalogNames {
         return asOf + ".catalog";
     }
 
-    /** The time that the folder of a backup with a manifest shows, or 0. */
+    /** The latest time that a backup with a manifest may have. If neither its id nor its folder tells, that is any time. */
     long timeOf(String id) {
+        RoundId round = RoundId.parse(id);
+        if (round != null) {
+            return round.asOf();
+        }
         return times.computeIfAbsent(
                 id,
                 _ -> namesIn(id).stream()
@@ -35,7 +40,7 @@ final class CatalogNames {
                         .filter(Matcher::matches)
                         .mapToLong(name -> Long.parseUnsignedLong(name.group(1)))
                         .max()
-                        .orElse(0));
+                        .orElse(Long.MAX_VALUE));
     }
 
     private List<String> namesIn(String id) {

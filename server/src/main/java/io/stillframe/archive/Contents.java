@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 public record Contents(List<Manifest> backups, NavigableMap<String, String> damaged, Set<String> unreadable) {
     private static final String MAY_BE_DAMAGED = "the newest backup may be one that cannot be read. ";
 
-    /** The periods, with both ends, in which every moment can be restored. */
+    /** The periods, with both ends, in which every moment can be restored, as far as that shows without a key. */
     public List<Period> restorable() {
-        return new RestorableTimes(backups).restorable();
+        return new RestorableTimes(backups).restorable(null);
     }
 
     /** The backups that hold nothing, since another shows that their cluster had yet to be restored. */
@@ -71,7 +71,10 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
         }
         if (asOf == null) {
             damagedAfter(chain.backups().getLast(), timeOfDamaged).ifPresent(id -> {
-                throw besides(MAY_BE_DAMAGED + "Choose a time with --as-of. ", id);
+                throw besides(
+                        MAY_BE_DAMAGED + "Choose a time with --as-of, such as " + chain.asOf()
+                                + ", the newest of the others. ",
+                        id);
             });
         }
         return chain;
@@ -93,7 +96,7 @@ public record Contents(List<Manifest> backups, NavigableMap<String, String> dama
                         .collect(Collectors.toCollection(TreeSet::new)));
     }
 
-    /** A damaged manifest that may be newer than the backup. A job that was started earlier may have waited for its time. */
+    /** A damaged manifest that may be newer than the backup. A job that was started earlier may have waited for its time, so only a time that is known can clear it. */
     private Optional<String> damagedAfter(Manifest backup, ToLongFunction<String> timeOfDamaged) {
         return damaged.keySet().stream()
                 .filter(id -> !backup.isLaterThan(id) || timeOfDamaged.applyAsLong(id) > backup.asOf())

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *     restored is older than that history
  * @param followable whether an incremental can start there. If not, a full must
  * @param newest the newest moment that can be restored, or 0
- * @param restsOnDoubtfulFull whether that moment needs a full that may lack keys
+ * @param restsOnDoubtfulFull whether that moment needs a full from before version 0.5.0, which casts doubt on every incremental after it
  * @param lastGap the newest period between backups that can no longer be saved, without its ends
  */
 public record Cover(

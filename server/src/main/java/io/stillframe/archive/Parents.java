@@ -1,7 +1,6 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
-import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.RoundId;
@@ -55,7 +54,8 @@ record Parents(RestorableTimes timeline, Keyring keys, long hiddenEnd) {
                         .filter(parent -> plainBefore(start, parent).isEmpty())
                         .isPresent(),
                 newest == null ? 0 : newest.asOf(),
-                newest != null && Configuration.mayLackKeys(newest.backups().getFirst(), keys),
+                newest != null
+                        && IncompleteBackups.predatesUpgrade(newest.backups().getFirst(), keys),
                 timeline.uncovered(clusterId).reversed().stream()
                         .filter(gap -> gap.from() < oldestRetained)
                         .findFirst()

@@ -1,7 +1,6 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
-import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
@@ -93,7 +92,9 @@ final class RestorableTimes {
             throw ArchiveException.refused("backups of several clusters cover " + describe(asOf) + ": " + clusters()
                     + ". Choose one with --cluster");
         }
-        return withState.isEmpty() ? require(chains.isEmpty() ? null : chains.getFirst(), asOf) : withState.getFirst();
+        return withState.isEmpty()
+                ? require(chains.isEmpty() ? null : chains.getFirst(), asOf, keys)
+                : withState.getFirst();
     }
 
     /** The incrementals that lead on from a time, as far as they go without a gap. Null if there is none. */
@@ -142,21 +143,42 @@ final class RestorableTimes {
         return backupsOf(clusterId).stream().filter(this::reaches).toList();
     }
 
-    /** The periods, with both ends, in which every moment can be restored. */
-    List<Period> restorable() {
-        List<Period> periods = new ArrayList<>();
-        byCluster
-                .keySet()
-                .forEach(clusterId -> restorableOf(clusterId)
-                        .forEach(window -> periods.add(new Period(window.first(), window.last(), clusterId))));
-        periods.sort(Comparator.comparingLong(Period::to));
-        return periods;
+    /** The periods, with both ends, in which every moment can be restored. Keys may prove more of them. */
+    List<Period> restorable(@Nullable Keyring keys) {
+        return periods(clusterId -> withState(clusterId).without(unprovenOf(clusterId, keys)));
+    }
+
+    /** The periods, with both ends, that have chains but may be from {@linkplain ProvenPast before a recovery}. */
+    List<Period> unproven(@Nullable Keyring keys) {
+        return periods(clusterId -> {
+            Moments all = withState(clusterId);
+            return all.without(all.without(unprovenOf(clusterId, keys)));
+        });
+    }
+
+    boolean isUnproven(Chain chain, Keyring keys) {
+        return unprovenOf(chain.backups().getFirst().clusterId(), keys).overlaps(chain.asOf(), chain.asOf());
+    }
+
+    private Moments unprovenOf(String clusterId, @Nullable Keyring keys) {
+        List<Window> covered = covered(clusterId).windows();
+        long earliest = covered.isEmpty() ? Long.MAX_VALUE : covered.getFirst().first();
+        long proven = ProvenPast.start(backupsOf(clusterId), earliest, full -> Configuration.hasSoundPast(full, keys));
+        return new Moments(proven > earliest ? List.of(new Window(earliest, proven - 1)) : List.of());
+    }
+
+    private List<Period> periods(Function<String, Moments> ofCluster) {
+        return byCluster.keySet().stream()
+                .flatMap(clusterId -> ofCluster.apply(clusterId).windows().stream()
+                        .map(window -> new Period(window.first(), window.last(), clusterId)))
+                .sorted(Comparator.comparingLong(Period::to))
+                .toList();
     }
 
     /** The periods, without their ends, that lie between one cluster's restorable ones. */
     List<Period> gaps() {
         return byCluster.keySet().stream()
-                .flatMap(clusterId -> between(restorableOf(clusterId), clusterId).stream())
+                .flatMap(clusterId -> between(withState(clusterId).windows(), clusterId).stream())
                 .toList();
     }
 
@@ -234,15 +256,15 @@ final class RestorableTimes {
                         .toList()));
     }
 
-    private Chain require(@Nullable Chain chain, long asOf) {
+    private Chain require(@Nullable Chain chain, long asOf, Keyring keys) {
         if (chain == null) {
             throw ArchiveException.refused("the collection cannot restore " + describe(asOf) + ": no full backup"
-                    + " and unbroken run of the same cluster's incrementals reaches that time. " + coverage());
+                    + " and unbroken run of the same cluster's incrementals reaches that time. " + coverage(keys));
         }
         restoreOfAllKeysAt(chain).ifPresent(restore -> {
             throw ArchiveException.refused("at " + describe(asOf)
                     + (restore.first() == 0
-                            ? " the cluster had yet to be restored. " + coverage()
+                            ? " the cluster had yet to be restored. " + coverage(keys)
                             : " the cluster held part of a restore. Choose a time before " + describe(restore.first())
                                     + " or after " + describe(restore.last())));
         });
@@ -264,7 +286,8 @@ final class RestorableTimes {
                 .collect(Collectors.joining(" and "));
     }
 
-    private List<Window> restorableOf(String clusterId) {
+    /** The covered moments at which no restore of all keys is known to have been running. */
+    private Moments withState(String clusterId) {
         List<Window> holes = new ArrayList<>();
         for (Manifest backup : backupsOf(clusterId)) {
             for (RestoreNote restore : backup.restoresRunning()) {
@@ -272,35 +295,18 @@ final class RestorableTimes {
                     holes.add(new Window(restore.first(), restore.last()));
                 }
             }
-            if (isEmptyPast(backup)) {
-                holes.add(new Window(backup.firstRestorable(), backup.asOf()));
-            }
         }
-        return covered(clusterId).without(Moments.of(holes.stream())).windows();
+        return covered(clusterId).without(Moments.of(holes.stream()));
     }
 
-    /**
-     * Restores refuse these, since releases before 0.6.0 saved the time before a recovery in this way. Of an encrypted one,
-     * only its key can tell.
-     */
-    private static boolean isEmptyPast(Manifest backup) {
-        return backup.startsChain()
-                && backup.versions() == 0
-                && !backup.encrypted()
-                && Layout.startedAfter(backup.id(), backup.asOf())
-                && !Configuration.hasSoundPast(backup, null);
-    }
-
-    private String coverage() {
-        List<String> windows = byCluster.keySet().stream()
-                .flatMap(clusterId -> restorableOf(clusterId).stream())
-                .sorted(Comparator.comparingLong(Window::last))
-                .map(window -> window.first() == window.last()
-                        ? "exactly " + describe(window.last())
-                        : describe(window.first()) + " to " + describe(window.last()))
+    private String coverage(Keyring keys) {
+        List<String> windows = restorable(keys).stream()
+                .map(period -> period.from() == period.to()
+                        ? "exactly " + describe(period.to())
+                        : describe(period.from()) + " to " + describe(period.to()))
                 .toList();
         if (windows.isEmpty()) {
-            return "It has no full backup";
+            return unproven(keys).isEmpty() ? "It has no full backup" : "`backup list` shows what it may cover";
         }
         int hidden = Math.max(0, windows.size() - WINDOWS_SHOWN_MAX);
         return "It covers " + (hidden == 0 ? "" : hidden + " earlier periods; ")

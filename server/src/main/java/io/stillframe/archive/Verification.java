@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  * @param proofs the backups that were shown to equal a second reading of the cluster
  * @param gaps the times between backups that cannot be restored, as between two fulls taken by hand
  * @param withoutManifest ids that have data but are no backup: of running or failed jobs, or whose manifest is lost
- * @param mayLackKeys the fulls that version 0.4.0 took part in, and that nothing has proved
+ * @param mayLackKeys the backups that version 0.4.0 may have written, and that nothing has proved
  */
 public record Verification(
         List<String> backups,

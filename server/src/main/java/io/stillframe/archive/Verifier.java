@@ -1,7 +1,6 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
-import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Fingerprint;
 import io.stillframe.archive.format.Keyring;
@@ -148,6 +147,7 @@ final class Verifier {
         timeline.beforeRecovery().stream().filter(Set.copyOf(read)::contains).forEach(this::reportBeforeRecovery);
         Set<String> listed = new HashSet<>(manifests.ids());
         problems.values().retainAll(listed);
+        IncompleteBackups incomplete = new IncompleteBackups(timeline, keys);
         Set<String> proved = proofs.stream().map(Proof::backup).collect(Collectors.toSet());
         return new Verification(
                 read.stream().map(Manifest::id).filter(listed::contains).toList(),
@@ -159,7 +159,7 @@ final class Verifier {
                 gaps,
                 withoutManifest,
                 read.stream()
-                        .filter(backup -> listed.contains(backup.id()) && Configuration.mayLackKeys(backup, keys))
+                        .filter(backup -> listed.contains(backup.id()) && incomplete.mayLackKeys(backup))
                         .map(Manifest::id)
                         .filter(id -> !proved.contains(id))
                         .toList());

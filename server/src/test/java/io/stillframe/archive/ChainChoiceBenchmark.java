@@ -45,7 +45,7 @@ public final class ChainChoiceBenchmark {
     private static Object answer(String question, List<Manifest> backups) {
         RestorableTimes timeline = new RestorableTimes(backups);
         return switch (question) {
-            case "periods" -> timeline.restorable();
+            case "periods" -> new Contents(backups, new TreeMap<>(), Set.of()).restorable();
             case "chain" -> timeline.newest(PLAIN);
             case "cover" -> new Parents(timeline, PLAIN, 0).cover(CLUSTER, START);
             case "prune" -> expired(timeline.backupsOf(CLUSTER));

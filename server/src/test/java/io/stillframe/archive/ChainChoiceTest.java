@@ -55,7 +55,7 @@ class ChainChoiceTest {
     @Test
     void aMomentIsListedIfItHasAChainAndNoRestoreOfAllKeysWasRunning() {
         onRandomCollections((backups, timeline, story) -> {
-            List<Period> periods = timeline.restorable();
+            List<Period> periods = timeline.restorable(null);
             for (String cluster : CLUSTERS) {
                 List<Manifest> own = only(backups, backup -> backup.clusterId().equals(cluster));
                 IntStream.rangeClosed(0, END).forEach(time -> {

@@ -45,7 +45,7 @@ class PlainAndEncryptedTest {
 
         assertThat(plain.contents().restorable()).containsExactly(new Period(100, 200, CLUSTER));
         assertThatThrownBy(() -> encrypted.startForSchedule(CLUSTER, 0, 0)).hasMessageContaining("take a full backup");
-        assertThat(encrypted.cover(CLUSTER, 0)).isEqualTo(new Cover(200, false, 200, false, null));
+        assertThat(encrypted.cover(CLUSTER, 0)).isEqualTo(new Cover(200, false, 200, true, null));
     }
 
     @Test
@@ -57,7 +57,7 @@ class PlainAndEncryptedTest {
         assertThat(History.restore(plain, 180L)).isEqualTo(history.stateAt(180));
         assertThat(History.restore(plain, 150L)).isEqualTo(History.restore(encrypted, 150L));
         assertThat(encrypted.verify(null, Runnable::run).problems()).isEmpty();
-        assertThat(encrypted.cover(CLUSTER, 0)).isEqualTo(new Cover(300, true, 300, false, null));
+        assertThat(encrypted.cover(CLUSTER, 0)).isEqualTo(new Cover(300, true, 300, true, null));
         assertThat(History.prune(encrypted, CLUSTER, 300)).containsExactly("inc-100-200", "full-150", "full-100");
     }
 
@@ -83,9 +83,9 @@ class PlainAndEncryptedTest {
     void aLaterEncryptedFullLeavesTheTimeBeforeItToBeSaved() {
         history.backUp(encrypted, full(300));
 
-        assertThat(encrypted.cover(CLUSTER, 150)).isEqualTo(new Cover(200, false, 300, false, null));
+        assertThat(encrypted.cover(CLUSTER, 150)).isEqualTo(new Cover(200, false, 300, true, null));
         assertThat(encrypted.cover(CLUSTER, 250))
-                .isEqualTo(new Cover(300, true, 300, false, new Period(200, 300, CLUSTER)));
+                .isEqualTo(new Cover(300, true, 300, true, new Period(200, 300, CLUSTER)));
     }
 
     @Test

@@ -3,7 +3,6 @@ package io.stillframe.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
@@ -171,7 +170,7 @@ class RestorableTest {
     }
 
     @Test
-    void evenIfAnEarlierReleaseWroteTheDamagedOne() {
+    void aDamagedManifestOfAnEarlierReleaseMayBeTheNewest() {
         history.backUp(archive, dated("19690102", 300), dated("19690103", 200));
         destination.files().put("manifests/19690102-000000-a-1.manifest", new byte[0]);
         for (String name : List.copyOf(destination.files().keySet())) {
@@ -182,8 +181,19 @@ class RestorableTest {
                             destination.files().remove(name));
         }
 
-        KnownIssue.expectedToFail(
-                "Expecting code to raise a throwable", () -> assertThatThrownBy(() -> archive.chain(null)));
+        assertThatThrownBy(() -> archive.chain(null)).hasMessageContainingAll("--as-of, such as 200", "19690102");
+        assertThat(archive.doubtAboutNewest(archive.contents(), History.CLUSTER, 200))
+                .isPresent();
+        assertThat(History.restore(archive, 200L)).isEqualTo(history.stateAt(200));
+    }
+
+    @Test
+    void aDamagedManifestWithoutAFolderMayBeTheNewest() {
+        history.backUp(archive, dated("19690102", 300), dated("19690103", 200));
+        destination.files().keySet().removeIf(name -> name.contains("19690102"));
+        destination.files().put("manifests/19690102-000000-a-1.manifest", new byte[0]);
+
+        assertThatThrownBy(() -> archive.chain(null)).hasMessageContainingAll("--as-of", "19690102");
     }
 
     @Test

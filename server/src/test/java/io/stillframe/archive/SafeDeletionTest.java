@@ -6,13 +6,13 @@ import static io.stillframe.archive.History.incremental;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.RangeStarts;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import java.util.List;
 import java.util.Random;
@@ -96,13 +96,16 @@ class SafeDeletionTest {
     }
 
     @Test
-    void aFullOfThatVersionRestoresEveryKey() {
-        List<Version> state = history.stateAt(100);
-        History.backUpExactly(archive, fullWith(100, Configuration.NONE), state.subList(0, state.size() / 2));
+    void aFullOfThatVersionIsRestoredOnlyIfThatIsAccepted() {
+        List<Version> half = history.stateAt(100).subList(0, 10);
+        History.backUpExactly(archive, fullWith(100, Configuration.NONE), half);
 
-        KnownIssue.expectedToFail(
-                "could not find",
-                () -> assertThat(History.restore(archive, null)).containsAll(state));
+        assertThatThrownBy(() -> archive.state(null, null, false))
+                .hasMessageContainingAll("full-100 may lack keys", "--accept-incomplete");
+
+        Archive.State accepted = archive.state(null, null, true);
+        assertThat(accepted.mayLackKeys()).isTrue();
+        assertThat(History.drain(archive.liveKeys(accepted.chain(), Span.ALL))).isEqualTo(half);
     }
 
     @Test

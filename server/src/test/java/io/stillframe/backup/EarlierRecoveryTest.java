@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.History;
+import io.stillframe.archive.Period;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.backup.api.JobCalls;
@@ -117,9 +117,9 @@ class EarlierRecoveryTest extends ClusterFixture {
                 new BackupSpec(EMPTY, recoveredId, Kind.FULL_WITH_HISTORY, before, later, List.of()),
                 List.of(new Version(Key.of("restored"), later, new byte[1])));
 
-        KnownIssue.expectedToFail(
-                "Expecting no elements",
-                () -> assertThat(archive.contents().restorable()).noneMatch(period -> period.from() == before));
+        assertThat(archive.contents().restorable()).containsExactly(new Period(later, later, recoveredId));
+        assertThat(archive.unproven(archive.contents())).containsExactly(new Period(before, later - 1, recoveredId));
+        assertThatThrownBy(() -> archive.state(before, null, true)).hasMessageContaining("there are no keys");
     }
 
     private void addEmptyBackup() {

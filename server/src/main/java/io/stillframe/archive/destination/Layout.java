@@ -3,6 +3,8 @@ package io.stillframe.archive.destination;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -33,9 +35,17 @@ public final class Layout {
         return one.matches() && other.matches() && one.group(1).compareTo(other.group(1)) < 0;
     }
 
-    /** Whether the id shows that its backup was started after the time. */
-    public static boolean startedAfter(String id, long timestamp) {
-        return startedBefore(idAt(timestamp), id);
+    /** The second in which the id shows that its backup was started, as a timestamp; 0 if it shows none. */
+    public static long startOf(String id) {
+        Matcher dated = DATED_ID.matcher(id);
+        try {
+            return dated.matches()
+                    ? TimeUnit.SECONDS.toNanos(
+                            ID_TIME.parse(dated.group(1), Instant::from).getEpochSecond())
+                    : 0;
+        } catch (DateTimeParseException notADate) {
+            return 0;
+        }
     }
 
     /** Whether the id shows that its backup was started before the time. */

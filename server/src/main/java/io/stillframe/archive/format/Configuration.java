@@ -68,8 +68,10 @@ public record Configuration(
         return saved != null && saved.ranges == null;
     }
 
-    public static boolean hasSoundPast(Manifest full, @Nullable EncryptionKey key) {
-        Configuration saved = in(full, key);
+    /** False if the keys cannot tell. Given none, only a plain full can. */
+    public static boolean hasSoundPast(Manifest full, @Nullable Keyring keys) {
+        EncryptionKey key = keys == null ? null : keys.find(full.keyId());
+        Configuration saved = full.encrypted() && key == null ? null : in(full, key);
         return saved != null && saved.soundPast;
     }
 

@@ -39,14 +39,24 @@ public final class JobCalls {
         }
     }
 
-    /** An empty prefix restores every key. {@code cluster} says whose backups to read, if several could serve. */
+    /**
+     * An empty prefix restores every key. {@code cluster} says whose backups to read, if several could serve. Backups that
+     * version 0.4.0 may have written are refused, unless {@code acceptIncomplete}.
+     */
     public record StartRestore(
             long requestId,
             String uri,
             @Nullable String keyFile,
             long asOf,
             Key prefix,
-            @Nullable String cluster) implements Call<JobInfo> {
+            @Nullable String cluster,
+            boolean acceptIncomplete)
+            implements Call<JobInfo> {
+        public StartRestore(
+                long requestId, String uri, @Nullable String keyFile, long asOf, Key prefix, @Nullable String cluster) {
+            this(requestId, uri, keyFile, asOf, prefix, cluster, false);
+        }
+
         public StartRestore(long requestId, String uri, @Nullable String keyFile, long asOf, Key prefix) {
             this(requestId, uri, keyFile, asOf, prefix, null);
         }
@@ -62,7 +72,19 @@ public final class JobCalls {
             @Nullable String keyFile,
             long asOf,
             @Nullable String cluster,
-            boolean follow) implements Call<JobInfo> {}
+            boolean follow,
+            boolean acceptIncomplete)
+            implements Call<JobInfo> {
+        public RestoreCluster(
+                long requestId,
+                String uri,
+                @Nullable String keyFile,
+                long asOf,
+                @Nullable String cluster,
+                boolean follow) {
+            this(requestId, uri, keyFile, asOf, cluster, follow, false);
+        }
+    }
 
     /** Restores the newest state, and keeps it closed and up to date with the collection until it is promoted. */
     public record StartStandby(StartRestore restore) implements Call<JobInfo> {}

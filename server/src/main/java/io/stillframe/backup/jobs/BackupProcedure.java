@@ -126,8 +126,9 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     /** A schedule takes a new full by itself. */
     private void requireSoundFull(Archive archive, long oldestRetained) {
         if (archive.cover(term.cluster().clusterId(), oldestRetained).restsOnDoubtfulFull()) {
-            throw ArchiveException.refused("the full that this incremental would build on may lack keys, since version"
-                    + " 0.4.0 took part in it. Take a full backup first");
+            throw ArchiveException.refused(
+                    "the full that this incremental would build on may lack keys, or be followed by backups"
+                            + " that do, since it is from before version 0.5.0. Take a full backup first");
         }
     }
 

@@ -99,7 +99,15 @@ final class JobDesk {
                 .withCluster(call.cluster());
         Span span = Span.ofPrefix(call.prefix());
         return new Order(
-                call.requestId(), JobKind.RESTORE, location, call.asOf(), false, span, Order.BY_OPERATOR, mode);
+                call.requestId(),
+                JobKind.RESTORE,
+                location,
+                call.asOf(),
+                false,
+                span,
+                Order.BY_OPERATOR,
+                mode,
+                call.acceptIncomplete());
     }
 
     private static Order orderFor(JobCalls.StartFingerprint call) {
@@ -109,7 +117,13 @@ final class JobDesk {
     private CompletableFuture<JobInfo> restoreCluster(JobCalls.RestoreCluster call) {
         Order order = orderFor(
                 new JobCalls.StartRestore(
-                        call.requestId(), call.uri(), call.keyFile(), call.asOf(), Key.EMPTY, call.cluster()),
+                        call.requestId(),
+                        call.uri(),
+                        call.keyFile(),
+                        call.asOf(),
+                        Key.EMPTY,
+                        call.cluster(),
+                        call.acceptIncomplete()),
                 call.follow() ? RestoreMode.FOLLOW : RestoreMode.FILL);
         return start(provenance.earlierRestore(order).map(Job::order).orElse(order));
     }

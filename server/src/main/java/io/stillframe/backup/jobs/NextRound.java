@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.archive.Contents;
+import io.stillframe.archive.IncompleteBackups;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.backup.jobs.Following.Promotion;
@@ -15,6 +16,7 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
 import io.stillframe.runtime.Futures;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Standby} does next, and the newest configuration in the backups that it will read. */
@@ -23,7 +25,7 @@ record NextRound(Round round, @Nullable Configuration configuration) {
     private static final int BACKUPS_MAX = 32;
 
     /** Runs on a worker. It finds none only if the keys are exact, and the collection surely has nothing newer. */
-    static Optional<NextRound> find(Archive archive, Plan plan) {
+    static Optional<NextRound> find(Archive archive, Plan plan, boolean acceptsIncomplete) {
         Following following = plan.standby();
         String source = requireNonNull(plan.source());
         // Some keys may be at an unfinished round's time already, and only a round that gets as far covers them all.
@@ -44,11 +46,16 @@ record NextRound(Round round, @Nullable Configuration configuration) {
         }
         boolean mayOpen = promoted && doubt.isEmpty();
         Chain changes = archive.following(source, plan.asOf());
+        // One that an earlier release started on such backups goes on with them.
+        IncompleteBackups incomplete = archive.incomplete(contents);
+        Consumer<Chain> requireWhole = acceptsIncomplete || plan.mayLackKeys() ? _ -> {} : incomplete::requireNoneIn;
         boolean changesSuffice = changes != null && changes.asOf() >= least;
+        boolean changesInDoubt = changes != null && incomplete.firstIn(changes).isPresent();
         // Another try at the incrementals costs far less, so only a second failure turns to a newer full backup.
-        if (!changesSuffice || following.failures() > 1) {
+        if (!changesSuffice || changesInDoubt || following.failures() > 1) {
             Chain chain = mayOpen ? archive.chain(null, source) : archive.quickNewestChain(source);
             if (chain.asOf() >= least && chain.backups().getFirst().asOf() > plan.asOf()) {
+                requireWhole.accept(chain);
                 return Optional.of(of(archive, Way.COMPARISON, chain, mayOpen));
             }
         }
@@ -58,6 +65,7 @@ record NextRound(Round round, @Nullable Configuration configuration) {
                     "the collection's backups do not lead on to " + Timestamps.format(Math.max(least, newest)));
         }
         Chain part = changes.start(BACKUPS_MAX, least);
+        requireWhole.accept(part);
         return Optional.of(of(archive, Way.CHANGES, part, mayOpen && part.asOf() >= newest));
     }
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param asOf a timestamp, or {@link JobCalls#NEWEST}
  * @param schedule the schedule that asked, or {@link #BY_OPERATOR}
  * @param mode matters only for a restore
+ * @param acceptsIncomplete whether a restore may read backups that may lack keys
  */
 public record Order(
         long requestId,
@@ -26,7 +27,8 @@ public record Order(
         boolean withHistory,
         Span span,
         long schedule,
-        RestoreMode mode) {
+        RestoreMode mode,
+        boolean acceptsIncomplete) {
     public static final long BY_OPERATOR = 0;
 
     /** The rows of version 0.3.0 have no mode. */
@@ -42,7 +44,7 @@ public record Order(
             boolean withHistory,
             Span span,
             long schedule) {
-        this(requestId, kind, location, asOf, withHistory, span, schedule, RestoreMode.FILL);
+        this(requestId, kind, location, asOf, withHistory, span, schedule, RestoreMode.FILL, false);
     }
 
     public static Order scheduled(long schedule, JobKind kind, Location location) {
@@ -60,7 +62,16 @@ public record Order(
     }
 
     Order withKeyFile(String path) {
-        return new Order(requestId, kind, collection().withKeyFile(path), asOf, withHistory, span, schedule, mode);
+        return new Order(
+                requestId,
+                kind,
+                collection().withKeyFile(path),
+                asOf,
+                withHistory,
+                span,
+                schedule,
+                mode,
+                acceptsIncomplete);
     }
 
     public boolean restoresAllKeys() {

@@ -3,7 +3,6 @@ package io.stillframe.backup.jobs;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.archive.RestoreSlice;
-import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.RestoreMode;
@@ -20,21 +19,18 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration, boolean
 
     /** Refuses a restore that would bring back nothing under its prefix, or that cannot fit. */
     static RestoreSource choose(Archive archive, Order order, RestoreSpace space) {
-        Chain chain = archive.chain(
+        Archive.State state = archive.state(
                 order.asOf() == JobCalls.NEWEST ? null : order.asOf(),
-                order.collection().cluster());
-        if (order.restoresAllKeys()) {
-            requireNoEmptyPast(archive, chain);
-        } else {
+                order.collection().cluster(),
+                order.acceptsIncomplete());
+        Chain chain = state.chain();
+        if (!order.restoresAllKeys()) {
             requireSomeKey(archive, chain, order.span());
         }
         // A replacement may have to write every key, and those that it overwrites stay as history.
         RestoreSpace needed = order.mode() == RestoreMode.REPLACE ? space.besideFullMinority() : space;
         needed.require(archive, chain, order.span());
-        return new RestoreSource(
-                chain,
-                archive.configurationOf(chain),
-                archive.mayLackKeys(chain.backups().getFirst()));
+        return new RestoreSource(chain, archive.configurationOf(chain), state.mayLackKeys());
     }
 
     /** Cuts the job's span into a few slices for each node, unless they would be too large or small. */
@@ -48,19 +44,6 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration, boolean
                 Math.min(Math.max(spanBytes / RestoreRanges.LOADED_PER_NODE / nodes, SLICE_BYTES_MIN), bytesMax);
         return new RestoreRanges.Division(
                 archive.slices(chain, span, sliceBytes), archive.rangesOf(chain).within(span));
-    }
-
-    /** Releases before 0.6.0 saved the time before a cluster's recovery just as if the cluster had been empty. */
-    private static void requireNoEmptyPast(Archive archive, Chain chain) {
-        String full = chain.ids().getFirst();
-        if (Layout.startedAfter(full, chain.asOf())
-                && !archive.hasSoundPast(chain)
-                && !archive.liveKeys(chain, Span.ALL).hasNext()) {
-            throw new StillframeException(
-                    ErrorCode.ERR,
-                    "as of %s there are no keys in backup %s, whose cluster may have had yet to be restored. Choose a later time, or the backups that it was restored from"
-                            .formatted(Timestamps.format(chain.asOf()), full));
-        }
     }
 
     private static void requireSomeKey(Archive archive, Chain chain, Span span) {

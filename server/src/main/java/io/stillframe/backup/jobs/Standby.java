@@ -181,7 +181,8 @@ final class Standby {
         Loop loop = term.cluster().loop();
         OpenCollection collection = collections.computeIfAbsent(
                 job.id(), _ -> new OpenCollection(term.archives(), job.order().collection()));
-        CompletableFuture<Optional<NextRound>> asked = collection.call(archive -> NextRound.find(archive, job.plan()));
+        CompletableFuture<Optional<NextRound>> asked = collection.call(
+                archive -> NextRound.find(archive, job.plan(), job.order().acceptsIncomplete()));
         unlessStalled(collection, asked).whenComplete((found, failure) -> {
             if (failure != null) {
                 // A reading that has only stalled leaves its manifests to the next one.

@@ -1,0 +1,51 @@
+package io.stillframe.archive;
+
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.format.Manifest;
+import io.stillframe.protocol.Timestamps;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * From when a cluster's backups surely hold its state. Releases before 0.6.0 saved the time before {@code init --restore}
+ * just as if the cluster had been empty, so an earlier moment is <i>unproven</i>: only its keys, if it has any, show that it
+ * came after the recovery.
+ */
+final class ProvenPast {
+    private ProvenPast() {}
+
+    /**
+     * A cluster has been recovered by the time that it starts a backup, or has any version to put in one. A full may also
+     * say that the whole past is sound.
+     *
+     * @param backups one cluster's, oldest first
+     * @param earliest the earliest moment of interest. The result is no later than this if that is proven
+     */
+    static long start(List<Manifest> backups, long earliest, Predicate<Manifest> hasSoundPast) {
+        long firstJob = backups.stream()
+                .map(Manifest::id)
+                .min(Comparator.naturalOrder())
+                .map(Layout::startOf)
+                .orElse(0L);
+        long firstVersions = backups.stream()
+                .filter(backup -> backup.versions() > 0)
+                .findFirst()
+                .map(Manifest::asOf)
+                .orElse(Long.MAX_VALUE);
+        long start = Math.min(firstJob, firstVersions);
+        return start <= earliest
+                        || backups.reversed().stream()
+                                .filter(Manifest::startsChain)
+                                .anyMatch(hasSoundPast)
+                ? earliest
+                : start;
+    }
+
+    static ArchiveException refusalOfEmpty(Chain unproven) {
+        return ArchiveException.refused("as of " + Timestamps.format(unproven.asOf()) + " there are no keys in backup "
+                + unproven.ids().getFirst() + ", whose cluster may have had yet to be restored. Choose a later time, or"
+                + " the backups that it was restored from");
+    }
+}
