@@ -75,7 +75,7 @@ final class Restores {
                             Span covered = page.resume() == null
                                     ? Keyspace.RESTORED
                                     : Keyspace.RESTORED.withEnd(page.resume());
-                            world.history().sawExactly("A scan", page.rows(), covered, Selection.stateAt(asOf));
+                            world.history().scanned(page.rows(), covered, asOf);
                         })
                         .handle((_, failure) -> failure == null));
     }

@@ -64,6 +64,10 @@ record Shape(
         return host + ":7400";
     }
 
+    Duration retention() {
+        return Duration.parse("PT" + settings.get("history.retention"));
+    }
+
     List<String> hosts() {
         return IntStream.rangeClosed(1, nodes).mapToObj(number -> "m" + number).toList();
     }

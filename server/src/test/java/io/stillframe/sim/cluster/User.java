@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
-import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
@@ -156,8 +155,14 @@ final class User {
     /** As WATCH and EXEC do, on a key that is often deleted. */
     private void watch(List<Key> group) {
         Key watched = group.get(2);
-        CompletableFuture<Long> readAt = client.now(new Span(watched, watched.next()))
-                .thenCompose(now -> client.getAsOf(watched, now).thenApply(_ -> now));
+        Span span = new Span(watched, watched.next());
+        LongConsumer chosen = history.beginNow("A watch", span);
+        CompletableFuture<Long> readAt = client.now(span)
+                .thenCompose(now -> client.getAsOf(watched, now).thenApply(version -> {
+                    chosen.accept(now);
+                    history.readAsOf(now, List.of(version));
+                    return now;
+                }));
         track("watches", readAt, true, since -> {
             if (random.nextInt(4) == 0) {
                 flicker(watched);
@@ -230,8 +235,7 @@ final class User {
         track("scans", client.scan(span, asOf, random.nextInt(1, 30)), true, page -> {
             chosen.accept(page.timestamp());
             Span covered = page.resume() == null ? span : span.withEnd(page.resume());
-            history.sawExactly("A scan", page.rows(), covered, Selection.stateAt(page.timestamp()));
-            history.show(page.rows());
+            history.scanned(page.rows(), covered, page.timestamp());
             learn(page.rows());
         });
     }

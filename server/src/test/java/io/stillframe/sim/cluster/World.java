@@ -18,12 +18,13 @@ record World(
 
     static World choose(Simulator simulator) {
         Ledger ledger = new Ledger();
+        Shape shape = Shape.choose(simulator);
         return new World(
                 simulator,
-                Shape.choose(simulator),
+                shape,
                 new Keyspace(simulator.random()),
                 ledger,
-                new History(simulator, ledger),
+                new History(simulator, ledger, shape.retention()),
                 new MemoryDestination(),
                 new MemoryDestination());
     }

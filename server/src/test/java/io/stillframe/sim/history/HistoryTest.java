@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.mvcc.Selection;
+import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Response;
@@ -17,6 +18,7 @@ import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A checker that passes everything proves nothing, so each kind of wrong history is shown to it once. */
@@ -26,7 +28,7 @@ class HistoryTest {
 
     private final Simulator simulator = new Simulator(1);
     private final Ledger ledger = new Ledger();
-    private final History history = new History(simulator, ledger);
+    private final History history = new History(simulator, ledger, Duration.ofHours(1));
 
     @Test
     void acceptsAnUnansweredWriteThatHappenedOnceAndOneThatDidNot() {
@@ -92,8 +94,124 @@ class HistoryTest {
     }
 
     @Test
+    void catchesAGetThatLacksAWriteBelowAnAcknowledgedOneToAnotherKey() {
+        Version old = put(A, 10, "x");
+        putUnanswered(A, 20, "y");
+        put(B, 30, "z");
+        read(old);
+        assertFault("is older");
+    }
+
+    @Test
+    void acceptsAGetThatLacksAWriteAboveAllThatWasShown() {
+        Version old = put(A, 10, "x");
+        putUnanswered(A, 40, "y");
+        put(B, 30, "z");
+        read(old);
+
+        assertThatCode(() -> history.check(List.of(Span.ALL))).doesNotThrowAnyException();
+    }
+
+    @Test
+    void catchesTwoGetsThatSeeTwoWritesInTheOtherOrder() {
+        putUnanswered(A, 10, "x");
+        read(putUnanswered(B, 20, "y"));
+        read(Version.absent(A));
+        assertFault("is older");
+    }
+
+    @Test
+    void catchesAGetThatGoesBackBehindAReadOfAnAbsentKey() {
+        put(B, 10, "y");
+        putUnanswered(A, 20, "x");
+        deleteUnanswered(B, 30);
+        read(Version.absent(B));
+        read(Version.absent(A));
+        assertFault("is older");
+    }
+
+    @Test
+    void catchesAGetThatGoesBackBehindADeleteThatAScanHasShown() {
+        put(B, 10, "y");
+        putUnanswered(A, 20, "x");
+        deleteUnanswered(B, 30);
+        history.scanned(List.of(), new Span(B, B.next()), 35);
+        read(Version.absent(A));
+        assertFault("is older");
+    }
+
+    @Test
+    void catchesAGetThatGoesBackBehindAReadOfThePast() {
+        putUnanswered(A, 10, "x");
+        history.readAsOf(25, List.of(putUnanswered(B, 20, "y")));
+        read(Version.absent(A));
+        assertFault("is older");
+    }
+
+    @Test
+    void catchesAGetThatGoesBackBehindAFailedCondition() {
+        putUnanswered(A, 10, "x");
+        putUnanswered(B, 20, "y");
+        Write ifAbsent = new Write(List.of(new Condition.HasVersion(B, 0)), List.of(Step.delete(B)), false);
+        history.endWrite(history.beginWrite("user", ifAbsent, 0), new Response.Written(25, false, List.of()));
+        read(Version.absent(A));
+        assertFault("is older");
+    }
+
+    @Test
+    void catchesAGetThatGoesBackBehindAFailedIncrement() {
+        putUnanswered(A, 10, "x");
+        putUnanswered(B, 20, "word");
+        history.failWrite(begin(new Step.Increment(B, 1)), ErrorCode.ERR);
+        read(Version.absent(A));
+        assertFault("is older");
+    }
+
+    @Test
+    void catchesAReadOfADeleteThatWasSentLater() {
+        put(A, 10, "x");
+        read(Version.absent(A));
+        deleteUnanswered(A, 20);
+        assertFault("comes from a write that was refused");
+    }
+
+    @Test
+    void catchesAMultiGetThatBringsBackADeletedKey() {
+        Version token = put(A, 10, "valid");
+        Version document = put(B, 20, "text");
+        acknowledge(begin(Step.delete(A)), 30);
+        ledger.add(new Version(A, 30, null));
+        read(token, document);
+        assertFault("is older");
+    }
+
+    @Test
+    void catchesAMultiGetThatLacksAKeyBesideALaterWrite() {
+        Consumer<List<Version>> read = history.beginRead(List.of(A, B));
+        put(A, 10, "x");
+        read.accept(List.of(Version.absent(A), put(B, 20, "y")));
+        assertFault("not one snapshot");
+    }
+
+    @Test
+    void catchesAScanThatLacksAWriteBelowAnAcknowledgedOneElsewhere() {
+        putUnanswered(A, 20, "x");
+        put(B, 30, "y");
+        history.beginNow("A scan", new Span(A, B)).accept(15);
+        assertFault("below the earlier write at 20");
+    }
+
+    @Test
+    void catchesAWatchThatFailsWithinTheRetentionThoughNothingChanged() {
+        long late = Duration.ofMinutes(59).toNanos();
+        Write watching = new Write(List.of(new Condition.UnchangedSince(A, 5)), List.of(Step.delete(A)), false);
+        history.endWrite(history.beginWrite("user", watching, 0), new Response.Written(late, false, List.of()));
+        assertFault("judged its conditions wrongly");
+    }
+
+    @Test
     void catchesAWriteThatLandsBeneathAnEarlierScan() {
-        history.sawExactly("A scan", List.of(), Span.ALL, Selection.stateAt(20));
+        history.scanned(List.of(), Span.ALL, 20);
         put(A, 10, "x");
         assertFault("Missing: [a@10=x]");
     }
@@ -116,7 +234,7 @@ class HistoryTest {
 
     @Test
     void catchesAScanOfHalfARestore() {
-        history.sawExactly("A scan", List.of(put(A, 10, "x")), Span.ALL, Selection.stateAt(15));
+        history.scanned(List.of(put(A, 10, "x")), Span.ALL, 15);
         put(B, 20, "y");
         history.endRestore(Span.ALL, 0, 100);
         assertFault("half of a restore");
@@ -124,7 +242,7 @@ class HistoryTest {
 
     @Test
     void catchesAScanOfRowsThatACancelledRestoreLaterErased() {
-        history.sawExactly("A scan", List.of(put(A, 10, "x")), Span.ALL, Selection.stateAt(15));
+        history.scanned(List.of(put(A, 10, "x")), Span.ALL, 15);
         acknowledge(begin(Step.delete(A)), 20);
         ledger.add(new Version(A, 20, null));
         history.endRestore(Span.ALL, 0, 100);
@@ -133,7 +251,7 @@ class HistoryTest {
 
     @Test
     void acceptsAScanOfAWholeRestoreThatLaterRepeatsARow() {
-        history.sawExactly("A scan", List.of(put(A, 10, "x"), put(B, 12, "y")), Span.ALL, Selection.stateAt(15));
+        history.scanned(List.of(put(A, 10, "x"), put(B, 12, "y")), Span.ALL, 15);
         put(A, 20, "x");
         history.endRestore(Span.ALL, 0, 100);
 
@@ -157,6 +275,20 @@ class HistoryTest {
     private Version put(Key key, long timestamp, String value) {
         acknowledge(begin(Step.put(key, value.getBytes(UTF_8))), timestamp);
         return apply(key, timestamp, value);
+    }
+
+    private Version putUnanswered(Key key, long timestamp, String value) {
+        begin(Step.put(key, value.getBytes(UTF_8)));
+        return apply(key, timestamp, value);
+    }
+
+    private void deleteUnanswered(Key key, long timestamp) {
+        begin(Step.delete(key));
+        ledger.add(new Version(key, timestamp, null));
+    }
+
+    private void read(Version... versions) {
+        history.beginRead(Stream.of(versions).map(Version::key).toList()).accept(List.of(versions));
     }
 
     private WriteCall begin(Step step) {

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -38,6 +39,37 @@ public final class Ledger {
 
     public long newestIn(Span span) {
         return all(span).stream().mapToLong(Version::timestamp).max().orElse(0);
+    }
+
+    /** The timestamp of the span's last version, or delete, at or before the given one. */
+    long newestIn(Span span, long timestamp) {
+        return keys.tailMap(span.start(), true).keySet().stream()
+                .takeWhile(span::contains)
+                .mapToLong(key -> at(key, timestamp).timestamp())
+                .max()
+                .orElse(0);
+    }
+
+    /** The first timestamp, not below {@code from}, at which all these are their keys' newest versions. */
+    OptionalLong firstMomentWith(List<Version> seen, long from) {
+        long moment = from;
+        for (int i = 0; i < seen.size(); i++) {
+            Version version = seen.get(i);
+            if (!shows(version, at(version.key(), moment))) {
+                Long next = versionsOf(version.key()).higherKey(moment);
+                if (next == null) {
+                    return OptionalLong.empty();
+                }
+                moment = next;
+                i = -1;
+            }
+        }
+        return OptionalLong.of(moment);
+    }
+
+    /** A delete that has been collected reads as a key that never was. */
+    private static boolean shows(Version seen, Version actual) {
+        return seen.timestamp() == 0 ? Arrays.equals(seen.value(), actual.value()) : seen.equals(actual);
     }
 
     /**

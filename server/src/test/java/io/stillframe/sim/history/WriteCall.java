@@ -11,21 +11,22 @@ public final class WriteCall {
     final Write write;
     final long startNanos;
 
-    /** It must be stamped above this: what its client had seen, and every write that anyone knew of, when it began. */
-    final long floor;
+    final Order.Start start;
+
+    /** It must be stamped above every timestamp that its own client had been told. */
+    final long seenByClient;
 
     Response.@Nullable Written answer;
 
     @Nullable
     ErrorCode refusal;
 
-    long endNanos = Long.MAX_VALUE;
-
-    WriteCall(String client, Write write, long startNanos, long floor) {
+    WriteCall(String client, Write write, long startNanos, Order.Start start, long seenByClient) {
         this.client = client;
         this.write = write;
         this.startNanos = startNanos;
-        this.floor = floor;
+        this.start = start;
+        this.seenByClient = seenByClient;
     }
 
     boolean isUnsettled() {

@@ -1,10 +1,10 @@
 package io.stillframe.sim.history;
 
 import io.stillframe.protocol.Condition;
-import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,20 +12,45 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Gives every version in the ledger the one write that made it. */
 final class WriteCheck {
-    private static final long RETENTION_NANOS_MIN = Duration.ofSeconds(2).toNanos();
-
     private final Ledger ledger;
+    private final Order order;
+    private final Duration retention;
     private final Map<Version, WriteCall> authors = new HashMap<>();
     private final Map<SessionKey, Long> lastBySession = new HashMap<>();
 
     private record SessionKey(String client, Key key) {}
 
-    WriteCheck(Ledger ledger) {
+    WriteCheck(Ledger ledger, Order order, Duration retention) {
         this.ledger = ledger;
+        this.order = order;
+        this.retention = retention;
+    }
+
+    static long placeAnswered(WriteCall call, Response.Written answer, long floor) {
+        long seen = Math.max(floor, call.seenByClient);
+        require(answer.timestamp() > seen, "is stamped below " + seen + ", which was seen before", call);
+        return answer.timestamp();
+    }
+
+    /** A failure tells no timestamp. It is a read, which shows that the keys were such that the write had to fail. */
+    static long placeFailed(WriteCall call, long floor, Ledger ledger) {
+        List<Key> keys = call.write.steps().stream().map(Step::key).toList();
+        long from = Math.max(floor, call.seenByClient);
+        Stream<Long> changes =
+                keys.stream().flatMap(key -> ledger.versionsOf(key).tailMap(from, false).keySet().stream());
+        Optional<Long> moment = Stream.concat(Stream.of(from), changes.sorted())
+                .filter(each -> Effect.of(call.write, each + 1, ledger).fails())
+                .findFirst();
+        require(moment.isPresent(), "failed without a reason", call);
+        return keys.stream()
+                .mapToLong(key -> ledger.at(key, moment.get()).timestamp())
+                .max()
+                .orElseThrow();
     }
 
     /** Takes the calls in the order in which they began. */
@@ -36,14 +61,12 @@ final class WriteCheck {
                 checkAnswered(call, call.answer);
             } else if (call.isUnsettled()) {
                 unsettled.add(call);
-            } else if (call.refusal == ErrorCode.ERR) {
-                checkFailed(call);
             }
         }
         // Only deletes can be mistaken for one another. A choosier one is tried first, since it fits fewer versions.
         unsettled.sort(Comparator.comparingInt((WriteCall call) ->
                         -call.write.conditions().size() - call.write.steps().size())
-                .thenComparingLong(call -> -call.floor));
+                .thenComparingLong(call -> -floor(call)));
         for (Version version :
                 clientKeys.stream().flatMap(span -> ledger.all(span).stream()).toList()) {
             if (!authors.containsKey(version)) {
@@ -52,18 +75,12 @@ final class WriteCheck {
         }
     }
 
-    /** A failure tells no timestamp, so it must be right at some moment after the write began. */
-    private void checkFailed(WriteCall call) {
-        Stream<Long> changes = call.write.steps().stream()
-                .flatMap(step -> ledger.versionsOf(step.key()).tailMap(call.floor, false).keySet().stream());
-        boolean hadReason = Stream.concat(Stream.of(call.floor), changes)
-                .anyMatch(moment -> Effect.of(call.write, moment + 1, ledger).fails());
-        require(hadReason, "failed without a reason", call);
+    private long floor(WriteCall call) {
+        return Math.max(order.floor(call.start), call.seenByClient);
     }
 
     private void checkAnswered(WriteCall call, Response.Written answer) {
         Effect effect = Effect.of(call.write, answer.timestamp(), ledger);
-        require(answer.timestamp() > call.floor, "is stamped below " + call.floor + ", which was seen before", call);
         require(!effect.fails(), "should have failed", call);
         if (!answer.applied() && watchesExpiredHistory(call, answer.timestamp())) {
             return;
@@ -78,12 +95,12 @@ final class WriteCheck {
         }
     }
 
-    /** A key without a value may have had a delete that was collected, so its watch may fail once history expires. */
+    /** As the manual says, the watch of a key without a value ends with the retention, since a delete may be gone. */
     private boolean watchesExpiredHistory(WriteCall call, long timestamp) {
         return call.write.conditions().stream()
                 .anyMatch(condition -> condition instanceof Condition.UnchangedSince(Key key, long since)
                         && since > 0
-                        && since < timestamp - RETENTION_NANOS_MIN
+                        && since < timestamp - retention.toNanos()
                         && !ledger.at(key, timestamp - 1).isLive());
     }
 
@@ -93,7 +110,7 @@ final class WriteCheck {
                     Effect.of(call.write, version.timestamp(), ledger).versions();
             boolean fits = made.contains(version)
                     && made.stream().allMatch(each -> isInLedger(each) && !authors.containsKey(each));
-            if (fits && version.timestamp() > call.floor) {
+            if (fits && version.timestamp() > floor(call)) {
                 made.forEach(each -> authors.put(each, call));
                 unsettled.remove(call);
                 return;
