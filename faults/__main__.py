@@ -74,6 +74,8 @@ def run_local(options):
     print(f"The record and the nodes' logs are in {options.dir}", flush=True)
     events = record.Writer(options.dir, "run")
     first_program = options.upgrade_from or options.stillframe
+    if options.upgrade_from:
+        events.add("old_release")
     s3.use_test_credentials()
     cluster = Cluster(first_program, options.dir, options.nodes, options.isolate, options.tls)
     with contextlib.ExitStack() as running:
@@ -85,7 +87,7 @@ def run_local(options):
         host = isolation.RECORDER_IP if options.isolate else "127.0.0.1"
         faults = nemesis.Nemesis(cluster, kinds, events, options.stillframe, Drills(cluster.cli, backups, events),
                                  Destinations(cluster.cli, options.dir, host, events), options.faults_per_upgrade)
-        recording = recorder.Recorder(cluster.cli, backups, events, options, upgrading=bool(options.upgrade_from))
+        recording = recorder.Recorder(cluster.cli, backups, events, options)
         other_tasks = []
         if options.continuous:
             second = Cluster(options.stillframe, options.dir / "second", recovery.NODES, options.isolate, options.tls,

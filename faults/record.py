@@ -3,8 +3,8 @@
 Times are seconds on the recorder's monotonic clock. Keys and values are ASCII. Each event has a `type`:
 
 request   `connection`, `node`, `start`, `end`, `command`, and `reply` or `error`. The commands of one pipeline have the
-          same `start`. A transaction is ["EXEC", command...], and `watched` is what it read under WATCH,
-          which was answered by the time `watched_by`. `must_fail` marks an increment of a word.
+          same `start`. A transaction is ["EXEC", command...], and `watched` is what it read under WATCH.
+          `must_fail` marks an increment of a word.
 backup    `start`, `id`, `kind` (full, history or incremental), `after`, `as_of`, `latest` (no time was asked for), and
           `versions`: the [key, timestamp, value] that `backup dump` printed. `restored_versions` counts those
           under RESTORED_PREFIX, and `background_keys` those that the load generator loaded.
@@ -30,6 +30,7 @@ jobs      `start`, `end`, and the jobs that `changed` since the last listing.
 window    `client`, `start`, `end`, `write_p99_ms`: five seconds of the load generator.
 flood     `client`, and `answers`: a `count` and the `longest` wait for each outcome.
 clock     `wall_offset`: the recorder's wall clock less its monotonic one.
+upgraded  `time`: every node runs the new build, in a run that began with the event `old_release`.
 timed     Nodes and clients had cores of their own, so times are judged.
 restorable            `start`, `end`, the timestamp `now` before them, and the continuous backup's [from, to] `periods`.
                       `backups` are the timestamps of its backups.

@@ -2,11 +2,9 @@
 
 import bisect
 import collections
-import itertools
-import math
 from typing import NamedTuple
 
-from faults.checker.findings import Findings, Promise
+from faults.checker.findings import Promise
 from faults.checker.operations import Operation
 
 
@@ -49,8 +47,6 @@ class Ledger:
         if write.condition:
             found = self._versions[write.condition.key][-1]
             findings.expect(Promise.CONDITION, write.condition.fits(found), lambda: f"{write} came after {found.write}")
-        if write.watched_by < math.inf:
-            self._check_watch(write, findings)
         for claim in write.replaced:
             found = self._versions[claim.key][-1]
             findings.expect(Promise.REPLACED, claim.fits(found), lambda: f"{write} came after {found.write}")
@@ -65,11 +61,3 @@ class Ledger:
             self._versions[key].append(Version(timestamp, value, write))
         if write.sums:
             findings.expect(Promise.INCREMENT, tuple(sums) == write.sums, lambda: f"{write} should have given {sums}")
-
-    def _check_watch(self, transaction: Operation, findings: Findings) -> None:
-        """Only a write that began once the key was watched is sure to have changed it."""
-        recent = itertools.takewhile(lambda version: version.write and version.write.end >= transaction.watched_by,
-                                     reversed(self._versions[transaction.condition.key]))
-        missed = [version.write for version in recent
-                  if version.value is not None and version.write.start > transaction.watched_by]
-        findings.expect(Promise.WATCH, not missed, lambda: f"{transaction} came after {missed[0]}")

@@ -1,7 +1,6 @@
 """What a recorded request means."""
 
 import enum
-import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -56,7 +55,7 @@ class Operation:
     outcome: Outcome
     changes: tuple = ()
     condition: Claim | None = None
-    watched_by: float = math.inf  # When its condition's key was already watched.
+    watch: "Operation | None" = None  # The WATCH that a transaction depends on.
     replaced: tuple = ()  # The claims that its `SET ... GET`s answered.
     must_fail: bool = False
     sums: tuple = ()  # What its increments answered.
@@ -79,7 +78,6 @@ def parse(event):
     name, *arguments = operation.command
     if "watched" in event:
         operation.condition = Claim(*event["watched"])
-        operation.watched_by = event.get("watched_by", math.inf)
     if name in _WRITES:
         _WRITES[name](operation, *arguments)
         if event.get("must_fail"):
@@ -92,11 +90,24 @@ def parse(event):
     return operation
 
 
+def link_watches(operations: list[Operation]) -> None:
+    """Takes them in the order sent. The recorder's clients watch one key at a time."""
+    watches = {}
+    for operation in operations:
+        name = operation.command[0]
+        if name == "WATCH" and operation.outcome is Outcome.DONE:
+            watches[operation.connection] = operation
+        elif name == "UNWATCH":
+            watches.pop(operation.connection, None)
+        elif name == "EXEC":
+            operation.watch = watches.pop(operation.connection, None)
+
+
 def _read_write_reply(operation, name):
     reply = operation.reply
     if reply is None:
         operation.outcome = Outcome.UNMET
-        # A watched key may have changed and changed back, so a failed EXEC says nothing of it.
+        # A watched key may have changed and changed back, so a failed EXEC says nothing of its value.
         if name != "EXEC" and operation.condition:
             operation.claims = (operation.condition._replace(negated=True),)
     elif name in ("SF.PUT", "SF.DEL"):

@@ -1,139 +1,175 @@
-"""Checks that the order of timestamps agrees with the order in which clients saw things happen.
+"""Checks that one order, which agrees with real time, explains every request.
 
-Operations are taken in the order in which they began. Each key has a floor: its newest version that any finished
-operation wrote or saw. A write must land above the floor, and a read must see the floor or a later version. A read
-that fits several versions, such as one that found nothing, is given the earliest, which binds later ones least. So
-this accepts exactly the histories that are linearizable in the ledger's order, with no search.
+Backups hold beginnings of that order, so the writes can only be in the order of their timestamps. Requests are taken as
+they began. The floor is the newest version, of any key, that a finished request wrote or saw. A write must land above
+the floor, and a read must fit the state at the floor or a later one. A read that fits several, such as one that found
+nothing, is given the earliest, which binds later requests least. So this needs no search.
 
-All keys also share one floor, for writes alone: the newest version of any key that a finished operation wrote or saw.
+Release 0.6.0 promised that only for each key. A request that it may have served has the floor of its own keys.
 """
 
 import collections
 import heapq
-import itertools
-import math
+from collections.abc import Callable, Iterable, Sequence
 
-from faults.checker.findings import Promise
-from faults.checker.operations import Claim, Outcome
+from faults.checker.findings import Findings, Promise
+from faults.checker.ledger import Ledger
+from faults.checker.operations import Claim, Operation, Outcome
 
-
-def check(operations, ledger, findings):
-    floors = collections.defaultdict(int)
-    shown = _first_shown(operations)
-    revealed = 0
-    running = []
-    pipeline, pipeline_floors = None, {}
-    for number, operation in enumerate(operations):
-        while running and running[0][0] < operation.start:
-            for key, timestamp in heapq.heappop(running)[2].items():
-                floors[key] = max(floors[key], timestamp)
-                revealed = max(revealed, timestamp)
-        if pipeline != (operation.connection, operation.start):
-            pipeline, pipeline_floors = (operation.connection, operation.start), {}
-
-        if operation in ledger.placed:
-            findings.expect(Promise.CAUSE, ledger.placed[operation] > revealed,
-                            lambda: f"{operation} is at {ledger.placed[operation]}, after a write at {revealed}")
-        reached = _check_operation(operation, ledger, floors, shown, findings)
-        if reached and pipeline_floors.keys() & reached.keys():
-            bounds = {key: max(floors[key], pipeline_floors.get(key, 0)) for key in reached}
-            reached = _reach(operation, ledger, bounds, shown)
-            findings.expect(Promise.PIPELINE, reached is not None, lambda: f"{operation} came before {bounds}")
-        # A write with an unknown outcome may take effect at any later time, so it holds nobody back.
-        if reached and operation.outcome is not Outcome.UNKNOWN:
-            pipeline_floors.update(reached)
-            heapq.heappush(running, (operation.end, number, reached))
+# For some keys, the timestamp of the version that a request wrote or saw.
+Seen = dict[str, int]
 
 
-def _first_shown(operations):
-    """When the first read that returned each key's value ended."""
-    shown = {}
+def check(operations: Sequence[Operation], ledger: Ledger, has_one_order: Callable[[Operation], bool],
+          retention_seconds: float, findings: Findings) -> list[tuple[float, int]]:
+    """Returns when each request ended, and the newest version that it wrote or saw."""
+    order = _Order(operations, ledger, retention_seconds, findings)
     for operation in operations:
-        if operation.outcome is Outcome.DONE and operation.as_of is None:
-            for claim in operation.claims:
-                if claim.value is not None and not claim.negated:
-                    shown[claim.key, claim.value] = min(operation.end, shown.get((claim.key, claim.value), math.inf))
-    return shown
+        order.place(operation, has_one_order(operation))
+    return order.shown
 
 
-def _check_operation(operation, ledger, floors, shown, findings):
-    """Returns, for each of the operation's keys, the timestamp of the version that it wrote or saw."""
-    is_read = operation.claims or operation.span
-    if not is_read and operation not in ledger.placed:
-        return None
-    if operation.as_of is not None:
-        wrong = _differences(operation, ledger)
-        promise = Promise.SNAPSHOT if operation.is_latest else Promise.AS_OF
-        if not findings.expect(promise, not wrong, lambda: f"{operation}: {wrong[:3]}") or not operation.is_latest:
+class _Order:
+    def __init__(self, operations: Sequence[Operation], ledger: Ledger, retention_seconds: float, findings: Findings):
+        self.shown: list[tuple[float, int]] = []
+        self._ledger = ledger
+        self._retention_seconds = retention_seconds
+        self._findings = findings
+        self._transactions = {operation.watch: operation for operation in operations if operation.watch}
+        self._watched_from: dict[Operation, int] = {}
+        self._running: list[tuple[float, int, Seen, Operation]] = []
+        self._floor = 0
+        self._floor_setter: Operation | None = None
+        self._key_floors: Seen = collections.defaultdict(int)
+        self._pipeline: tuple[int, float] | None = None
+        self._pipeline_floors: Seen = {}
+
+    def place(self, operation: Operation, has_one_order: bool) -> None:
+        self._advance_to(operation)
+        keys = self._keys_of(operation)
+        if not keys or not self._fits_its_timestamp(operation):
+            return
+        floor = max(self._key_floors[key] for key in keys)
+        seen = self._reach(operation, keys, floor)
+        self._judge_by_own_keys(operation, keys, seen)
+        if seen is not None and operation in self._ledger.placed:
+            self._expect_above_floor(Promise.CAUSE, operation, self._ledger.placed[operation] > self._floor)
+        elif seen is not None and has_one_order:
+            floor = self._floor
+            seen = self._reach(operation, keys, floor)
+            self._expect_above_floor(Promise.ONE_ORDER, operation, seen is not None)
+        if seen is not None and self._pipeline_floors.keys() & keys:
+            floor = max(floor, *(self._pipeline_floors.get(key, 0) for key in keys))
+            seen = self._reach(operation, keys, floor)
+            self._findings.expect(Promise.PIPELINE, seen is not None, lambda: f"{operation} came before {floor}")
+        # A write with an unknown outcome may take effect at any later time, so it holds nobody back.
+        if seen is not None and operation.outcome is not Outcome.UNKNOWN:
+            self._pipeline_floors.update(seen)
+            self.shown.append((operation.end, max(seen.values())))
+            heapq.heappush(self._running, (operation.end, len(self.shown), seen, operation))
+            if operation in self._transactions:
+                self._watched_from[operation] = seen[keys[0]]
+
+    def _advance_to(self, operation: Operation) -> None:
+        while self._running and self._running[0][0] < operation.start:
+            *_, seen, ended = heapq.heappop(self._running)
+            for key, timestamp in seen.items():
+                self._key_floors[key] = max(self._key_floors[key], timestamp)
+                if timestamp > self._floor:
+                    self._floor, self._floor_setter = timestamp, ended
+        if self._pipeline != (operation.connection, operation.start):
+            self._pipeline, self._pipeline_floors = (operation.connection, operation.start), {}
+
+    def _keys_of(self, operation: Operation) -> list[str]:
+        """There are none if it tells nothing of the order."""
+        if operation in self._ledger.placed:
+            return [change.key for change in operation.changes]
+        if operation in self._transactions:
+            return [operation.command[1]]
+        if operation.watch in self._watched_from and operation.outcome is Outcome.UNMET:
+            return [operation.watch.command[1]]
+        if operation.span:
+            return self._ledger.keys(*operation.span) or [claim.key for claim in operation.claims]
+        return [claim.key for claim in operation.claims]
+
+    def _reach(self, operation: Operation, keys: list[str], floor: int) -> Seen | None:
+        """What it wrote or saw at its earliest place that the floor allows, if it has one."""
+        if operation in self._ledger.placed:
+            timestamp = self._ledger.placed[operation]
+            return dict.fromkeys(keys, timestamp) if timestamp > floor else None
+        if operation.as_of is not None:
+            seen = self._state(keys, operation.as_of)
+            is_old = operation.is_latest and floor > operation.as_of and seen != self._state(keys, floor)
+            return None if is_old else seen
+        if operation in self._transactions:
+            moment = max(floor, self._last_change_before(self._transactions[operation], keys[0]))
+        elif operation.watch:
+            moment = self._first_reason_to_fail(operation, keys[0], floor)
+        else:
+            moment = self._first_fit(operation.claims, floor)
+        if moment is None:
             return None
-    reached = _reach(operation, ledger, floors, shown)
-    if len(operation.claims) > 1 and operation.as_of is None:
-        # If each key's answer is possible alone, they are not from one moment.
-        torn = reached is None and all(_earliest([claim], operation, ledger, floors) for claim in operation.claims)
-        if not findings.expect(Promise.SNAPSHOT, not torn, lambda: f"{operation} fits no one moment"):
+        versions = [self._ledger.at(key, moment) for key in keys]
+        if any(version.write and version.write.start > operation.end for version in versions):
             return None
-    findings.expect(Promise.LINEARIZABLE, reached is not None, lambda: _describe(operation, ledger, floors))
-    return reached
+        return {key: version.timestamp for key, version in zip(keys, versions)}
 
+    def _state(self, keys: Iterable[str], moment: int) -> Seen:
+        return {key: self._ledger.at(key, moment).timestamp for key in keys}
 
-def _reach(operation, ledger, floors, shown):
-    if operation.claims and operation.as_of is None:
-        # In this order, since a shared timestamp can take "nothing" for a later delete that the read never saw.
-        return (_at_one_instant(operation, ledger, floors, shown)
-                or _earliest(operation.claims, operation, ledger, floors))
-    if operation.span:
-        seen = {key: ledger.at(key, operation.as_of).timestamp for key in ledger.keys(*operation.span)}
-        return seen if all(timestamp >= floors[key] for key, timestamp in seen.items()) else None
-    timestamp = ledger.placed[operation]
-    keys = [change.key for change in operation.changes]
-    return dict.fromkeys(keys, timestamp) if all(timestamp > floors[key] for key in keys) else None
-
-
-def _earliest(claims, operation, ledger, floors):
-    """Finds the first timestamp, not below the floors, at which all the claims hold."""
-    moment = max(floors[claim.key] for claim in claims)
-    while True:
-        seen = {}
-        for claim in claims:
-            version = next(filter(claim.fits, ledger.since(claim.key, moment)), None)
-            if version is None or (version.write and version.write.start > operation.end):
+    def _first_fit(self, claims: Sequence[Claim], moment: int) -> int | None:
+        """The first timestamp, from this one on, at which all the claims hold."""
+        while True:
+            fitting = [next(filter(claim.fits, self._ledger.since(claim.key, moment)), None) for claim in claims]
+            if None in fitting:
                 return None
-            seen[claim.key] = version.timestamp
-        if max(seen.values()) <= moment:
-            return seen
-        moment = max(seen.values())
+            newest = max(version.timestamp for version in fitting)
+            if newest <= moment:
+                return moment
+            moment = newest
 
+    def _last_change_before(self, transaction: Operation, key: str) -> int:
+        """A transaction that ran shows that its WATCH came after that. To delete an absent key changes nothing."""
+        if transaction not in self._ledger.placed:
+            return 0
+        version = self._ledger.at(key, self._ledger.placed[transaction] - 1)
+        while version.write and version.value is None:
+            earlier = self._ledger.at(key, version.timestamp - 1)
+            if earlier.value is not None:
+                break
+            version = earlier
+        return version.timestamp
 
-def _at_one_instant(operation, ledger, floors, shown):
-    """Ranges stamp their own writes, so versions that were all the newest at one instant may share no timestamp.
+    def _first_reason_to_fail(self, transaction: Operation, key: str, floor: int) -> int | None:
+        """As the manual says, the watch of a key without a value also ends with the retention."""
+        versions = self._ledger.since(key, self._watched_from[transaction.watch])
+        if next(versions).value is None and transaction.end - transaction.watch.start >= self._retention_seconds:
+            return floor
+        change = next(versions, None)
+        return change and max(floor, change.timestamp)
 
-    Those of one group always do. Across groups, no version may have been overwritten before another's write began.
-    """
-    seen = {}
-    for _, claims in itertools.groupby(sorted(operation.claims, key=_group), key=_group):
-        in_group = _earliest(list(claims), operation, ledger, floors)
-        if in_group is None:
-            return None
-        seen |= in_group
-    begun = max(ledger.at(key, timestamp).write.start if timestamp else -math.inf for key, timestamp in seen.items())
-    overwritten = any(_was_overwritten(key, timestamp, begun, ledger, shown) for key, timestamp in seen.items())
-    return None if overwritten else seen
-
-
-def _was_overwritten(key, timestamp, before, ledger, shown):
-    """Whether a later version had been acknowledged or read by then."""
-    for version in itertools.islice(ledger.since(key, timestamp), 1, None):
-        write = version.write
-        if write.start >= before:
-            return False  # All that was known by then has a lower timestamp, which is a promise of its own.
-        acknowledged = write.outcome is Outcome.DONE and write.end < before
-        if acknowledged or write.start < shown.get((key, version.value), math.inf) < before:
+    def _fits_its_timestamp(self, operation: Operation) -> bool:
+        if operation.as_of is None:
             return True
-    return False
+        wrong = _differences(operation, self._ledger)
+        promise = Promise.SNAPSHOT if operation.is_latest else Promise.AS_OF
+        return self._findings.expect(promise, not wrong, lambda: f"{operation}: {wrong[:3]}")
 
+    def _judge_by_own_keys(self, operation: Operation, keys: list[str], seen: Seen | None) -> None:
+        """Names the narrowest promise that it breaks, if it has no place whatever happened to other keys."""
+        if len(operation.claims) > 1 and operation.as_of is None:
+            torn = seen is None and self._first_fit(operation.claims, 0) is None
+            if not self._findings.expect(Promise.SNAPSHOT, not torn, lambda: f"{operation} fits no one moment"):
+                return
+        is_watch = operation in self._transactions or (operation.watch and operation.outcome is Outcome.UNMET)
+        self._findings.expect(
+            Promise.WATCH if is_watch else Promise.LINEARIZABLE, seen is not None,
+            lambda: f"{operation}, although before it began clients had seen "
+                    f"{ {key: self._ledger.at(key, self._key_floors[key])[:2] for key in keys[:10]} }")
 
-def _group(claim):
-    return claim.key.partition("}")[0]
+    def _expect_above_floor(self, promise: Promise, operation: Operation, holds: bool) -> None:
+        self._findings.expect(promise, holds, lambda: f"{operation} lies before {self._floor}, "
+                                                      f"which had been shown by {self._floor_setter}")
 
 
 def _differences(operation, ledger):
@@ -148,9 +184,3 @@ def _differences(operation, ledger):
         return []
     return ([f"lacks {claim[:3]}" for claim in expected if claim not in operation.claims]
             + [f"has {claim[:3]}" for claim in operation.claims if claim not in expected]) or ["rows out of order"]
-
-
-def _describe(operation, ledger, floors):
-    keys = [item.key for item in operation.claims or operation.changes]
-    known = {key: ledger.at(key, floors[key])[:2] for key in keys}
-    return f"{operation}, although before it began clients had seen {known}"

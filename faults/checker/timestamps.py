@@ -23,13 +23,13 @@ class Highest:
         return self._highest[bisect.bisect_left(self._times, time)]
 
 
-def check(operations, backups, ledger, findings):
+def check(operations, backups, ledger, shown, findings):
     _check_connections(operations, ledger, findings)
-    acknowledged = Highest((write.end, at) for write, at in ledger.placed.items() if write.outcome is Outcome.DONE)
+    known = Highest(shown)
     moments = [(backup["start"], backup["as_of"], f"backup {backup['id']}") for backup in backups if backup["latest"]]
     moments += [(now.start, now.timestamp, now) for now in operations if now.timestamp and not now.changes]
     for start, timestamp, source in moments:
-        last = acknowledged.before(start)
+        last = known.before(start)
         findings.expect(Promise.NOW, timestamp >= last, lambda: f"{source} is at {timestamp}, before a write at {last}")
 
 

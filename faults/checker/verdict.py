@@ -3,11 +3,13 @@
 import collections
 import math
 import statistics
+from collections.abc import Callable
 
 from faults.checker import (attribution, availability, backups, exports, healing, latency, operations, overload, probes,
                             real_time, recovery, timestamps)
 from faults.checker.findings import ALWAYS_TESTED, ONLY_WITH_CONTINUOUS, Findings, Promise
 from faults.checker.ledger import Ledger
+from faults.record import JAVA_CLIENT
 
 EXAMPLES_SHOWN = 5
 
@@ -20,6 +22,7 @@ class Verdict:
         self._required = set(required) - ({Promise.REDONE} if by_type["restorable"] else ONLY_WITH_CONTINUOUS)
         # The sort is stable, so a pipeline stays together and in order.
         self._requests = sorted(by_type["request"], key=lambda request: (request.start, request.connection))
+        operations.link_watches(self._requests)
         self._notes = by_type["note"] + [{"what": item["action"]} for item in by_type["reshape"] if not item["error"]]
         self._most_queued = max((sample.get("queued", 0) for sample in by_type["metrics"]), default=0)
         self._restores_during_faults = sum(
@@ -28,8 +31,9 @@ class Verdict:
         self.findings = findings = Findings()
 
         self._ledger = ledger = Ledger(attribution.place_writes(self._requests, by_type["backup"], findings), findings)
-        real_time.check(self._requests, ledger, findings)
-        timestamps.check(self._requests, by_type["backup"], ledger, findings)
+        retention_seconds = min((event["seconds"] for event in by_type["retention"]), default=math.inf)
+        shown = real_time.check(self._requests, ledger, _served_by_this_release(by_type), retention_seconds, findings)
+        timestamps.check(self._requests, by_type["backup"], ledger, shown, findings)
         for backup in by_type["backup"]:
             backups.check_backup(backup, ledger, findings)
             for loaded in by_type["loaded"]:
@@ -37,7 +41,6 @@ class Verdict:
         for restore in by_type["restore"]:
             backups.check_restore(restore, ledger, findings)
         self.impacts = availability.check(self._requests, by_type["fault"], findings)
-        retention_seconds = min((event["seconds"] for event in by_type["retention"]), default=math.inf)
         availability.check_failures(by_type["failure"], by_type["fault"], by_type["clock"], retention_seconds,
                                     findings)
         timestamps.check_expiry(self._requests, retention_seconds, findings)
@@ -103,6 +106,14 @@ class Verdict:
                 state += f"; median {statistics.median(figures):.4g}, worst {max(figures):.4g}"
             yield f"{promise.value}: {state}"
             yield from (f"    {example}" for example in broken[:EXAMPLES_SHOWN])
+
+
+def _served_by_this_release(events: dict[str, list]) -> Callable[[operations.Operation], bool]:
+    """In a run that begins on an older release, the Java client stays on it."""
+    if not events["old_release"]:
+        return lambda _: True
+    upgraded = min((event["time"] for event in events["upgraded"]), default=math.inf)
+    return lambda request: request.start > upgraded and request.node != JAVA_CLIENT
 
 
 def _counts(counter):

@@ -59,6 +59,7 @@ final class JavaClient {
                 for (int i = 0; i < BURST; i++) {
                     sendAny(client.async(), register, counter);
                 }
+                multiGet(client.async(), List.of(pick(registers), pick(registers), pick(counters)));
                 printEvents();
                 Thread.sleep(BURST_PAUSE_MILLIS);
             }
@@ -75,6 +76,13 @@ final class JavaClient {
             case 1, 2 -> send(List.of("INCRBY", counter, text), () -> client.increment(Key.of(counter), number));
             default -> send(List.of("SF.PUT", register, text), () -> client.put(key, text.getBytes(US_ASCII)));
         }
+    }
+
+    private void multiGet(AsyncClient client, List<String> keys) throws InterruptedException {
+        send(
+                Stream.concat(Stream.of("MGET"), keys.stream()).toList(),
+                () -> client.multiGet(keys.stream().map(Key::of).toList())
+                        .thenApply(versions -> versions.stream().map(JavaClient::text).toList()));
     }
 
     private void send(List<String> command, Supplier<CompletableFuture<?>> call) throws InterruptedException {
@@ -145,7 +153,11 @@ final class JavaClient {
     }
 
     private static List<Object> asReply(Version version) {
-        return version.isLive() ? List.of(new String(version.value(), US_ASCII), version.timestamp()) : null;
+        return version.isLive() ? List.of(text(version), version.timestamp()) : null;
+    }
+
+    private static String text(Version version) {
+        return version.isLive() ? new String(version.value(), US_ASCII) : null;
     }
 
     private static String describe(Throwable failure) {

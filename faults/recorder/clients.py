@@ -1,7 +1,6 @@
 """What clients do."""
 
 import random
-import time
 
 from faults.record import GROUP_PREFIX
 from faults.recorder import keyspace
@@ -12,8 +11,7 @@ from harness.resp import Error
 class Client:
     """Stays with one node whatever happens to it, since a node that is cut off must not give old answers."""
 
-    def __init__(self, session, timestamps, is_upgraded):
-        self._is_upgraded = is_upgraded
+    def __init__(self, session, timestamps):
         self._session = session
         self._call = session.call
         self._timestamps = timestamps
@@ -23,15 +21,11 @@ class Client:
             self.put: 16, self.set: 4, self.delete: 4, self.get: 14, self.put_if_version: 8, self.set_if_equal: 3,
             self.increment: 8, self.transfer: 6, self.write_group: 6, self.transaction: 4, self.multi_get: 8,
             self.get_group: 4, self.scan: 4, self.get_as_of: 4, self.scan_as_of: 2, self.pipeline: 4, self.now: 1,
-        }
-        # Releases up to 0.5.0 cannot start again after the first two, and answer the last wrongly.
-        all_weights = weights | {
             self.failing_increment: 2, self.swap_bulky: 0.5, self.take_and_release: 3, self.watch_lock: 3,
         }
         while not stop.wait(random.uniform(0, 2 * pause_seconds)):
             if self._session.connect():
-                allowed = all_weights if self._is_upgraded() else weights
-                random.choices(list(allowed), list(allowed.values()))[0]()
+                random.choices(list(weights), list(weights.values()))[0]()
             else:
                 stop.wait(0.1)
 
@@ -104,13 +98,11 @@ class Client:
         self._call("EXEC", *(("SET", key, value, "GET") for key in keyspace.BULKY))
 
     def _if_unchanged(self, watched: str, *steps: tuple[str, ...]) -> None:
-        is_judged = self._is_upgraded()
         replies = self._session.pipeline([("WATCH", watched), ("GET", watched)])
         if any(isinstance(reply, Error) for reply in replies):
             self._call("UNWATCH")
         else:
-            since = {"watched_by": time.monotonic()} if is_judged else {}
-            self._call("EXEC", *steps, watched=[watched, replies[1]], **since)
+            self._call("EXEC", *steps, watched=[watched, replies[1]])
 
     def multi_get(self):
         self._call("MGET", *random.sample(keyspace.HOT_REGISTERS + COUNTERS, random.randint(2, 10)))

@@ -25,7 +25,7 @@ class Continuous:
 
     def run(self, stop: threading.Event) -> None:
         while not stop.wait(1) and not self._has_schedule():
-            with contextlib.suppress(Failed):  # During an outage, or before the last node is upgraded.
+            with contextlib.suppress(Failed):  # During an outage.
                 self._cli("schedule", "create", self.uri, "--full", FULL_CRON, "--continuous")
         while not stop.wait(LISTING_SECONDS):
             with contextlib.suppress(Failed):
@@ -55,5 +55,4 @@ class Continuous:
 
 
 def _periods(listed: dict) -> list[tuple[int, int]]:
-    """The command lists none before 0.4.0."""
-    return [(int(period["from"]), int(period["to"])) for period in listed.get("restorable", [])]
+    return [(int(period["from"]), int(period["to"])) for period in listed["restorable"]]

@@ -47,9 +47,8 @@ def add_options(parser):
 
 
 class Recorder:
-    def __init__(self, cli, backup_uri, record, options, upgrading=False):
+    def __init__(self, cli, backup_uri, record, options):
         self._cli = cli
-        self._old_program = cli.program if upgrading else None
         self._record = record
         self._options = options
         self._nodes = [redis_address(address) for address in cli.addresses]
@@ -64,7 +63,7 @@ class Recorder:
         self._chain = Backups(cli, collection(backup_uri, "chain"), record)
         self._fulls = Backups(cli, collection(backup_uri, "fulls"), record)
         self._beside = Backups(cli, collection(backup_uri, "beside"), record)
-        self._restores = Restores(cli, self._nodes, self._tls, self._chain.uri, record, upgrading)
+        self._restores = Restores(cli, self._nodes, self._tls, self._chain.uri, record)
         self._standby = options.standby and Standby(cli.program, options.dir / "standby", options.standby, record)
 
     def run(self, inject_faults=None, restart_cluster=lambda: None, other_tasks=()):
@@ -195,11 +194,7 @@ class Recorder:
                 raise Failed(warning)
 
     def _client(self, node):
-        return Client(Session(node, self._tls, self._record), self._timestamps, self._is_upgraded)
-
-    def _is_upgraded(self) -> bool:
-        """The command line is upgraded after the last node."""
-        return self._cli.program != self._old_program
+        return Client(Session(node, self._tls, self._record), self._timestamps)
 
     def _insist(self, commands):
         sessions = [Session(node, self._tls, self._record) for node in self._nodes]

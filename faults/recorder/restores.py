@@ -12,18 +12,13 @@ from faults.recorder.keyspace import prefix_end
 from harness.resp import ask
 from harness.waits import Failed, persist
 
-MOMENTS_TRIED = 30
 NO_SUCH_KEYS = "no key starts with"
 DURING_RESTORE = "part of a restore"
 # Over the Redis protocol, a fence answers UNAVAILABLE like any outage.
 FENCED = "keys are being restored"
 
-# Timestamps from before a restore's span was erased, after the job began, and after it ended.
-_Period = collections.namedtuple("_Period", "before begun after state")
-
-
-class _DuringRestore(Exception):
-    pass
+# Timestamps from after a restore's job began, and after it ended.
+_Period = collections.namedtuple("_Period", "begun after state")
 
 
 class _NoSuchKeys(Exception):
@@ -33,33 +28,22 @@ class _NoSuchKeys(Exception):
 class Restores:
     """Its own reads and deletes stay out of the record, so clients must be done with the prefix."""
 
-    def __init__(self, cli, nodes, tls, uri, record, upgrading):
+    def __init__(self, cli, nodes, tls, uri, record):
         self._cli = cli
         self._nodes = nodes
         self._tls = tls
         self._uri = uri
         self._record = record
-        self._upgrading = upgrading
         self._pausing = itertools.cycle([True, False, False, False])
         self._replacing = itertools.cycle([False, True, False])
         self._busy_periods = []
 
     def restore_some_moment(self, prefix, earliest, latest):
-        """Before 0.3.0, a moment during a restore was rightly refused, so after an upgrade it may try others."""
-        for _ in range(MOMENTS_TRIED):
-            as_of = random.randint(earliest, latest)
-            try:
-                with _unless_empty():
-                    return self.restore(prefix, as_of)
-                now = time.monotonic()
-                return self._record.add("restore", prefix=prefix, as_of=as_of, state="complete", start=now, end=now,
-                                        rows=[])
-            except _DuringRestore as refusal:
-                periods = self._busy_periods if self._upgrading else []
-                if not any(period.before <= as_of <= period.after for period in periods):
-                    raise Failed(f"the moment {as_of} must be restorable, but: {refusal}") from None
-                self._record.add("note", what="moment refused as being during a restore")
-        raise Failed("every moment was refused as being during a restore")
+        as_of = random.randint(earliest, latest)
+        with _unless_empty():
+            return self.restore(prefix, as_of)
+        now = time.monotonic()
+        self._record.add("restore", prefix=prefix, as_of=as_of, state="complete", start=now, end=now, rows=[])
 
     def restore_restores(self, prefix, source, backup_moments, count):
         """Goes back to the middle and to the end of earlier restores, which all were of that prefix to `source`."""
@@ -69,18 +53,13 @@ class Restores:
         periods.sort(key=lambda period: not any(period.begun <= moment <= period.after for moment in backup_moments))
         for period in periods[:count]:
             self._restore_restore(prefix, source, period.after, period.state)
-            try:
-                self._restore_restore(prefix, source, random.randint(period.begun, period.after), "running")
-            except _DuringRestore as refusal:
-                if not self._upgrading:
-                    raise Failed(str(refusal)) from None
-                self._record.add("note", what="moment refused as being during a restore")
+            self._restore_restore(prefix, source, random.randint(period.begun, period.after), "running")
 
     def restore_or_cancel(self, prefix, as_of, backups):
         """Now and then, one of the `backups` must be taken while the restore is paused."""
-        if not self._upgrading and next(self._replacing):
+        if next(self._replacing):
             return self._replace(prefix, as_of, random.choice([None, random.uniform(0, 3)]))
-        beside = backups if next(self._pausing) and not self._upgrading else None
+        beside = backups if next(self._pausing) else None
         self.restore(prefix, as_of, random.choice([None, None, random.uniform(0, 3)]), beside)
 
     def restore(self, prefix, as_of, cancel_after_seconds=None, backups_beside=None):
@@ -92,7 +71,6 @@ class Restores:
             with contextlib.suppress(Failed):
                 look("running")
 
-        before = self._now()
         job = persist(lambda: self._start(prefix, as_of), PATIENCE_SECONDS)["job"]
         start, end = time.monotonic(), None
         begun = self._now()
@@ -108,7 +86,7 @@ class Restores:
                 self._cli("job", "cancel", job)
         ended = await_job(self._cli, job, peek, good_ends)
         end = time.monotonic()
-        self._busy_periods.append(_Period(before, begun, self._now(), ended["state"]))
+        self._busy_periods.append(_Period(begun, self._now(), ended["state"]))
         self._record.add("restoring", prefix=prefix, source=as_of, begun=begun, after=self._busy_periods[-1].after)
         persist(lambda: _unfenced(look, ended["state"]), PATIENCE_SECONDS)
 
@@ -155,8 +133,6 @@ class Restores:
         try:
             return self._cli("restore", self._uri, "--prefix", prefix, "--as-of", as_of, "--detach")
         except Failed as refusal:
-            if DURING_RESTORE in str(refusal):
-                raise _DuringRestore(refusal) from None
             if NO_SUCH_KEYS in str(refusal):
                 raise _NoSuchKeys(refusal) from None
             raise

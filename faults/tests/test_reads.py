@@ -33,19 +33,26 @@ class ReadTest(HistoryTest):
         self.send(f"MGET {A} {B}", [None, "2"], start=1)
         self.assert_breaks(Promise.SNAPSHOT)
 
-    def test_a_multi_get_of_one_instant_need_not_have_one_timestamp(self):
+    def test_a_multi_get_that_lacks_a_write_below_one_that_it_shows(self):
         self.send(f"SF.PUT {A} 1", "10", end=99)
         self.send(f"SF.PUT {B} 2", "20")
         self.send(f"MGET {A} {B}", [None, "2"])
-        self.assert_allowed()
+        self.assert_breaks(Promise.SNAPSHOT)
 
-    def test_a_multi_get_that_finds_nothing_need_not_have_seen_a_pending_delete(self):
+    def test_a_multi_get_that_finds_nothing_has_seen_a_pending_delete(self):
         self.send(f"SF.PUT {A} 1", "10", end=99)
         self.send(f"SF.DEL {A}", "15", end=99)
         self.send(f"SF.PUT {B} 2", "20")
         self.send(f"MGET {A} {B}", [None, "2"])
         self.send(f"GET {A}", "1")
-        self.assert_allowed()
+        self.assert_breaks(Promise.LINEARIZABLE)
+
+    def test_a_multi_get_that_brings_back_a_deleted_key(self):
+        self.send(f"SF.PUT {A} 1", "10")
+        self.send(f"SF.PUT {B} 2", "20")
+        self.send(f"SF.DEL {A}", "30")
+        self.send(f"MGET {B} {A}", ["2", "1"])
+        self.assert_breaks(Promise.LINEARIZABLE)
 
     def test_a_delete_that_a_multi_get_must_have_seen_binds_later_reads(self):
         self.send(f"SF.PUT {A} 1", "10")

@@ -72,18 +72,36 @@ class WriteTest(HistoryTest):
         self.assert_breaks(Promise.FAILED_STEP)
 
     def test_a_watched_key_that_was_set_and_deleted_meanwhile(self):
-        self._set_delete_and_exec(watched_by=5)
+        self._set_delete_and_exec(watched_at=5)
+        self.assert_breaks(Promise.WATCH)
+
+    def test_a_watched_key_that_was_deleted_meanwhile(self):
+        self._set_delete_and_exec(watched_at=15)
         self.assert_breaks(Promise.WATCH)
 
     def test_a_watched_key_that_was_set_and_deleted_before(self):
-        self._set_delete_and_exec(watched_by=25)
+        self._set_delete_and_exec(watched_at=25)
         self.assert_holds(Promise.WATCH)
 
-    def _set_delete_and_exec(self, watched_by):
+    def test_a_transaction_that_fails_since_its_key_was_set_and_deleted(self):
+        self._set_delete_and_exec(watched_at=5, runs=False)
+        self.assert_holds(Promise.WATCH)
+
+    def test_a_transaction_that_fails_though_its_key_is_unchanged(self):
+        self._set_delete_and_exec(watched_at=25, runs=False)
+        self.assert_breaks(Promise.WATCH)
+
+    def test_the_watch_of_an_absent_key_ends_with_the_retention(self):
+        self.add("retention", seconds=5)
+        self._set_delete_and_exec(watched_at=25, runs=False)
+        self.assert_holds(Promise.WATCH)
+
+    def _set_delete_and_exec(self, watched_at, runs=True):
         self.send(f"SF.PUT {GROUP_A} 1", "10")
         self.send(f"SF.DEL {GROUP_A}", "20")
-        self.send(["EXEC", ["SET", GROUP_B, "2"]], ["OK"], watched=[GROUP_A, None], watched_by=watched_by)
-        self.changes((GROUP_A, 10, "1"), (GROUP_A, 20, None), (GROUP_B, 30, "2"))
+        self.send(["EXEC", ["SET", GROUP_B, "2"]], ["OK"] if runs else None, connection=1)
+        self.send(f"WATCH {GROUP_A}", "OK", connection=1, start=watched_at, end=watched_at + 1)
+        self.changes((GROUP_A, 10, "1"), (GROUP_A, 20, None), *[(GROUP_B, 30, "2")] * runs)
 
     def test_a_write_that_returns_its_own_value_as_the_old_one(self):
         self.send(["EXEC", ["SET", GROUP_A, "1", "GET"]], [None])
