@@ -48,6 +48,9 @@ public final class ClusterScenario {
 
     private void play() {
         form();
+        if (world.shape().retention().toSeconds() < 5 && simulator.chance(0.2)) {
+            new DeletionPlot(world, terminal, hosts).play();
+        }
         Optional<Schedules> schedules =
                 simulator.chance(0.5) ? Optional.of(new Schedules(world, terminal, hosts)) : Optional.empty();
         List<User> users = IntStream.rangeClosed(1, world.shape().users())
