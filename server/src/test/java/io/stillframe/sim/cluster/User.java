@@ -130,7 +130,7 @@ final class User {
 
     private void writeGroup(List<Key> group) {
         Key watched = group.get(1);
-        Condition unchangedSince = new Condition.UnchangedSince(watched, caller.knownVersion(watched));
+        Condition unchangedSince = new Condition.UnchangedSince(watched, Math.max(1, caller.knownVersion(watched)));
         List<Condition> conditions =
                 simulator.pick(List.of(List.of(), List.of(), List.of(unchanged(watched)), List.of(unchangedSince)));
         Step last = random.nextInt(4) == 0 ? Step.delete(group.get(2)) : Step.put(group.get(2), newValue());

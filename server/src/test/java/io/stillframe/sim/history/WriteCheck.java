@@ -99,7 +99,6 @@ final class WriteCheck {
     private boolean watchesExpiredHistory(WriteCall call, long timestamp) {
         return call.write.conditions().stream()
                 .anyMatch(condition -> condition instanceof Condition.UnchangedSince(Key key, long since)
-                        && since > 0
                         && since < timestamp - retention.toNanos()
                         && !ledger.at(key, timestamp - 1).isLive());
     }
