@@ -72,6 +72,9 @@ dot in `NO_PROXY`. We give its HTTP client a route planner. The SDK makes a clie
 would have gone direct; naming our class as its HTTP service covers that one too. `HTTP_PROXY` alone still serves
 an `https` store, unlike in the AWS command line, since that was the only way to use a proxy with 0.6.0.
 
+We first left single sign-on out, and pointed to `credential_process`. But `backup list` and `verify` run on people's own
+machines, where it is the usual way in, and it took only two more of the SDK's modules.
+
 ## Folders that cannot be synced
 
 Dovecot ignores `EINVAL` from syncing a folder, and Linux's SMB client has made that call a no-op since 2018. Ignoring it

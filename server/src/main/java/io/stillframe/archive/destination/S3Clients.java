@@ -92,9 +92,12 @@ final class S3Clients {
         } catch (SdkException | IllegalStateException e) {
             // A role's credentials come over the network, so their absence may pass. The cause may hold what a
             // credential process has printed.
+            String remedy = location.profile() == null
+                    ? "Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY for this process, or check its role or its"
+                    : "Check the";
             throw new ArchiveException(
-                    "found no AWS credentials for " + location + ". Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY for"
-                            + " this process, or check its profile '" + found.profile() + "' or its role",
+                    "found no AWS credentials for " + location + ". " + remedy + " profile '" + found.profile()
+                            + "', as with `aws sts get-caller-identity`",
                     true,
                     null);
         }

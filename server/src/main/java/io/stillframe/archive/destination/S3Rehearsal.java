@@ -6,6 +6,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.List;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -52,6 +53,8 @@ final class S3Rehearsal implements SdkHttpClient {
             destination.read(NAME, 0, 1);
             destination.list(Layout.DATA);
             destination.delete(List.of(NAME));
+            destination.whyLocked(NAME);
+            destination.whyFilesMayBeLost(Duration.ZERO);
         }
     }
 

@@ -15,7 +15,9 @@ import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.security.MessageDigest;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -191,6 +193,45 @@ class AwsSettingsTest {
                     .filteredOn(request -> request.is("GET"))
                     .allSatisfy(request ->
                             assertThat(request.header("Authorization")).contains("role-key/", "/lab-1/s3/"));
+        } finally {
+            store.rule = _ -> false;
+        }
+    }
+
+    @Test
+    void aProfileUsesTheSessionOfASingleSignOn(@TempDir Path home) throws Exception {
+        Path config = Files.writeString(home.resolve("config"), """
+                [profile person]
+                sso_session = office
+                sso_account_id = 123456789012
+                sso_role_name = backups
+                [sso-session office]
+                sso_region = us-east-1
+                sso_start_url = %s
+                """.formatted(store.endpoint()));
+        String session =
+                HexFormat.of().formatHex(MessageDigest.getInstance("SHA-1").digest("office".getBytes(UTF_8)));
+        Files.writeString(
+                Files.createDirectories(home.resolve(".aws/sso/cache")).resolve(session + ".json"),
+                "{\"accessToken\": \"token\", \"expiresAt\": \"2099-01-01T00:00:00Z\"}");
+        store.requests.clear();
+        store.rule = request -> "token".equals(request.header("x-amz-sso_bearer_token")) && request.answer(200, """
+                {"roleCredentials": {"accessKeyId": "person-key", "secretAccessKey": "s", "sessionToken": "t",
+                                     "expiration": 4000000000000}}""");
+        try {
+            String output = RestoreProcess.run(
+                    "s3://backups/prod",
+                    Map.of(
+                            "HOME", home.toString(),
+                            "AWS_PROFILE", "person",
+                            "AWS_CONFIG_FILE", config.toString(),
+                            "AWS_CA_BUNDLE", authority.toString(),
+                            "AWS_ENDPOINT_URL", store.endpoint(),
+                            "no_proxy", "*"));
+
+            assertThat(output).contains("keys: 0");
+            assertThat(List.copyOf(store.requests).getLast().header("Authorization"))
+                    .contains("person-key/");
         } finally {
             store.rule = _ -> false;
         }
