@@ -13,8 +13,7 @@ from landing below that time.
 **Tests.** `WatchCommandTest.aKeyWithoutAValueIsWatchedFromTheTimeOfItsRead` and
 `CollectionTest.aWatchNoticesADeleteThatHasBeenCollected`.
 
-**Still open.** A Java program that passes 0 to `UnchangedSince` sees only the retained history. `CollectionTest` has that as a
-known issue. No fix is possible while deletes are collected and a key without a version reads as timestamp 0:
+**In Java,** a program that passed 0 to `UnchangedSince` saw only the retained history. No right answer to that is possible while deletes are collected and a key without a version reads as timestamp 0:
 
 | Order of events | The write must |
 |---|---|
@@ -26,6 +25,13 @@ let a second thread read the key after the collection in the first row, and it d
 a trace of every deleted key for ever would let deletes free less than they must, and a filter of them would starve other
 keys. Giving an absent key the time of its read would break `putIfVersion(key, value, read.timestamp())`. So the caller has to
 pass the time of its read, as `WATCH` does.
+
+Since 0.7.0 the client refuses 0, and `snapshot(keys)` gives the time of a read together with the conditions for it
+(`ClientRetryTest.aWatchSinceTimeZeroIsRefusedWithTheRemedy`, `SnapshotTest`). Nodes still take 0 from a client of 0.6.0, whose manual
+says what it means there: refusing it would have broken running programs in the middle of an upgrade.
+
+Giving every get its time would have been free, from the clock's lower bound. But that time is in no log, and a power cut can put later
+writes beneath it. The range's last stamp is safe, but in an idle range it is older than the retention. So a snapshot logs a seal, and is a method of its own.
 
 **Cost.** Two more round trips for a `WATCH` of a key without a value. Such a watch fails once it is older than
 `history.retention`.

@@ -117,6 +117,14 @@ public final class AsyncClient implements AutoCloseable {
         });
     }
 
+    /** See {@link StillframeClient#snapshot}. */
+    public CompletableFuture<Snapshot> snapshot(List<Key> keys) {
+        return onLoop(attachment -> {
+            Validation.check(new Request.Get(keys, Request.LATEST));
+            return new MultiGet(attachment.dispatcher(), attachment.clock(), keys).snapshot();
+        });
+    }
+
     /** See {@link StillframeClient#scan(Span, int)}. */
     public CompletableFuture<ScanPage> scan(Span span, int limit) {
         return scan(span, Request.LATEST, limit);
@@ -228,6 +236,7 @@ public final class AsyncClient implements AutoCloseable {
 
     private <T> CompletableFuture<T> write(Write write, LongSupplier goneNanos, Function<Response, T> toResult) {
         return attachments.request(attachment -> {
+            Validation.checkWatches(write);
             Write own = attachment.withOwnConditions(inNode ? write : WriteCopy.of(write));
             Dispatcher dispatcher = attachment.dispatcher();
             Operation<T> operation = new WriteOperation<>(dispatcher, own, toResult);

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * }
  * }
  *
- * <p>Reads are linearizable. A write is applied at most once however often it is retried, and is stamped above every
+ * <p>All reads and writes fit one order that agrees with real time. A write is applied at most once however often it is retried, and is stamped above every
  * timestamp that this client has seen. Methods block, and throw {@link StillframeException}. Its code is {@link
  * ErrorCode#UNKNOWN} if a write may have happened; every other code means that nothing was written. An interrupt ends
  * the wait for a read, but not for a write.
@@ -104,6 +104,14 @@ public final class StillframeClient implements AutoCloseable {
     /** Each key's newest version at or before a timestamp, in the order given. */
     public List<Version> multiGet(List<Key> keys, long asOf) {
         return await(async.multiGet(keys, asOf));
+    }
+
+    /**
+     * Like {@link #multiGet(List)}, but also tells the time of the read, which a write needs if it is to be applied only
+     * while the keys are {@linkplain Snapshot#unchanged unchanged}. It takes about as long as a write.
+     */
+    public Snapshot snapshot(List<Key> keys) {
+        return await(async.snapshot(keys));
     }
 
     /** The span's first live keys, from a snapshot that holds every write acknowledged in the span so far. */

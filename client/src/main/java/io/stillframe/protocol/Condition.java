@@ -8,9 +8,9 @@ public sealed interface Condition {
     record HasVersion(Key key, long timestamp) implements Condition {}
 
     /**
-     * The key has no version, not even a delete, after this timestamp. For a key that has no value, pass a time as of
-     * which it was read: the condition then also fails once the history since then has expired. With 0 it sees only the
-     * history that is retained.
+     * The key has no version, not even a delete, after this timestamp. Pass the time at which it was read, as the
+     * client's {@code Snapshot.unchanged()} does. For a key without a value, the condition also fails once the history since
+     * then has expired. The timestamp of an absent key's version, 0, is refused: it does not say since when.
      */
     record UnchangedSince(Key key, long timestamp) implements Condition {}
 }

@@ -48,6 +48,19 @@ public final class Validation {
         return checkTotal(bytes);
     }
 
+    /** Only clients check this. For those of 0.6.0, a watch since 0 asks about the retained history, as their manual says. */
+    public static void checkWatches(Write write) {
+        for (Condition condition : write.conditions()) {
+            if (condition instanceof Condition.UnchangedSince(Key key, long since) && since <= 0) {
+                throw new StillframeException(
+                        ErrorCode.ERR,
+                        ("UnchangedSince needs the time at which '%s' was read, and %d is none. Read it with snapshot(keys)"
+                                        + " and pass unchanged(), or use HasVersion(key, 0) if it need only be absent")
+                                .formatted(key, since));
+            }
+        }
+    }
+
     public static int keyCount(Request request) {
         return switch (request) {
             case Request.Get get -> get.keys().size();

@@ -173,6 +173,19 @@ class ClientRetryTest extends ModelTestBase {
         assertThat(await(client.increment(KEY, 1))).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, -1})
+    void aWatchSinceTimeZeroIsRefusedWithTheRemedy(long since) {
+        Write write =
+                new Write(List.of(new Condition.UnchangedSince(KEY, since)), List.of(Step.put(KEY, bytes("v"))), false);
+
+        CompletableFuture<Response.Written> outcome = client.write(write);
+
+        assertThat(refusalOf(outcome)).isEqualTo(ErrorCode.ERR);
+        assertThat(outcome.exceptionNow()).hasMessageContainingAll("'key'", "snapshot(keys)");
+        assertThat(cluster.received).isEmpty();
+    }
+
     @Test
     void aWriteWhoseConditionIsInTheFutureIsNotRetried() {
         onAttempt(1, reply -> reply.accept(failure(ErrorCode.FUTURE)));

@@ -10,6 +10,7 @@ import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Validity;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.range.clock.ClusterClock;
@@ -103,6 +104,39 @@ class WriteOrderTest {
         long effect = write(west, WEST);
 
         assertThat(effect).isGreaterThan(((Response.Written) cluster.result(written)).timestamp());
+    }
+
+    /** The node's lower bound is far behind, so a scan at that time would lack what others may take to be past. */
+    @Test
+    void theTimeOfALeaseholderIsNotBeforeAWriteThatItHasOnlyLogged() {
+        cutOffYonder();
+        cluster.runFor(Duration.ofSeconds(100));
+        yonder.stall("writer", Duration.ofMillis(100));
+        CompletableFuture<Response> written = send(yonder, attempt(yonder, YONDER, List.of()));
+        cluster.runFor(Duration.ofMillis(20));
+
+        long ofNode = yonder.node.ranges().leaseTime().timestamp();
+        long ofRange = ((Response.Done) cluster.result(send(yonder, new Request.Time(YONDER)))).timestamp();
+
+        assertThat(Math.min(ofNode, ofRange))
+                .isGreaterThanOrEqualTo(((Response.Written) cluster.result(written)).timestamp());
+    }
+
+    @Test
+    void anIdleRangesAnswerToAMultiGetIsValidAtAnotherRangesOlderVersionAndNotAtALaterOne() {
+        long before = write(west, WEST);
+        cluster.runFor(QUICK);
+
+        Validity idle = validityAt(yonder, YONDER);
+
+        assertThat(before).isBetween(idle.from(), idle.until());
+        assertThat(idle.timeline()).isEqualTo(validityAt(west, WEST).timeline()).isPositive();
+        assertThat(write(yonder, YONDER)).isGreaterThan(idle.until());
+    }
+
+    private Validity validityAt(TestNode node, Key key) {
+        Request get = new Request.Get(List.of(key), Request.LATEST, true);
+        return ((Response.Values) cluster.result(send(node, get))).validity();
     }
 
     /** Or a backup between the two times would hold a write that was made from restored rows, and not those rows. */

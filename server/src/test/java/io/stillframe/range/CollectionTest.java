@@ -3,7 +3,6 @@ package io.stillframe.range;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.PageLimits;
 import io.stillframe.mvcc.Selection;
@@ -91,14 +90,6 @@ class CollectionTest {
     void aWatchNoticesADeleteThatHasBeenCollected() {
         assertThat(runsAfterACollectedDelete(cluster.put("a", "the time of the watch")))
                 .isFalse();
-    }
-
-    @Test
-    void aWatchFromTimeZeroNoticesADeleteThatHasBeenCollected() {
-        boolean ran = runsAfterACollectedDelete(0);
-
-        KnownIssue.expectedToFail(
-                "the write ran", () -> assertThat(ran).as("the write ran").isFalse());
     }
 
     /** Its client may read again as of the start, from a leader that still has the value. */
