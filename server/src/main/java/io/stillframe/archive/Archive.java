@@ -378,6 +378,10 @@ public final class Archive implements AutoCloseable {
                 incrementals,
                 span,
                 List.of(),
+                // Shared reads mostly come from memory, and are not worth a thread.
+                new LiveKeys.Fetching(
+                        ReadAheadShares.bytesLeast(incrementals.backups().size()),
+                        SharedReads.holdsAll(incrementals) ? Runnable::run : files.fetcher()),
                 version -> version.timestamp() > after
                         || restored.stream().anyMatch(keys -> keys.contains(version.key())));
     }
@@ -420,8 +424,17 @@ public final class Archive implements AutoCloseable {
 
     /** The span's live keys at the chain's time, in order. To resume, start the span just after the last key. */
     public VersionSource liveKeys(Chain chain, Span span) {
+        return liveKeys(chain, span, ReadAheadShares.bytesLeast(chain.backups().size()));
+    }
+
+    /** The same with this much memory for fetched bytes. Up to {@link ReadAheadShares#bytesWanted}, more is faster. */
+    public VersionSource liveKeys(Chain chain, Span span, long readAheadBytes) {
         return new LiveKeys(
-                files, chain, span, manifests.restoresAt(chain.backups().getLast(), chain.asOf()));
+                files,
+                chain,
+                span,
+                manifests.restoresAt(chain.backups().getLast(), chain.asOf()),
+                new LiveKeys.Fetching(readAheadBytes, files.fetcher()));
     }
 
     /** Of data, catalogs and manifests. It grows while a source passes over old versions and deleted keys, and yields nothing. */

@@ -5,6 +5,7 @@ import io.stillframe.archive.format.BackupReader;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.ReadAhead;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.VersionSource;
 import io.stillframe.mvcc.VersionView;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  * every incremental reaches further than the backups before it, so it also holds any delete of what it repeats.
  */
 final class LiveKeys implements VersionSource {
-    /** Shared among the backups by their sizes. Besides, each holds a block of data and one of its catalog. */
-    private static final int READ_AHEAD_BYTES = 4 << 20;
-
     private record Head(VersionView key, VersionSource backup) {}
+
+    /** The memory for fetched bytes, and where backups are opened. Besides, each holds a block of data and one of its catalog. */
+    record Fetching(long bytes, Executor executor) {}
 
     /** Keys that are all read as of one time. */
     private record Part(Span span, long asOf) {}
@@ -33,6 +35,7 @@ final class LiveKeys implements VersionSource {
             new PriorityQueue<>((a, b) -> a.key().compareKey(b.key()));
     private final DataFiles files;
     private final Chain chain;
+    private final Fetching fetching;
     private final Iterator<Part> parts;
     private final Predicate<VersionView> wanted;
     private final VersionView newest = new VersionView();
@@ -44,12 +47,19 @@ final class LiveKeys implements VersionSource {
     private @Nullable VersionSource full;
 
     /** The restores that run at the chain's time count for nothing. They are in key order, and do not overlap. */
-    LiveKeys(DataFiles files, Chain chain, Span span, List<RunningRestore> restores) {
-        this(files, chain, span, restores, VersionView::isLive);
+    LiveKeys(DataFiles files, Chain chain, Span span, List<RunningRestore> restores, Fetching fetching) {
+        this(files, chain, span, restores, fetching, VersionView::isLive);
     }
 
     /** The same merge, for a caller that says which newest versions it wants. Deletes need a chain of incrementals. */
-    LiveKeys(DataFiles files, Chain chain, Span span, List<RunningRestore> restores, Predicate<VersionView> wanted) {
+    LiveKeys(
+            DataFiles files,
+            Chain chain,
+            Span span,
+            List<RunningRestore> restores,
+            Fetching fetching,
+            Predicate<VersionView> wanted) {
+        this.fetching = fetching;
         this.wanted = wanted;
         this.files = files;
         this.chain = chain;
@@ -138,13 +148,15 @@ final class LiveKeys implements VersionSource {
     }
 
     private void open(Span span) {
+        Iterator<ReadAhead> shares =
+                ReadAheadShares.of(chain.backups(), fetching.bytes()).iterator();
+        List<VersionSource> readers = new ArrayList<>();
         for (Manifest backup : chain.backups()) {
-            int readAheadBytes =
-                    (int) Math.min(DataFiles.READ_AHEAD_BYTES_MAX, READ_AHEAD_BYTES * chain.shareOf(backup));
-            VersionSource reader = new BackupReader(files, backup, span, readAheadBytes);
-            full = backup.kind() == Kind.FULL ? reader : full;
-            enqueue(reader);
+            readers.add(new BackupReader(files, backup, span, shares.next(), fetching.executor()));
+            full = backup.kind() == Kind.FULL ? readers.getLast() : full;
         }
+        // Only now, since this waits for each.
+        readers.forEach(this::enqueue);
     }
 
     private void mergeNextKey() {

@@ -24,10 +24,14 @@ final class SharedReads {
             .build();
 
     /** Every node would fetch every file, so whole files pay only while the chain is small. */
+    static boolean holdsAll(Chain chain) {
+        return chain.storedBytes() <= BYTES_MAX;
+    }
+
     FileBytes open(Chain chain, Section section, FileBytes stored) {
         FileBytes shared = (offset, length) ->
                 parts.get(new Part(section.file(), offset, length), _ -> stored.read(offset, length));
-        if (chain.storedBytes() <= BYTES_MAX && section.fileBytes() <= BYTES_MAX) {
+        if (holdsAll(chain) && section.fileBytes() <= BYTES_MAX) {
             return (offset, length) ->
                     shared.holding(0, (int) section.fileBytes() + 1).read(offset, length);
         }

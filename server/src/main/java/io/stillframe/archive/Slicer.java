@@ -3,6 +3,7 @@ package io.stillframe.archive;
 import io.stillframe.archive.format.Block;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.Parallel;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.PieceIndex;
 import io.stillframe.archive.format.Section;
@@ -15,11 +16,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
 
 /** Cuts a span into slices of about equal size, from catalogs and indexes alone. No cut falls inside a group. */
 final class Slicer {
     /** In a chain with more files than this, the pieces' own bounds are fine enough, and indexes take too long. */
     private static final int FILES_TO_OPEN_MAX = 5_000;
+
+    /** Shared among a chain's catalogs, of which each holds two parts. */
+    private static final int CATALOGS_BYTES_MAX = 4 << 20;
+
+    private static final int INDEXES_AHEAD = 64;
 
     private static final long READ_SLICE_BYTES = 8 << 20;
 
@@ -54,10 +61,19 @@ final class Slicer {
             DataFiles files, Chain chain, Span span, long sliceBytes, boolean mayOpenFiles, long weightBytesMin) {
         PriorityQueue<Weights> backups = new PriorityQueue<>(
                 Comparator.comparing(weights -> weights.pending.element().key()));
+        int catalogBytes = Math.min(
+                DataFiles.READ_AHEAD_BYTES_MAX,
+                CATALOGS_BYTES_MAX / chain.backups().size());
+        List<Weights> opening = new ArrayList<>();
         for (Manifest backup : chain.backups()) {
             long grainBytes = mayOpenFiles ? (long) (sliceBytes * chain.shareOf(backup) / 2) : Long.MAX_VALUE;
-            new Weights(files, backup, span, grainBytes).enqueueIn(backups);
+            int fetchBytes = Math.max(catalogBytes, (int) (DataFiles.READ_AHEAD_BYTES_MAX * chain.shareOf(backup)));
+            opening.add(
+                    new Weights(files.of(backup), PieceIndex.ahead(files, backup, span, fetchBytes), span, grainBytes));
         }
+        int sectionsAhead = mayOpenFiles ? Math.ceilDiv(INDEXES_AHEAD, opening.size()) : 1;
+        opening.forEach(weights -> weights.weighAhead(sectionsAhead));
+        opening.forEach(weights -> weights.enqueueIn(backups));
         List<RestoreSlice> slices = new ArrayList<>();
         Key start = span.start();
         long bytes = 0;
@@ -80,40 +96,53 @@ final class Slicer {
     /** One backup's weights in key order: one for each small section, and one for each block of a larger one. */
     private static final class Weights {
         private final ArrayDeque<Weight> pending = new ArrayDeque<>();
+        private final ArrayDeque<CompletableFuture<List<Weight>>> coming = new ArrayDeque<>();
         private final DataFiles files;
         private final PieceIndex catalog;
         private final Span span;
         private final long grainBytes;
 
-        Weights(DataFiles files, Manifest backup, Span span, long grainBytes) {
-            this.files = files.of(backup);
+        Weights(DataFiles files, PieceIndex catalog, Span span, long grainBytes) {
+            this.files = files;
+            this.catalog = catalog;
             this.span = span;
             this.grainBytes = grainBytes;
-            catalog = new PieceIndex(files, backup, span);
         }
 
         void enqueueIn(PriorityQueue<Weights> queue) {
             while (pending.isEmpty()) {
-                Piece piece = catalog.nextStored();
-                if (piece == null) {
+                if (coming.isEmpty()) {
                     return;
                 }
-                weigh(piece.start().key(), Objects.requireNonNull(piece.section()));
+                weighAhead(1);
+                pending.addAll(Parallel.await(coming.remove()));
             }
             queue.add(this);
         }
 
-        private void weigh(Key start, Section section) {
-            if (section.logicalBytes() <= grainBytes) {
-                pending.add(new Weight(start, section.logicalBytes()));
-                return;
+        /** Begins on this many more sections. */
+        void weighAhead(int count) {
+            for (int i = 0; i < count; i++) {
+                Piece piece = catalog.nextStored();
+                if (piece == null) {
+                    return;
+                }
+                Section section = Objects.requireNonNull(piece.section());
+                coming.add(
+                        section.logicalBytes() <= grainBytes
+                                ? CompletableFuture.completedFuture(
+                                        List.of(new Weight(piece.start().key(), section.logicalBytes())))
+                                : CompletableFuture.supplyAsync(() -> weighBlocks(section), files.fetcher()));
             }
+        }
+
+        private List<Weight> weighBlocks(Section section) {
             SectionIndex index = files.index(section);
             double logicalShare = (double) section.logicalBytes()
                     / index.blocks().stream().mapToLong(Block::rawBytes).sum();
-            for (Block block : index.blocksOf(span)) {
-                pending.add(new Weight(block.firstKey(), Math.round(block.rawBytes() * logicalShare)));
-            }
+            return index.blocksOf(span).stream()
+                    .map(block -> new Weight(block.firstKey(), Math.round(block.rawBytes() * logicalShare)))
+                    .toList();
         }
     }
 }

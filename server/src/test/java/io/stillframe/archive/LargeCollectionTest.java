@@ -62,6 +62,8 @@ class LargeCollectionTest {
         assertThat(archive.slices(chain, Span.ALL, 1_000_000))
                 .hasSize(500)
                 .allMatch(slice -> slice.bytes() == 1_000_000);
+        // Its catalog has over a thousand blocks.
+        assertThat(calls).hasValueLessThan(20);
     }
 
     @Test

@@ -3,12 +3,13 @@ package io.stillframe.archive.format;
 import io.stillframe.mvcc.VersionView;
 import io.stillframe.protocol.Span;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One backup's versions within a span, with one section open at a time. */
 public final class BackupReader implements VersionSource {
-    /** Opens a backup's sections in order. */
+    /** Opens a backup's sections, or stretches of them, in order. */
     interface Sections {
         /** Null after the last. */
         @Nullable
@@ -22,14 +23,17 @@ public final class BackupReader implements VersionSource {
         this.sections = sections;
     }
 
-    /** Fetches each section only when its turn has come. */
-    public BackupReader(DataFiles files, Manifest backup, Span span, int readAheadBytes) {
-        PieceIndex catalog = new PieceIndex(files, backup, span);
+    /** Begins to open the backup on the executor. A failure to do so is thrown by the first read. */
+    public BackupReader(DataFiles files, Manifest backup, Span span, ReadAhead ahead, Executor executor) {
+        PieceIndex catalog = PieceIndex.blockByBlock(files, backup, span);
         DataFiles ofBackup = files.of(backup);
-        sections = () -> {
-            Piece next = catalog.nextStored();
-            return next == null ? null : ofBackup.read(next, span, readAheadBytes);
-        };
+        sections = new Stretches(
+                () -> {
+                    Piece next = catalog.nextStored();
+                    return next == null ? null : ofBackup.read(next, span, ahead.fetchBytes());
+                },
+                executor,
+                ahead.early());
     }
 
     @Override

@@ -5,10 +5,14 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +23,16 @@ public final class DataFiles {
     private static final int FETCHED_BYTES_MAX = 16 << 20;
     private static final int CACHE_BYTES_MAX = 8 << 20;
 
+    /** Leaves some of an object store's connections to other calls, and bounds the threads that a hung share strands. */
+    private static final int FETCHES_MAX = 48;
+
     private final Destination destination;
     private final Keyring keys;
     private final @Nullable EncryptionKey key;
     private final BiFunction<Section, FileBytes, FileBytes> access;
     private final Cache<Section, SectionIndex> indexes;
     private final AtomicLong bytesRead;
+    private final Executor fetcher;
 
     /** Writes, and reads what was written, with the given key. */
     public DataFiles(Destination destination, Keyring keys) {
@@ -33,6 +41,7 @@ public final class DataFiles {
         key = keys.given();
         access = (_, stored) -> stored;
         bytesRead = new AtomicLong();
+        fetcher = new BoundedExecutor(task -> destination.concurrentReads().execute(task), FETCHES_MAX);
         indexes = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(CACHE_BYTES_MAX)
@@ -47,10 +56,16 @@ public final class DataFiles {
         keys = shared.keys;
         indexes = shared.indexes;
         bytesRead = shared.bytesRead;
+        fetcher = shared.fetcher;
     }
 
     public long bytesRead() {
         return bytesRead.get();
+    }
+
+    /** Runs reads side by side, for all who share these files. A task of it must not wait for another. */
+    public Executor fetcher() {
+        return fetcher;
     }
 
     /** The same files under one backup's key, which may be an earlier one. */
@@ -87,40 +102,57 @@ public final class DataFiles {
 
     /** A small section takes one request, and any other one for its index and more for the blocks that the span needs. */
     public VersionSource read(Section section, Span span, int readAheadBytes) {
-        int wholeBytesMax = Math.clamp(readAheadBytes, Block.SHARED_BYTES_MAX, SMALL_SECTION_BYTES_MAX);
-        return open(section, span, readAheadBytes, wholeBytesMax);
+        return open(section, index -> index.blocksOf(span), span, readAheadBytes, wholeBytesMax(readAheadBytes));
     }
 
     /** The same for a piece's section, which also takes one request if the span needs all of it and it can be read ahead. */
-    VersionSource read(Piece piece, Span span, int readAheadBytes) {
-        Section section = Objects.requireNonNull(piece.section());
-        return piece.isWithin(span) && section.storedBytes() <= readAheadBytes
-                ? open(section, span, readAheadBytes, readAheadBytes)
-                : read(section, span, readAheadBytes);
+    SectionReader read(Piece piece, Span span, int readAheadBytes) {
+        int wholeBytesMax = Math.max(piece.isWithin(span) ? readAheadBytes : 0, wholeBytesMax(readAheadBytes));
+        return open(
+                Objects.requireNonNull(piece.section()),
+                index -> index.blocksOf(span),
+                span,
+                readAheadBytes,
+                wholeBytesMax);
+    }
+
+    /** A catalog's entries from the span's start, up to the first beyond its end at least. */
+    SectionReader readCatalog(Section catalog, Span span, int readAheadBytes) {
+        return open(
+                catalog,
+                index -> index.blocksThrough(span),
+                span.withEnd(Key.EMPTY),
+                readAheadBytes,
+                wholeBytesMax(readAheadBytes));
     }
 
     /** Fetches the whole section now, unless it is larger than any that is written as a rule. */
     public VersionSource fetch(Section section) {
-        return open(section, Span.ALL, READ_AHEAD_BYTES_MAX, FETCHED_BYTES_MAX);
+        return open(section, SectionIndex::blocks, Span.ALL, READ_AHEAD_BYTES_MAX, FETCHED_BYTES_MAX);
     }
 
-    private VersionSource open(Section section, Span span, int readAheadBytes, int wholeBytesMax) {
+    private static int wholeBytesMax(int readAheadBytes) {
+        return Math.clamp(readAheadBytes, Block.SHARED_BYTES_MAX, SMALL_SECTION_BYTES_MAX);
+    }
+
+    private SectionReader open(
+            Section section,
+            Function<SectionIndex, List<Block>> wanted,
+            Span span,
+            int readAheadBytes,
+            int wholeBytesMax) {
         boolean whole = section.offset() >= 0 && section.storedBytes() > 0 && section.storedBytes() <= wholeBytesMax;
         FileBytes file = stored(section);
-        if (!whole) {
-            return reader(section, file, index(section), span, readAheadBytes);
-        }
-        byte[] held = file.read(section.offset(), (int) section.storedBytes() + section.bytesBeyond());
-        if (held == null) {
+        byte[] held = whole ? file.read(section.offset(), (int) section.storedBytes() + section.bytesBeyond()) : null;
+        if (whole && held == null) {
             throw ArchiveException.missing(section.file());
         }
-        SectionIndex index = SectionIndex.read(FileBytes.of(held, section.offset()), section, key);
-        return reader(section, file, index, span, 0).having(held, section.offset());
-    }
-
-    private SectionReader reader(Section section, FileBytes file, SectionIndex index, Span span, int readAheadBytes) {
+        SectionIndex index =
+                held == null ? index(section) : SectionIndex.read(FileBytes.of(held, section.offset()), section, key);
         BlockCodec codec = new BlockCodec(section.file(), key, index.footer().salt());
-        return new SectionReader(file, section.file(), codec, index, span, readAheadBytes);
+        SectionReader reader =
+                new SectionReader(file, section.file(), codec, wanted.apply(index), span, readAheadBytes);
+        return held == null ? reader : reader.having(held, section.offset());
     }
 
     private FileBytes stored(Section section) {

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a bounded number of tasks at once, and hands their results over in order, on the submitting thread. */
 public final class Parallel<T> {
@@ -39,7 +40,7 @@ public final class Parallel<T> {
     }
 
     /** Throws the task's own failure. */
-    static <T> T await(CompletableFuture<T> task) {
+    public static <T extends @Nullable Object> T await(CompletableFuture<T> task) {
         try {
             return task.join();
         } catch (CompletionException e) {

@@ -11,6 +11,9 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,14 +25,39 @@ public final class PieceIndex {
     private static final Key LAST = lastKey();
 
     private final Manifest backup;
-    private final VersionSource entries;
+    private final Supplier<VersionSource> open;
     private final Span span;
+    private @Nullable VersionSource entries;
     private boolean finished;
 
+    /** Reads the catalog in large parts, on the caller's thread. */
     public PieceIndex(DataFiles files, Manifest backup, Span span) {
+        this(backup, span, () -> open(files, backup, span, DataFiles.READ_AHEAD_BYTES_MAX));
+    }
+
+    private PieceIndex(Manifest backup, Span span, Supplier<VersionSource> open) {
         this.backup = backup;
         this.span = span;
-        entries = files.of(backup).read(owned(backup.catalog(), backup.id()), span.withEnd(Key.EMPTY), 0);
+        this.open = open;
+    }
+
+    /** For one who also reads the pieces, which takes far longer, and so should hold little of the catalog. */
+    static PieceIndex blockByBlock(DataFiles files, Manifest backup, Span span) {
+        return new PieceIndex(backup, span, () -> open(files, backup, span, 0));
+    }
+
+    /** Begins at once to fetch the catalog in the background, and stays one part ahead. */
+    public static PieceIndex ahead(DataFiles files, Manifest backup, Span span, int fetchBytes) {
+        Iterator<Manifest> unopened = List.of(backup).iterator();
+        VersionSource entries = new BackupReader(new Stretches(
+                () -> unopened.hasNext() ? open(files, unopened.next(), span, fetchBytes) : null,
+                files.fetcher(),
+                true));
+        return new PieceIndex(backup, span, () -> entries);
+    }
+
+    private static SectionReader open(DataFiles files, Manifest backup, Span span, int fetchBytes) {
+        return files.of(backup).readCatalog(owned(backup.catalog(), backup.id()), span, fetchBytes);
     }
 
     static Version entryOf(Piece piece) {
@@ -48,6 +76,9 @@ public final class PieceIndex {
     public Piece next() {
         if (finished) {
             return null;
+        }
+        if (entries == null) {
+            entries = open.get();
         }
         if (!entries.hasNext()) {
             throw ArchiveException.damaged(backup.catalog().file(), "it ends before the keyspace does");

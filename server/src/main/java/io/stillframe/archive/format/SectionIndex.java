@@ -71,6 +71,12 @@ public record SectionIndex(Footer footer, List<Block> blocks) {
         return blocks.subList(Math.clamp(blocksBefore(span.start()) - 1, 0, end), end);
     }
 
+    /** The same and the next, which has the first version beyond the span if those do not. */
+    List<Block> blocksThrough(Span span) {
+        int end = span.end().isEmpty() ? blocks.size() : Math.min(blocks.size(), blocksBefore(span.end()) + 1);
+        return blocks.subList(Math.clamp(blocksBefore(span.start()) - 1, 0, end), end);
+    }
+
     private int blocksBefore(Key key) {
         int low = 0;
         int high = blocks.size();

@@ -6,6 +6,7 @@ import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -32,23 +33,65 @@ final class SectionReader implements VersionSource {
     private byte[] fetched = NOTHING;
     private long fetchedOffset;
     private int nextBlock;
+
+    /** It stops before this block, until it is given the next stretch. */
+    private int endOfStretch;
+
     private byte[] raw = NOTHING;
     private ByteReader unread = new ByteReader(NOTHING);
 
-    SectionReader(FileBytes file, String name, BlockCodec codec, SectionIndex index, Span span, int readAheadBytes) {
+    SectionReader(FileBytes file, String name, BlockCodec codec, List<Block> blocks, Span span, int readAheadBytes) {
         this.file = file;
         this.name = name;
         this.codec = codec;
         this.span = span;
         this.readAheadBytes = readAheadBytes;
-        blocks = index.blocksOf(span);
+        this.blocks = blocks;
+        endOfStretch = blocks.size();
     }
 
-    /** Gives it the whole section, which starts at this offset, so that it need fetch nothing. */
-    SectionReader having(byte[] section, long offset) {
-        fetched = section;
+    /** Gives it bytes from this offset on, so that it need not fetch them. */
+    SectionReader having(byte[] bytes, long offset) {
+        fetched = bytes;
         fetchedOffset = offset;
         return this;
+    }
+
+    /**
+     * For one who fetches on its behalf, on any thread, instead of letting it fetch as it goes. Each stretch must be read
+     * to its end before the next is opened.
+     */
+    Iterator<Stretches.Stretch> stretches() {
+        if (fetched != NOTHING) {
+            return List.<Stretches.Stretch>of(() -> this).iterator();
+        }
+        return new Iterator<>() {
+            private int start;
+
+            @Override
+            public boolean hasNext() {
+                return start < blocks.size();
+            }
+
+            @Override
+            public Stretches.Stretch next() {
+                int first = start;
+                start = endOfFetchFrom(first);
+                return fetchStretch(first, start);
+            }
+        };
+    }
+
+    /** A block that is too large to wait in memory is left until its value is wanted. */
+    private Stretches.Stretch fetchStretch(int first, int end) {
+        Block block = blocks.get(first);
+        byte[] bytes =
+                block.storedBytes() > Math.max(readAheadBytes, Block.SHARED_BYTES_MAX) ? NOTHING : read(first, end);
+        return () -> {
+            endOfStretch = end;
+            peeked = false;
+            return having(bytes, block.offset());
+        };
     }
 
     @Override
@@ -110,7 +153,7 @@ final class SectionReader implements VersionSource {
             return decoded;
         }
         leaveBlock();
-        if (nextBlock == blocks.size()) {
+        if (nextBlock == endOfStretch) {
             return null;
         }
         Key first = blocks.get(nextBlock).firstKey();
@@ -137,7 +180,7 @@ final class SectionReader implements VersionSource {
     private void openNextBlock() {
         Block entry = blocks.get(nextBlock);
         if (fetched == NOTHING) {
-            fetch();
+            having(read(nextBlock, endOfFetchFrom(nextBlock)), entry.offset());
         }
         nextBlock++;
         int at = (int) (entry.offset() - fetchedOffset);
@@ -154,12 +197,17 @@ final class SectionReader implements VersionSource {
         }
     }
 
-    private void fetch() {
-        long offset = blocks.get(nextBlock).offset();
-        int end = nextBlock + 1;
+    private int endOfFetchFrom(int first) {
+        long offset = blocks.get(first).offset();
+        int end = first + 1;
         while (end < blocks.size() && blocks.get(end).end() - offset <= readAheadBytes) {
             end++;
         }
+        return end;
+    }
+
+    private byte[] read(int first, int end) {
+        long offset = blocks.get(first).offset();
         int length = (int) (blocks.get(end - 1).end() - offset);
         byte[] bytes = file.read(offset, length);
         if (bytes == null) {
@@ -168,8 +216,7 @@ final class SectionReader implements VersionSource {
         if (bytes.length != length) {
             throw ArchiveException.truncated(name);
         }
-        fetched = bytes;
-        fetchedOffset = offset;
+        return bytes;
     }
 
     /** Reads what {@link ByteWriter#writeVersion} wrote, without copying it. */

@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
+import io.stillframe.archive.ReadAheadShares;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.backup.work.Assignment;
 import io.stillframe.backup.work.Blocking;
@@ -37,8 +38,11 @@ public final class Loader {
     /** A lane mostly waits for its replicas' disks, so it takes this many to keep a few cores busy. */
     private static final int LANES_MAX = 12;
 
-    /** What a lane reads ahead, and the rows of one step, before and after they are packed. */
-    private static final long LANE_BYTES = 6 << 20;
+    /** The rows of one step, before and after they are packed. */
+    private static final long LANE_BYTES = 2 << 20;
+
+    /** It holds the stored rows that it compares too. */
+    private static final long UNDOING_LANE_BYTES = 6 << 20;
 
     /** A lane also holds a block and a part of the catalog of each backup in its chain. */
     private static final long LANE_BYTES_PER_BACKUP = 160 << 10;
@@ -99,15 +103,18 @@ public final class Loader {
     public Worker start(Work.Load load, Assignment assignment) {
         Fence fence = new Fence(sender, load.fence());
         Courier courier = new Courier(cluster, post, random, load.fence());
+        long ahead = readAheadFor(load);
         return fromCollection(
                 assignment,
                 load,
+                ahead,
                 archive -> archive.chain(load.chain(), load.asOf()),
                 (blocking, archive, chain, extent) -> new BackupFeed(
                         loop,
                         extent,
-                        span -> new ParcelFeed(courier, blocking, rest -> archive.liveKeys(chain, rest), span),
-                        span -> new LogFeed(fence, new BackupRows(blocking, () -> archive.liveKeys(chain, span)))));
+                        span -> new ParcelFeed(courier, blocking, rest -> archive.liveKeys(chain, rest, ahead), span),
+                        span -> new LogFeed(
+                                fence, new BackupRows(blocking, () -> archive.liveKeys(chain, span, ahead)))));
     }
 
     /** A round changes a few rows in every range, which is what a log is good at. */
@@ -116,6 +123,7 @@ public final class Loader {
         return fromCollection(
                 assignment,
                 update,
+                ReadAheadShares.bytesLeast(update.chain().size()),
                 archive -> archive.incrementals(update.chain()),
                 (blocking, archive, chain, span) -> new LogFeed(
                         fence, new BackupRows(blocking, () -> archive.changes(chain, update.after(), span))));
@@ -123,12 +131,14 @@ public final class Loader {
 
     public Worker start(Work.Replace replace, Assignment assignment) {
         Fence fence = new Fence(sender, replace.fence());
+        long ahead = readAheadFor(replace);
         return fromCollection(
                 assignment,
                 replace,
+                ahead,
                 archive -> archive.chain(replace.chain(), replace.asOf()),
                 (blocking, archive, chain, span) ->
-                        toward(new BackupRows(blocking, () -> archive.liveKeys(chain, span)), fence, span));
+                        toward(new BackupRows(blocking, () -> archive.liveKeys(chain, span, ahead)), fence, span));
     }
 
     public Worker start(Work.Revert revert, Assignment assignment) {
@@ -148,8 +158,23 @@ public final class Loader {
         return new LogFeed(fence, new Differences(wanted, StoredRows.at(fence, span, Request.LATEST)));
     }
 
+    /** What a lane may read ahead. It gets more than the least only if that costs no lane. */
+    private long readAheadFor(Work.FromCollection work) {
+        int backups = work.chain().size();
+        long room = (long) (memory.limitBytes() * SHARE_OF_MEMORY) / LANES_MAX - laneBytes(backups, 0);
+        return Math.clamp(room, ReadAheadShares.bytesLeast(backups), ReadAheadShares.bytesWanted(backups));
+    }
+
+    private static long laneBytes(int backups, long readAheadBytes) {
+        return LANE_BYTES + readAheadBytes + backups * LANE_BYTES_PER_BACKUP;
+    }
+
     private Worker fromCollection(
-            Assignment assignment, Work.FromCollection work, Function<Archive, Chain> openChain, ChainFeeds feeds) {
+            Assignment assignment,
+            Work.FromCollection work,
+            long readAheadBytes,
+            Function<Archive, Chain> openChain,
+            ChainFeeds feeds) {
         Blocking blocking = archives.blocking(work.location());
         CompletableFuture<Archive> opened = archives.open(work.location());
         CompletableFuture<Function<Span, Feed>> ready = opened.thenCompose(archive -> blocking.call(
@@ -164,9 +189,10 @@ public final class Loader {
                                 : 0),
                 throttle,
                 assignment,
-                plan(
+                new LoadWorker.Plan(
+                        LANES_MAX,
                         sharesByUri.get(work.location().uri(), _ -> shareOf(memory)),
-                        work.chain().size(),
+                        laneBytes(work.chain().size(), readAheadBytes),
                         ready),
                 () -> archives.close(work.location(), opened));
     }
@@ -186,13 +212,8 @@ public final class Loader {
                 new Stalls(loop, () -> 0),
                 new Throttle(Flow.unlimited()),
                 assignment,
-                plan(shareOf(forUndoing), 0, completedFuture(feeds)),
+                new LoadWorker.Plan(LANES_MAX, shareOf(forUndoing), UNDOING_LANE_BYTES, completedFuture(feeds)),
                 () -> {});
-    }
-
-    private static LoadWorker.Plan plan(
-            MemoryBudget share, int backups, CompletableFuture<Function<Span, Feed>> feeds) {
-        return new LoadWorker.Plan(LANES_MAX, share, LANE_BYTES + backups * LANE_BYTES_PER_BACKUP, feeds);
     }
 
     private static MemoryBudget shareOf(MemoryBudget all) {

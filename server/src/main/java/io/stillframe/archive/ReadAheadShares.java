@@ -1,0 +1,63 @@
+package io.stillframe.archive;
+
+import io.stillframe.archive.format.Block;
+import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.ReadAhead;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Shares one reader's memory for fetched bytes among the backups of its chain.
+ *
+ * <p>A backup takes its size over its share in requests, and the sum of those is least if the shares go by the square roots
+ * of the sizes. Memory first makes requests large, and only then early. See journal/chain-reader.md.
+ */
+public final class ReadAheadShares {
+    private static final long BYTES_LEAST = 4 << 20;
+
+    /** Takes a file of the usual size in one request. */
+    private static final int FETCH_BYTES_MAX = 9 << 20;
+
+    /** Given the memory, no request is smaller, unless its section ends. */
+    private static final int FETCH_BYTES_MIN = 1 << 20;
+
+    private ReadAheadShares() {}
+
+    /** What a reader gets if it names no amount. A long chain gets up to twice as much, or each request would be one block. */
+    public static long bytesLeast(int backups) {
+        return Math.min(2 * BYTES_LEAST, BYTES_LEAST + (backups - 1L) * 2 * Block.SHARED_BYTES_MAX);
+    }
+
+    /** As much as is of use for a large full and small incrementals. */
+    public static long bytesWanted(int backups) {
+        return 2 * (FETCH_BYTES_MAX + (backups - 1L) * FETCH_BYTES_MIN);
+    }
+
+    /** One for each of the backups, which together hold at most these bytes. */
+    static List<ReadAhead> of(List<Manifest> backups, long bytes) {
+        double[] roots = backups.stream()
+                .mapToDouble(backup -> Math.sqrt((double) Math.max(1, backup.storedBytes())))
+                .toArray();
+        double sum = Arrays.stream(roots).sum();
+        double largest = Arrays.stream(roots).max().orElse(1);
+        int[] sizes = Arrays.stream(roots)
+                .mapToInt(root -> (int) Math.max(FETCH_BYTES_MIN, FETCH_BYTES_MAX * root / largest))
+                .toArray();
+        if (totalOf(sizes) > bytes) {
+            Arrays.setAll(sizes, i -> (int) Math.min(sizes[i], bytes * roots[i] / sum));
+        }
+        long spare = bytes - totalOf(sizes);
+        List<ReadAhead> shares = new ArrayList<>();
+        for (int size : sizes) {
+            boolean early = size >= FETCH_BYTES_MIN && size <= spare;
+            spare -= early ? size : 0;
+            shares.add(new ReadAhead(size, early));
+        }
+        return shares;
+    }
+
+    private static long totalOf(int[] sizes) {
+        return Arrays.stream(sizes).asLongStream().sum();
+    }
+}
