@@ -58,6 +58,11 @@ final class CollectionModel {
         return new Archive(files, null).latestContents();
     }
 
+    /** With the key, since an encrypted past is unproven without it, and would go unchecked. */
+    List<Period> restorable() {
+        return withPresentKey().restorable(contents());
+    }
+
     boolean isOwnedBy(String clusterId) {
         Identity identity = identity();
         return identity != null && identity.owner().equals(clusterId);
@@ -85,7 +90,11 @@ final class CollectionModel {
         List<Manifest> encrypted = contents().backups().stream()
                 .filter(backup -> backup.keyId() != null)
                 .toList();
-        return covers(new Contents(encrypted, contents().damaged(), Set.of()).restorable(), clusterId, moment, moment);
+        return covers(
+                withPresentKey().restorable(new Contents(encrypted, contents().damaged(), Set.of())),
+                clusterId,
+                moment,
+                moment);
     }
 
     void onDeletion() {
@@ -96,7 +105,7 @@ final class CollectionModel {
     void look(long now) {
         Contents contents = contents();
         assertThat(contents.damaged()).isEmpty();
-        List<Period> periods = contents.restorable();
+        List<Period> periods = withPresentKey().restorable(contents);
         for (Manifest backup : contents.backups()) {
             assertThat(covers(periods, backup.clusterId(), backup.asOf(), backup.asOf()))
                     .as("whether %s is within %s", backup.id(), periods)
@@ -113,7 +122,7 @@ final class CollectionModel {
     void requireCovered(String clusterId, long from, long to, long now) {
         long first =
                 keep.isZero() ? from : Math.max(from, now - keep.minus(SKEW).toNanos());
-        List<Period> periods = contents().restorable();
+        List<Period> periods = restorable();
         assertThat(first > to || covers(periods, clusterId, first, to))
                 .as("whether %d to %d of %s is within %s", first, to, clusterId, periods)
                 .isTrue();
@@ -121,7 +130,7 @@ final class CollectionModel {
 
     /** The state changes only at a write, so these are all the moments that differ. */
     void checkEveryMoment() {
-        for (Period period : contents().restorable()) {
+        for (Period period : restorable()) {
             check(period.clusterId(), period.from());
             check(period.clusterId(), period.to());
             for (Version write : writesOf(period.clusterId()).changes(period.from(), period.to())) {

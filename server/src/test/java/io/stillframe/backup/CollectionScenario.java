@@ -87,7 +87,7 @@ public final class CollectionScenario {
     private void restoreSomeMoment() {
         MemoryDestination copy = new MemoryDestination();
         copy.files().putAll(files.files());
-        Period period = simulator.pick(model.contents().restorable());
+        Period period = simulator.pick(model.restorable());
         long moment = simulator.random().nextLong(period.from(), period.to() + 1);
         String keyFile = model.opensWithKey(period.clusterId(), moment) ? KeyFiles.path(model.presentKey()) : null;
         TestCluster target = new TestCluster(simulator, "c", 1, copy);

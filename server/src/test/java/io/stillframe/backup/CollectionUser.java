@@ -149,7 +149,7 @@ final class CollectionUser {
     }
 
     private boolean isCovered(long moment) {
-        return CollectionModel.covers(model.contents().restorable(), clusterId, moment, moment);
+        return CollectionModel.covers(model.restorable(), clusterId, moment, moment);
     }
 
     private void backUp(boolean takeOver) {

@@ -120,7 +120,7 @@ final class CollectionWatch {
 
     private void look() {
         Contents contents = listing.latestContents();
-        List<Period> periods = contents.restorable();
+        List<Period> periods = withPresentKey().restorable(contents);
         for (Manifest backup : contents.backups()) {
             assertThat(periods)
                     .as("the periods, of which one must hold the end of %s", backup.id())
