@@ -103,6 +103,9 @@ class Recoveries:
         if held["fingerprint"] != saved["fingerprint"]:
             raise Failed(f"after {how} at {as_of} the second cluster holds {held}, but the backups hold {saved}")
         self._try_to_intrude()
+        declared = self._insist("declare-successor")  # No client has this cluster's addresses.
+        if int(declared["as_of"]) != as_of:
+            raise Failed(f"after {how} at {as_of} the second cluster would tell clients {declared}")
 
     def _try_to_intrude(self) -> None:
         """The source still owns the collection, so the second cluster must not write to it."""

@@ -7,18 +7,31 @@ follow restores moved there, read old values, and wrote where production never s
 
 **Cause.** The client moved on the word of any one stranger, and never asked whether its own cluster was there.
 
-**Fix.** It first calls every address that it knows, and stays if any node of its own cluster answers within three seconds.
+**First fix.** It first calls every address that it knows, and stays if any node of its own cluster answers within three seconds.
 One node is enough, even without a majority: the runbooks stop the old nodes first, and a failover must not look like a disaster.
 
-**Test.** `DisasterTest.aClientDoesNotLeaveItsClusterForADrill`.
+**Test.** `DisasterTest.aClientDoesNotLeaveItsClusterForADrillThatWasDeclaredByMistake`.
 
 **Cost.** Following takes up to three seconds longer where the old machines are silent.
 
-**Still open: no fix keeps the promise to follow.** Take two runs. In one, production has burnt down and an operator restores it.
+**Why that was not enough.** Take two runs. In one, production has burnt down and an operator restores it.
 In the other, production is cut off from the client and the new nodes, and an operator types the same commands as a drill.
 The client and the restored cluster receive the same messages in both, so the client moves in both or in neither. The
 collection does not tell them apart either: production need not be writing backups, and a restore may use a copy.
 
-Only the operator knows which it is. Following only after a further command, such as the take-over of the schedules, would
-strand the clients of everyone who keeps to the runbook of 0.5.0, or has no schedule.
-`DisasterTest.aClientThatIsCutOffFromItsClusterDoesNotLeaveItForADrill` has it as a known issue.
+**Second fix.** Only the operator knows which it is, so clients follow only after `declare-successor`. The word is a flag in the
+row of the restore, so another restore of all keys takes it away. The nodes keep the origin to themselves until then, which also
+holds back clients of 0.6.0. A new client does not follow a cluster of 0.6.0, which cannot be declared.
+
+| Option | Why not |
+|---|---|
+| `--drill` on the restore | Forgetting it would do the harm. Forgetting the new step only leaves clients with an error that names it |
+| A flag on `init --restore` and `job promote` | It saves a command, but is given before the data can be checked, and is copied into a drill's script with the rest |
+| The take-over of the schedules | Some clusters have none, and it is a decision about the collection |
+
+**Tests.** `DisasterTest.aClientThatIsCutOffFromItsClusterDoesNotLeaveItForADrill`, `clientsKeepTheirWritesThroughADrillAtOneOfTheirAddresses` and
+`aSuccessorIsDeclaredOnlyOnceItIsRestoredAndStaysOneUntilThatIsUndone`.
+
+**Cost.** One more step in both runbooks. Whoever keeps to the old ones must restart their applications.
+
+**Left.** An operator can declare two clusters, since neither knows of the other. A client then takes the first that it reaches.

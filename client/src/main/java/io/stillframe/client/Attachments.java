@@ -1,6 +1,7 @@
 package io.stillframe.client;
 
 import io.stillframe.net.ClientEnvironment;
+import io.stillframe.protocol.FindOrigin;
 import io.stillframe.protocol.Origin;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
@@ -16,8 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a client's {@link Attachment}, and replaces it if the client follows restores. It moves only once no node of its
- * own cluster answers, since a drill restores the same backups beside a cluster that is well.
+ * Keeps a client's {@link Attachment}, and replaces it if the client follows restores. It moves only to a cluster that an
+ * operator has declared the successor, since to a client that is cut off a drill looks just like a recovery. In case that
+ * was a mistake, it also stays while any node of its own cluster answers.
  */
 final class Attachments {
     private static final Logger LOG = LoggerFactory.getLogger(Attachments.class);
@@ -104,9 +106,16 @@ final class Attachments {
         return Attachment.open(environment, loop, options, self, highestSeen, pin, formerTime);
     }
 
-    private CompletableFuture<Void> followIfRestored(Origin origin) {
+    private CompletableFuture<Void> followIfRestored(FindOrigin.Reply found) {
         Attachment old = attachment;
-        if (closed || !origin.restoredFrom().equals(old.pin().clusterId())) {
+        if (closed
+                || found.restoredFrom() == null
+                || !found.restoredFrom().equals(old.pin().clusterId())) {
+            return CompletableFuture.allOf();
+        }
+        Origin origin = found.origin();
+        if (origin == null) {
+            old.pin().explainStay("it follows a restore only once `stillframe declare-successor` has been run there");
             return CompletableFuture.allOf();
         }
         return old.dispatcher().nodes.anyAnswers(SILENCE).thenCompose(answers -> {

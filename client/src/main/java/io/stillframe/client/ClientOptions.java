@@ -64,8 +64,8 @@ public record ClientOptions(
     }
 
     /**
-     * Moves to a cluster that was restored from the client's own, once one answers at its addresses and holds the data,
-     * and no node of its own answers any more.
+     * Moves to a cluster that was restored from the client's own, once one answers at its addresses, an operator has
+     * declared it the successor with {@code stillframe declare-successor}, and no node of its own answers any more.
      * That saves restarting the application after a disaster. It is off by default because the writes after {@link
      * Origin#asOf} are then gone, although they were acknowledged: turn it on if the listener deals with that, such as by
      * dropping caches and reconciling. Requests that are outstanding fail, and none is retried there. The listener of a

@@ -2,7 +2,6 @@ package io.stillframe.client;
 
 import io.stillframe.net.ClientEnvironment;
 import io.stillframe.protocol.FindOrigin;
-import io.stillframe.protocol.Origin;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Loop;
@@ -19,10 +18,11 @@ final class OriginSearch {
 
     private final ClientEnvironment environment;
     private final Loop loop;
-    private final Function<Origin, CompletableFuture<Void>> onFound;
+    private final Function<FindOrigin.Reply, CompletableFuture<Void>> onFound;
     private boolean busy;
 
-    OriginSearch(ClientEnvironment environment, Loop loop, Function<Origin, CompletableFuture<Void>> onFound) {
+    OriginSearch(
+            ClientEnvironment environment, Loop loop, Function<FindOrigin.Reply, CompletableFuture<Void>> onFound) {
         this.environment = environment;
         this.loop = loop;
         this.onFound = onFound;
@@ -37,8 +37,7 @@ final class OriginSearch {
         RpcCaller caller = new RpcCaller(environment, loop, Self.CLIENT);
         caller.call(address, new FindOrigin(), TIMEOUT)
                 .whenComplete((unused, unusedFailure) -> caller.close())
-                .thenCompose(
-                        reply -> reply.origin() == null ? CompletableFuture.allOf() : onFound.apply(reply.origin()))
+                .thenCompose(onFound)
                 .whenComplete((unused, unusedFailure) -> loop.schedule(PAUSE, () -> busy = false));
     }
 }

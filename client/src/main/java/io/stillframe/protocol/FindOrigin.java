@@ -4,6 +4,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks any node which cluster its own was restored from. */
 public record FindOrigin() implements Call<FindOrigin.Reply> {
-    /** There is an origin only once a restore of all keys is complete. */
-    public record Reply(@Nullable Origin origin) {}
+    /**
+     * Clients of version 0.6.0 follow any origin, and its nodes give one unasked. So it takes both parts to show that an
+     * operator has declared a successor.
+     *
+     * @param origin null until an operator has declared this cluster the successor
+     * @param restoredFrom null until a restore of all keys is complete, and from a node of version 0.6.0
+     */
+    public record Reply(@Nullable Origin origin, @Nullable String restoredFrom) {}
 }

@@ -5,6 +5,7 @@ import io.stillframe.backup.admission.Admission;
 import io.stillframe.backup.admission.ExportLimits;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.continuous.ChangeSurvey;
 import io.stillframe.backup.export.DestinationCheck;
@@ -174,6 +175,7 @@ public final class BackupService implements AutoCloseable {
         cluster.forwardToLeader(JobCalls.PromoteJob.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.ReplaceKeys.class, Role.ADMIN);
         cluster.forwardToLeader(FindOrigin.class, Role.READ);
+        cluster.forwardToLeader(RecoveryCalls.DeclareSuccessor.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.StartFingerprint.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.ShowJob.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.ShowCoverage.class, Role.ADMIN);

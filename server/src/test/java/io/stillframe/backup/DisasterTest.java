@@ -5,16 +5,17 @@ import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.Pace;
+import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FindOrigin;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Origin;
 import io.stillframe.protocol.Span;
@@ -91,6 +92,7 @@ class DisasterTest extends ClusterFixture {
     void onlyAClientThatChoseToFollowsARestore() {
         TestCluster restored = cluster.replace(new Admin.InitForRestore());
         restored.completed(restoreCluster(restored));
+        declareSuccessor(restored);
         cluster.await(() -> follower.get(key(0)).handle((_, _) -> true));
 
         assertThat(cluster.await(() -> follower.get(key(0))).isLive()).isTrue();
@@ -100,9 +102,10 @@ class DisasterTest extends ClusterFixture {
     }
 
     @Test
-    void aClientDoesNotLeaveItsClusterForADrill() {
+    void aClientDoesNotLeaveItsClusterForADrillThatWasDeclaredByMistake() {
         TestCluster drill = anotherCluster("drill", 1);
         drill.completed(drill.startRestore(NEWEST, ""));
+        declareSuccessor(drill);
         List<String> addresses = List.of(
                 drill.nodes.getFirst().address(), cluster.nodes.getFirst().address());
         List<AsyncClient> clients = Stream.generate(() -> cluster.newClient(_ ->
@@ -120,7 +123,7 @@ class DisasterTest extends ClusterFixture {
         assertThat(cluster.await(() -> cluster.client.get(PAYMENT)).value()).isEqualTo(new byte[] {'8'});
     }
 
-    /** To the client and the drill, this is the same as a disaster. */
+    /** To the client and the drill, this is the same as a disaster. Only the operator knows better. */
     @Test
     void aClientThatIsCutOffFromItsClusterDoesNotLeaveItForADrill() {
         TestCluster drill = anotherCluster("drill", 1);
@@ -130,9 +133,55 @@ class DisasterTest extends ClusterFixture {
                         .withCluster(lostCluster)
                         .withFollowRestore(followed::add));
 
-        cluster.await(() -> client.get(PAYMENT).handle((_, _) -> true));
+        assertThatThrownBy(() -> cluster.await(() -> client.put(PAYMENT, VALUE)))
+                .hasMessageContaining("declare-successor");
 
-        KnownIssue.expectedToFail("Expecting empty", () -> assertThat(followed).isEmpty());
+        assertThat(followed).isEmpty();
+        assertThat(drill.await(() -> drill.client.get(PAYMENT)).isLive()).isFalse();
+    }
+
+    /** A retired machine from the clients' list serves the drill, and the cluster then has an outage of all nodes. */
+    @Test
+    void clientsKeepTheirWritesThroughADrillAtOneOfTheirAddresses() {
+        TestCluster drill = anotherCluster("drill", 1);
+        List<String> addresses = Stream.concat(drill.nodes.stream(), cluster.nodes.stream())
+                .map(TestNode::address)
+                .toList();
+        List<AsyncClient> clients = Stream.generate(() -> cluster.newClient(_ ->
+                        ClientOptions.of(addresses).withCluster(lostCluster).withFollowRestore(followed::add)))
+                .limit(4)
+                .toList();
+        clients.forEach(client -> cluster.await(() -> client.increment(PAYMENT, 1)));
+        drill.completed(drill.startRestore(NEWEST, ""));
+
+        cluster.nodes.forEach(node -> node.process().kill());
+        List<CompletableFuture<Version>> reads =
+                clients.stream().map(client -> client.get(PAYMENT)).toList();
+        pass(30);
+        assertThat(reads).allMatch(CompletableFuture::isCompletedExceptionally);
+        cluster.nodes.forEach(TestNode::start);
+        clients.forEach(client -> cluster.await(() -> client.increment(PAYMENT, 1)));
+
+        assertThat(followed).isEmpty();
+        assertThat(cluster.await(() -> cluster.client.get(PAYMENT)).value()).isEqualTo(new byte[] {'8'});
+        assertThat(drill.await(() -> drill.client.get(PAYMENT)).isLive()).isFalse();
+    }
+
+    @Test
+    void aSuccessorIsDeclaredOnlyOnceItIsRestoredAndStaysOneUntilThatIsUndone() {
+        TestCluster restored = cluster.replace(new Admin.InitForRestore());
+        assertThatThrownBy(() -> declareSuccessor(restored)).hasMessageContaining("successor of none");
+        restored.completed(restoreCluster(restored));
+        assertThat(restored.call(new FindOrigin())).isEqualTo(new FindOrigin.Reply(null, lostCluster));
+
+        Origin origin = declareSuccessor(restored);
+        restored.nodes.forEach(TestNode::cutPower);
+        restored.nodes.forEach(TestNode::start);
+        assertThat(restored.call(new FindOrigin()).origin()).isEqualTo(origin);
+        assertThat(declareSuccessor(restored)).isEqualTo(origin);
+
+        restored.call(new RecoveryCalls.DeclareSuccessor(true));
+        assertThatThrownBy(() -> cluster.await(() -> follower.get(key(0)))).hasMessageContaining("declare-successor");
     }
 
     @Test
@@ -147,6 +196,7 @@ class DisasterTest extends ClusterFixture {
         long old = cluster.await(() -> client.scan(Span.ALL, 10)).timestamp();
         cluster.nodes.forEach(node -> node.process().kill());
         spare.completed(spare.startRestore(NEWEST, ""));
+        declareSuccessor(spare);
         cluster.await(() -> client.get(key(0)).handle((_, _) -> true));
         assertThat(followed).hasSize(1);
 
@@ -179,6 +229,7 @@ class DisasterTest extends ClusterFixture {
         cluster.await(() -> client[0].get(key(0)));
         TestCluster restored = cluster.replace(new Admin.InitForRestore());
         restored.completed(restoreCluster(restored));
+        declareSuccessor(restored);
 
         assertThatThrownBy(() -> cluster.await(() -> client[0].get(key(0)))).hasMessageContaining("the ledger is down");
 
@@ -195,6 +246,7 @@ class DisasterTest extends ClusterFixture {
         second.await(() -> ofSecond.get(key(0)));
         TestCluster third = second.replace(new Admin.InitForRestore());
         third.completed(restoreCluster(third));
+        declareSuccessor(third);
 
         assertThatThrownBy(() -> third.await(() -> ofSecond.get(key(0)))).hasMessageContaining("and this client to");
         assertThat(followed).isEmpty();
@@ -210,6 +262,7 @@ class DisasterTest extends ClusterFixture {
         pass(1);
         TestCluster restored = cluster.replace(new Admin.InitForRestore());
         restored.completed(restoreCluster(restored));
+        declareSuccessor(restored);
 
         assertThatThrownBy(() -> cluster.await(() -> unanswered))
                 .matches(failure -> Futures.codeOf(failure) == ErrorCode.UNKNOWN)
@@ -362,6 +415,28 @@ class DisasterTest extends ClusterFixture {
     }
 
     @Test
+    void itAlsoStaysIfTheLeaderChangesAsTheOperatorSetsIt() {
+        cluster.set("history.retention", "7d");
+        cluster.completed(cluster.startIncremental());
+        TestCluster restored = cluster.replace(new Admin.InitForRestore());
+        restored.set("restore.rate", "1KiB");
+        JobInfo cancelled = restored.until(restoreCluster(restored), shown -> shown.doneBytes() > 0);
+        restored.call(new JobCalls.CancelJob(cancelled.job()));
+        restored.ended(cancelled);
+        TestNode leader = restored.coordinator();
+        leader.process().stall("jobs", Duration.ofMinutes(1).toNanos());
+        restored.set("history.retention", "7d");
+        leader.cutPower();
+        leader.start();
+
+        restored.hurry(restoreTo(restored, 7, full.asOf()));
+
+        assertThat(restored.call(new Admin.ListSettings()).settings())
+                .extracting(setting -> setting.name() + "=" + setting.value())
+                .contains("history.retention=7d");
+    }
+
+    @Test
     void repeatingTheCommandForAnotherClustersBackupsIsRefused() {
         TestCluster restored = cluster.replace(new Admin.InitForRestore());
         JobInfo first = restored.completed(restoreCluster(restored));
@@ -385,6 +460,10 @@ class DisasterTest extends ClusterFixture {
 
         assertThatThrownBy(() -> cluster.startRestore(NEWEST, "ey/")).hasMessageContaining("no key starts with 'ey/'");
         assertThatThrownBy(() -> cluster.startRestore(NEWEST, "key/00007")).hasMessageContaining("no key starts with");
+    }
+
+    private static Origin declareSuccessor(TestCluster target) {
+        return target.call(new RecoveryCalls.DeclareSuccessor(false));
     }
 
     private static JobInfo restoreTo(TestCluster target, long requestId, long asOf) {

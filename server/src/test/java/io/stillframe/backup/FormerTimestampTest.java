@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.protocol.Condition;
@@ -28,6 +29,7 @@ class FormerTimestampTest extends ClusterFixture {
         assertThat(cluster.await(() -> client.scan(Span.ALL, given, 10)).rows()).hasSize(10);
         cluster.nodes.forEach(node -> node.process().kill());
         spare.completed(spare.startRestore(JobCalls.NEWEST, ""));
+        spare.call(new RecoveryCalls.DeclareSuccessor(false));
         cluster.await(() -> client.get(TestCluster.key(0)).handle((_, _) -> true));
 
         assertThatThrownBy(() -> cluster.await(() -> client.scan(Span.ALL, given, 10)))
@@ -42,6 +44,7 @@ class FormerTimestampTest extends ClusterFixture {
         TestCluster spare = anotherCluster("spare", 1);
         AsyncClient client = newFollower(spare);
         spare.completed(spare.startRestore(JobCalls.NEWEST, ""));
+        spare.call(new RecoveryCalls.DeclareSuccessor(false));
         spare.await(() -> spare.client.delete(key));
         pass(5);
         cluster.await(() -> client.delete(key));

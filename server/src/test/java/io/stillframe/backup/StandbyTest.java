@@ -61,7 +61,7 @@ class StandbyTest extends ClusterFixture {
         assertPromotesTo(last, false);
         assertThat(standby.call(new JobCalls.PromoteJob(job.job(), false)).asOf())
                 .isEqualTo(last.asOf());
-        assertThat(standby.call(new FindOrigin()).origin().restoredFrom())
+        assertThat(standby.call(new FindOrigin()).restoredFrom())
                 .isEqualTo(cluster.status().clusterId());
         assertThat(standby.call(new Admin.ListSettings()).settings())
                 .anyMatch(setting ->

@@ -68,7 +68,8 @@ class StillframeClientTest {
                 .onCall(
                         FindOrigin.class,
                         Role.READ,
-                        _ -> CompletableFuture.completedFuture(new FindOrigin.Reply(new Origin("blue", "lost", 1))))
+                        _ -> CompletableFuture.completedFuture(
+                                new FindOrigin.Reply(new Origin("blue", "lost", 1), "lost")))
                 .onRequest((request, reply) -> reply.accept(answer(request)))
                 .listen(address);
     }

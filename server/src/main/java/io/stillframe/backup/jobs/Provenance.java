@@ -2,6 +2,7 @@ package io.stillframe.backup.jobs;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.ErrorCode;
@@ -23,8 +24,13 @@ import org.jspecify.annotations.Nullable;
 final class Provenance {
     private static final String KEY = "origin";
 
-    /** Releases before 0.6.0 did not note whether the job lifted the gate. */
-    record Row(String restoredFrom, long asOf, long job, boolean liftedGate) {}
+    /**
+     * The last complete restore of all keys.
+     *
+     * @param liftedGate releases before 0.6.0 did not note this
+     * @param successor whether an operator has since said that clients may follow. Only they know a drill from a recovery
+     */
+    record Row(String restoredFrom, long asOf, long job, boolean liftedGate, boolean successor) {}
 
     private final Term term;
     private final JobStore store;
@@ -37,7 +43,8 @@ final class Provenance {
     }
 
     void serve() {
-        term.leader().handle(FindOrigin.class, _ -> completedFuture(new FindOrigin.Reply(origin())));
+        term.leader().handle(FindOrigin.class, _ -> completedFuture(findOrigin()));
+        term.leader().handle(RecoveryCalls.DeclareSuccessor.class, call -> completedFuture(declare(!call.undo())));
         term.leader().addWarnings(this::warnings);
     }
 
@@ -69,7 +76,7 @@ final class Provenance {
     void record(Job restore, Changes changes) {
         String source = restore.plan().source();
         if (source != null) {
-            changes.put(table, KEY, new Row(source, restore.plan().asOf(), restore.id(), isGated()));
+            changes.put(table, KEY, new Row(source, restore.plan().asOf(), restore.id(), isGated(), false));
         }
     }
 
@@ -113,9 +120,30 @@ final class Provenance {
                         : asked.strip().equals(source));
     }
 
-    private @Nullable Origin origin() {
+    private FindOrigin.Reply findOrigin() {
         Row row = table.get(KEY);
-        return row == null ? null : new Origin(term.cluster().clusterId(), row.restoredFrom(), row.asOf());
+        return row == null
+                ? new FindOrigin.Reply(null, null)
+                : new FindOrigin.Reply(row.successor() ? originOf(row) : null, row.restoredFrom());
+    }
+
+    /** A word given in advance would still stand when the standby is promoted for a drill. */
+    private Origin declare(boolean successor) {
+        Row row = table.get(KEY);
+        if (row == null) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "no restore of all keys is complete on this cluster, so it is the successor of none. Check --addr, wait for the restore, or promote the standby");
+        }
+        term.leader()
+                .changes()
+                .put(table, KEY, new Row(row.restoredFrom(), row.asOf(), row.job(), row.liftedGate(), successor))
+                .commit();
+        return originOf(row);
+    }
+
+    private Origin originOf(Row row) {
+        return new Origin(term.cluster().clusterId(), row.restoredFrom(), row.asOf());
     }
 
     private List<String> warnings() {

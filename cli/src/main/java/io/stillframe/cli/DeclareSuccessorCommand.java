@@ -1,0 +1,28 @@
+package io.stillframe.cli;
+
+import io.stillframe.backup.api.RecoveryCalls;
+import io.stillframe.protocol.Origin;
+import io.stillframe.protocol.Timestamps;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "declare-successor",
+        description = "Let Java clients that follow restores move to this restored cluster. Never do it in a drill.")
+final class DeclareSuccessorCommand extends ClusterAction {
+    @Option(names = "--undo", description = "Take that back. Clients that have moved stay until they are restarted.")
+    boolean undo;
+
+    @Override
+    void run() {
+        Origin origin = cluster().call(new RecoveryCalls.DeclareSuccessor(undo));
+        answer(
+                origin,
+                () -> "Cluster %s is %s successor of cluster %s, whose keys it holds as of %s."
+                        .formatted(
+                                origin.clusterId(),
+                                undo ? "not the" : "the",
+                                origin.restoredFrom(),
+                                Timestamps.format(origin.asOf())));
+    }
+}
