@@ -8,11 +8,15 @@ restored an earlier backup that lacks the setting. Retention was then 4h.
 **Cause.** [The row of what restores have set](second-init-restore-keeps-the-first-ones-settings.md) told a restore's setting
 from an operator's only by its value.
 
-**Fix.** Once an operator's setting is durable, the control loop tells the jobs' loop, which takes that name out of the row.
-A restore sets its own values by a way that tells nobody. No stored format and no call between nodes changes.
+**A fix that fell short.** Once an operator's setting was durable, the control loop told the jobs' loop, which took that name out
+of the row. Those were two commits. With the jobs' loop stuck and the leader then losing power, the value still passed for the
+restore's, and was reset.
 
-**Left.** The setting and the row belong to different loops, so they are two commits, and `config set` does not wait for the
-second, since the jobs' loop may be stuck. If the leader changes between them, the value still passes for the restore's. One
-commit would need a mark in the settings' own row, which is a change of format. No test shows this.
+**Fix.** The settings' own row names those that a restore has only borrowed, and the control loop changes both at once. The
+other row, and the word from loop to loop, are gone. That also ends a race in which a restore decided on one loop, and then
+overwrote what an operator had just set on the other.
 
-**Test.** `DisasterTest.aSettingStaysIfTheOperatorGaveItTheSameValueAsACancelledRestore`.
+**Tests.** `DisasterTest.aSettingStaysIfTheOperatorGaveItTheSameValueAsACancelledRestore` and
+`itAlsoStaysIfTheLeaderChangesAsTheOperatorSetsIt`.
+
+**Cost.** What a cancelled restore set under 0.6.0 counts as the operator's after an upgrade, and so stays.

@@ -7,8 +7,8 @@ import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
 import java.time.Duration;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,11 +45,8 @@ public interface MetaLeader {
 
     Settings settings();
 
-    /** Changes a setting on no operator's word. */
-    CompletableFuture<Admin.SettingInfo> set(Admin.SetSetting call);
-
-    /** Tells of each setting that an operator sets during this term, by its name, once the change is durable. */
-    void onOperatorsSetting(Consumer<String> listener);
+    /** See {@link Settings#inheriting}. The values must be valid. */
+    CompletableFuture<?> inheritSettings(SortedMap<String, String> values, boolean forGood);
 
     /** The oldest timestamp that can still be protected. */
     long gcThreshold();

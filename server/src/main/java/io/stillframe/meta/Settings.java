@@ -1,6 +1,9 @@
 package io.stillframe.meta;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -8,10 +11,23 @@ import java.util.TreeMap;
  * The value of every {@link Setting} at one moment. Values are parsed on each use, so hot paths keep their own copy.
  *
  * @param version rises with every change
- * @param changed the settings that an operator has set, as written
+ * @param changed the settings that have been set, as written
+ * @param borrowed the names of those that only an unfinished or abandoned restore has set. They are in the same row, so
+ *     that an operator's value never passes for a restore's
  */
-public record Settings(long version, SortedMap<String, String> changed) {
+public record Settings(
+        long version,
+        SortedMap<String, String> changed,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> borrowed) {
     public static final Settings DEFAULTS = new Settings(0, Collections.emptySortedMap());
+
+    public Settings {
+        borrowed = Objects.requireNonNullElse(borrowed, List.of());
+    }
+
+    public Settings(long version, SortedMap<String, String> changed) {
+        this(version, changed, List.of());
+    }
 
     public <T> T get(Setting<T> setting) {
         return setting.parse(text(setting));
@@ -26,6 +42,24 @@ public record Settings(long version, SortedMap<String, String> changed) {
         Setting.named(name).parse(value);
         SortedMap<String, String> next = new TreeMap<>(changed);
         next.put(name, value);
-        return new Settings(version + 1, Collections.unmodifiableSortedMap(next));
+        return next(next, borrowed.stream().filter(other -> !other.equals(name)).toList());
+    }
+
+    /**
+     * Takes a backup's values in place of those that were borrowed before, except where an operator has set one. The
+     * version rises only if that changes something.
+     */
+    public Settings inheriting(SortedMap<String, String> values, boolean forGood) {
+        SortedMap<String, String> next = new TreeMap<>(changed);
+        borrowed.forEach(next::remove);
+        List<String> taken =
+                values.keySet().stream().filter(name -> !next.containsKey(name)).toList();
+        taken.forEach(name -> next.put(name, values.get(name)));
+        List<String> nextBorrowed = forGood ? List.of() : taken;
+        return next.equals(changed) && nextBorrowed.equals(borrowed) ? this : next(next, nextBorrowed);
+    }
+
+    private Settings next(SortedMap<String, String> values, List<String> nextBorrowed) {
+        return new Settings(version + 1, Collections.unmodifiableSortedMap(values), nextBorrowed);
     }
 }

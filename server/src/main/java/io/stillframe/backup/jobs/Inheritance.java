@@ -1,21 +1,15 @@
 package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.format.Configuration;
-import io.stillframe.meta.Admin;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.MetaTable;
-import io.stillframe.meta.Setting;
-import io.stillframe.meta.Settings;
 import io.stillframe.protocol.StillframeException;
-import io.stillframe.runtime.Futures;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,22 +25,14 @@ final class Inheritance {
     /** These slow a restore down to protect traffic, of which there is none yet. */
     private static final String RESTORE_SETTINGS = "restore.";
 
-    private static final String TAKEN_KEY = "taken";
-
-    /** The values that restores have set since one was last complete, which are no operator's. */
-    record Taken(List<Admin.SetSetting> settings) {}
-
     private final MetaLeader leader;
     private final SavedSchedules schedules;
     private final MetaTable<Configuration> pending;
-    private final MetaTable<Taken> taken;
 
     Inheritance(Term term, SavedSchedules schedules) {
         this.leader = term.leader();
         this.schedules = schedules;
         this.pending = leader.table("inheritance.1", Configuration.class);
-        this.taken = leader.table("taken-settings.1", Taken.class);
-        leader.onOperatorsSetting(this::leaveToOperator);
     }
 
     /** What a backup saves. */
@@ -66,7 +52,7 @@ final class Inheritance {
     CompletableFuture<?> takeSettingsEarly(Job restore) {
         SortedMap<String, String> settings = new TreeMap<>(expected(restore).settings());
         settings.keySet().removeIf(name -> name.startsWith(RESTORE_SETTINGS));
-        return takeSettings(settings);
+        return takeSettings(settings, false);
     }
 
     /** Safe to repeat. */
@@ -74,65 +60,24 @@ final class Inheritance {
         Configuration source = expected(restore);
         source.schedules()
                 .forEach(saved -> schedules.adopt(saved, restore.order().collection()));
-        return takeSettings(source.settings());
+        return takeSettings(source.settings(), true);
     }
 
     void forget(Job restore, Changes changes) {
         changes.delete(pending, Term.rowKey(restore.id()));
-        if (restore.succeeds() && !takenSoFar().isEmpty()) {
-            changes.delete(taken, TAKEN_KEY);
-        }
     }
 
     /** What only an abandoned restore has set goes back to its default. */
-    private CompletableFuture<?> takeSettings(Map<String, String> settings) {
-        List<Admin.SetSetting> earlier = takenSoFar();
-        SortedMap<String, String> wanted = new TreeMap<>(settings);
-        earlier.forEach(set -> wanted.computeIfAbsent(set.name(), Inheritance::defaultOf));
-        List<Admin.SetSetting> calls = wanted.entrySet().stream()
-                .map(setting -> new Admin.SetSetting(setting.getKey(), setting.getValue()))
-                .filter(call -> isToChange(call, earlier) && isAccepted(call))
-                .toList();
-        if (calls.isEmpty()) {
-            return CompletableFuture.allOf();
-        }
-        Taken all = new Taken(
-                Stream.concat(earlier.stream(), calls.stream()).distinct().toList());
-        return leader.changes()
-                .put(taken, TAKEN_KEY, all)
-                .commit()
-                .thenCompose(_ -> Futures.all(calls.stream().map(leader::set).toList()));
-    }
-
-    /** The value alone would not tell, since an operator may set the one that a restore has set. */
-    private void leaveToOperator(String name) {
-        List<Admin.SetSetting> earlier = takenSoFar();
-        List<Admin.SetSetting> others =
-                earlier.stream().filter(set -> !set.name().equals(name)).toList();
-        if (others.size() < earlier.size()) {
-            leader.changes().put(taken, TAKEN_KEY, new Taken(others)).commit();
-        }
-    }
-
-    private boolean isToChange(Admin.SetSetting call, List<Admin.SetSetting> earlier) {
-        String present = leader.settings().changed().get(call.name());
-        return present == null
-                || (!present.equals(call.value()) && earlier.contains(new Admin.SetSetting(call.name(), present)));
-    }
-
-    private List<Admin.SetSetting> takenSoFar() {
-        Taken row = taken.get(TAKEN_KEY);
-        return row == null ? List.of() : row.settings();
-    }
-
-    private static String defaultOf(String name) {
-        return Settings.DEFAULTS.text(Setting.named(name));
+    private CompletableFuture<?> takeSettings(Map<String, String> settings, boolean forGood) {
+        SortedMap<String, String> accepted = new TreeMap<>(settings);
+        accepted.entrySet().removeIf(setting -> !isAccepted(setting.getKey(), setting.getValue()));
+        return leader.inheritSettings(accepted, forGood);
     }
 
     /** Another version may have had other settings, which is no reason to stay closed. */
-    private boolean isAccepted(Admin.SetSetting call) {
+    private boolean isAccepted(String name, String value) {
         try {
-            var _ = leader.settings().with(call.name(), call.value());
+            var _ = leader.settings().with(name, value);
             return true;
         } catch (StillframeException refusal) {
             LOG.warn("A setting of the restored cluster is left out: {}", refusal.getMessage());

@@ -1,6 +1,5 @@
 package io.stillframe.meta.leader;
 
-import io.stillframe.meta.Admin;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.MetaLeader;
@@ -22,8 +21,8 @@ import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -53,7 +52,6 @@ final class JobLeader implements MetaLeader {
     private final CompletableFuture<Void> ended;
     private final Handlers handlers = new Handlers();
     private final List<Supplier<List<String>>> warningSources = new ArrayList<>();
-    private final List<Consumer<String>> settingListeners = new ArrayList<>();
     private Supplier<@Nullable Double> backupLag = () -> null;
     private volatile long durableGcThreshold;
 
@@ -82,10 +80,6 @@ final class JobLeader implements MetaLeader {
 
     Call<?> unwrap(Internal.AskLeader request) {
         return handlers.unwrap(request);
-    }
-
-    void hearOperatorSet(String name) {
-        settingListeners.forEach(listener -> listener.accept(name));
     }
 
     CompletableFuture<Report> report() {
@@ -141,13 +135,8 @@ final class JobLeader implements MetaLeader {
     }
 
     @Override
-    public CompletableFuture<Admin.SettingInfo> set(Admin.SetSetting call) {
-        return cluster.ask(() -> control.answerJob(new LeaderCalls.SetForJob(call)));
-    }
-
-    @Override
-    public void onOperatorsSetting(Consumer<String> listener) {
-        settingListeners.add(listener);
+    public CompletableFuture<?> inheritSettings(SortedMap<String, String> values, boolean forGood) {
+        return cluster.ask(() -> control.answerJob(new LeaderCalls.InheritSettings(values, forGood)));
     }
 
     @Override

@@ -148,11 +148,6 @@ public final class Leader {
         return handlers.answer(call);
     }
 
-    /** Does not wait, since the jobs' loop may be stuck. Later calls for the jobs queue up behind this. */
-    void tellJobsOperatorSet(String name) {
-        jobsLoop.execute(() -> jobs.hearOperatorSet(name));
-    }
-
     public List<String> warnings() {
         return warningSources.stream().flatMap(source -> source.get().stream()).toList();
     }

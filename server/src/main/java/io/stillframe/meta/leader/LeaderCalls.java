@@ -7,6 +7,7 @@ import io.stillframe.meta.Founding;
 import io.stillframe.meta.Join;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Setting;
+import io.stillframe.meta.Settings;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.calls.RouteChain;
 import io.stillframe.meta.placement.Directory;
@@ -23,6 +24,7 @@ import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -32,7 +34,7 @@ public final class LeaderCalls {
     private static final Duration NUDGE_TIMEOUT = Duration.ofSeconds(1);
 
     /** Goes only from one of the leader's loops to the other. */
-    record SetForJob(Admin.SetSetting setting) implements Call<Admin.SettingInfo> {}
+    record InheritSettings(SortedMap<String, String> values, boolean forGood) implements Call<Call.Ok> {}
 
     private final Cluster cluster;
     private final Leader leader;
@@ -97,8 +99,8 @@ public final class LeaderCalls {
             leader.nodeCommands.remove(call.id());
             return new Call.Ok();
         });
-        leader.handle(Admin.SetSetting.class, call -> set(call, () -> leader.tellJobsOperatorSet(call.name())));
-        leader.handle(SetForJob.class, call -> set(call.setting(), () -> {}));
+        leader.handle(Admin.SetSetting.class, this::set);
+        leader.handle(InheritSettings.class, this::inherit);
         leader.handle(Admin.SplitRanges.class, call -> leader.rangeCommands.split(call.keys()));
         leader.handle(
                 Admin.SpreadRanges.class,
@@ -188,9 +190,17 @@ public final class LeaderCalls {
                 .toList());
     }
 
-    private CompletableFuture<Admin.SettingInfo> set(Admin.SetSetting call, Runnable onceDurable) {
+    /** With no change to make, an earlier attempt's may still be on its way to the log. */
+    private CompletableFuture<Call.Ok> inherit(InheritSettings call) {
+        Settings next = leader.settings().inheriting(call.values(), call.forGood());
+        CompletableFuture<Void> durable = next.equals(leader.settings())
+                ? leader.rows.settled()
+                : leader.change(next).thenCompose(_ -> nudgeAll());
+        return durable.thenApply(_ -> new Call.Ok());
+    }
+
+    private CompletableFuture<Admin.SettingInfo> set(Admin.SetSetting call) {
         return leader.change(leader.settings().with(call.name(), call.value()))
-                .thenRun(onceDurable)
                 .thenCompose(_ -> nudgeAll())
                 .thenApply(_ -> Setting.named(call.name()).describe(call.value()));
     }
