@@ -21,7 +21,7 @@ wrong clocks of five set the time again. So would marks that are made during a s
 
 **Left.** A node that dies in the power cut itself has no mark. Two right clocks, a slow one and a silent node then look exactly
 like two fast clocks, a right one and a late node. The earlier time is taken, since only that can be put right: remove the node, or
-set the slow clock. `WallClockTest` has this as a known issue.
+set the slow clock. Meanwhile [times of day are refused](../unsettled-time.md).
 
 **Cost.** A start believes most of the living nodes, which can be a minority of all. So can those that hold every replica and start
 first. Each death and return is one more commit of the metadata group, and one write of `peers.json` on each node.

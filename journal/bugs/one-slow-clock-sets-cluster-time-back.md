@@ -22,4 +22,4 @@ writes meanwhile.
 
 **Cost.** One survey of all nodes for each restart of a node.
 
-**Left.** Writes that are made before a majority's clocks agree are stamped early, by up to the length of the outage.
+**Left.** Writes that are made before a majority's clocks agree are stamped early, by up to the length of the outage. So [times of day in that period are refused](../unsettled-time.md).

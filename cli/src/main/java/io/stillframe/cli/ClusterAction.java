@@ -1,11 +1,18 @@
 package io.stillframe.cli;
 
 import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.RecoveryCalls;
+import io.stillframe.meta.Admin;
 import io.stillframe.net.Addresses;
+import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Now;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.UnsettledPeriod;
+import io.stillframe.runtime.Futures;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -39,11 +46,45 @@ abstract class ClusterAction extends Action {
         return cluster;
     }
 
-    /** An age counts back from the cluster's clock, not from this machine's. */
+    /** A moment of this cluster's history. */
     final long timestampOf(@Nullable Moment moment) {
-        return moment == null
-                ? JobCalls.NEWEST
-                : moment.timestamp(() -> cluster().call(new Now()).timestamp());
+        return timestampOf(moment, _ -> unsettled(new Admin.ListUnsettled()));
+    }
+
+    /** A moment of a collection that this cluster is to restore. */
+    final long timestampIn(String uri, @Nullable String keyFile, @Nullable String clusterId, @Nullable Moment moment) {
+        return timestampOf(
+                moment,
+                timestamp -> unsettled(new RecoveryCalls.ListSavedUnsettled(uri, keyFile, clusterId, timestamp)));
+    }
+
+    /** An age counts back from the cluster's clock, not from this machine's. So that clock must be right now. */
+    private long timestampOf(@Nullable Moment moment, LongFunction<List<UnsettledPeriod>> unsettled) {
+        if (moment == null) {
+            return JobCalls.NEWEST;
+        }
+        LongSupplier now = () -> cluster().call(new Now()).timestamp();
+        if (moment instanceof Moment.Ago) {
+            for (UnsettledPeriod period : unsettled(new Admin.ListUnsettled())) {
+                if (period.isOpen()) {
+                    throw Moment.refusal(period, moment.timestamp(now));
+                }
+            }
+        }
+        return moment.timestamp(now, unsettled);
+    }
+
+    /** While any node runs version 0.6.0, nothing is recorded. */
+    private List<UnsettledPeriod> unsettled(Call<Admin.Unsettled> call) {
+        try {
+            return cluster().callBriefly(call).periods();
+        } catch (StillframeException e) {
+            if (Futures.messageOf(e).contains("an older version")) {
+                return List.of();
+            }
+            throw new Failure("cannot find out whether cluster time showed the time of day then: "
+                    + Futures.messageOf(e) + ". Try again, or give --as-of a timestamp.");
+        }
     }
 
     @Override

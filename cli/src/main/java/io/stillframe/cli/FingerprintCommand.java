@@ -9,7 +9,6 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Timestamp;
 import io.stillframe.protocol.Timestamps;
 import java.io.PrintWriter;
-import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -65,7 +64,7 @@ final class FingerprintCommand extends ClusterAction {
 
     private Result ofCollection(String collection) {
         try (Archive archive = key.open(collection)) {
-            Long timestamp = asOf == null ? null : asOf.timestamp(() -> Moment.nanosOf(Instant.now()));
+            Long timestamp = asOf == null ? null : asOf.timestampIn(archive, clusterId);
             Chain chain =
                     archive.state(timestamp, clusterId, incomplete.accepted).chain();
             Fingerprint fingerprint = archive.fingerprint(chain, Span.ALL, ReadThreads.POOL);

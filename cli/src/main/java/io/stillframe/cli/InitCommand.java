@@ -59,7 +59,13 @@ final class InitCommand extends ClusterAction {
         // An age means another timestamp each time, so the request's id must show that this is a repeat.
         long requestId = asOf instanceof Moment.Ago ago ? ago.age().toNanos() : Remote.newRequestId();
         RestoreCluster restore = new RestoreCluster(
-                requestId, uri, key.keyFile(), timestampOf(asOf), clusterId, follow, incomplete.accepted);
+                requestId,
+                uri,
+                key.keyFile(),
+                timestampIn(uri, key.keyFile(), clusterId, asOf),
+                clusterId,
+                follow,
+                incomplete.accepted);
         JobWatch.answer(this, cluster().call(restore), detach);
     }
 }

@@ -56,7 +56,7 @@ final class RestoreCommand extends ClusterAction {
                 Remote.newRequestId(),
                 collection.uri(),
                 collection.keyFile(),
-                timestampOf(asOf),
+                timestampIn(collection.uri(), collection.keyFile(), clusterId, asOf),
                 prefix,
                 clusterId,
                 incomplete.accepted);

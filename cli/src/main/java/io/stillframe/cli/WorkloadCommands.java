@@ -21,7 +21,6 @@ import io.stillframe.workload.WorkloadOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -252,7 +251,7 @@ final class WorkloadCommands extends Helpful {
 
         @Override
         void run() throws IOException, InterruptedException {
-            if (restored && (uri != null || !(asOf instanceof Moment.At))) {
+            if (restored && (uri != null || asOf == null || asOf instanceof Moment.Ago)) {
                 throw badUsage("--restored needs the backup's exact time as --as-of, and no URI.");
             }
             RecordCheck.Result result = (uri == null ? readCluster() : readCollection(uri)).finish();
@@ -261,7 +260,8 @@ final class WorkloadCommands extends Helpful {
         }
 
         private RecordCheck readCluster() throws IOException, InterruptedException {
-            long timestamp = asOf == null ? Long.MAX_VALUE : timestampOf(asOf);
+            // A restore's time is the backup's own, and none of this cluster's.
+            long timestamp = asOf == null ? Long.MAX_VALUE : restored ? asOf.timestamp(() -> 0) : timestampOf(asOf);
             RecordCheck check = new RecordCheck(records, timestamp);
             try (Workload workload = open(new WorkloadOptions());
                     ProgressBar bar = new ProgressBar(err())) {
@@ -275,7 +275,7 @@ final class WorkloadCommands extends Helpful {
 
         private RecordCheck readCollection(String collection) throws IOException {
             try (Archive archive = key.open(collection)) {
-                Chain chain = archive.chain(asOf == null ? null : asOf.timestamp(() -> Moment.nanosOf(Instant.now())));
+                Chain chain = archive.chain(asOf == null ? null : asOf.timestampIn(archive, null));
                 RecordCheck check = new RecordCheck(records, chain.asOf());
                 archive.forEachLiveKey(chain, ReadThreads.POOL, check::accept);
                 return check;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.UnsettledPeriod;
+import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,20 @@ class ArgumentsTest {
     })
     void momentsAreExact(String text, long timestamp) {
         assertThat(Moment.parse(text).timestamp(() -> NOW)).isEqualTo(timestamp);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1970-01-01T00:06:40Z", "-10m"})
+    void onlyATimestampNamesAMomentInAnUnsettledPeriod(String text) {
+        long inside = 400_000_000_000L;
+        List<UnsettledPeriod> around = List.of(new UnsettledPeriod(inside - 5, inside));
+        List<UnsettledPeriod> later = List.of(new UnsettledPeriod(inside + 1, UnsettledPeriod.OPEN));
+
+        assertThatThrownBy(() -> Moment.parse(text).timestamp(() -> NOW, _ -> around))
+                .hasMessageContaining((inside - 6) + " for the last moment before");
+        assertThat(Moment.parse(text).timestamp(() -> NOW, _ -> later)).isEqualTo(inside);
+        assertThat(Moment.parse(Long.toString(inside)).timestamp(() -> NOW, _ -> around))
+                .isEqualTo(inside);
     }
 
     @ParameterizedTest

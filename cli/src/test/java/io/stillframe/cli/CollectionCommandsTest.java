@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stillframe.cli.Launcher.Outcome;
+import io.stillframe.protocol.Timestamps;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -52,6 +54,22 @@ class CollectionCommandsTest {
         assertThat(listed("deleted")).containsExactly(kept);
         assertThat(dir.resolve("deleted/data").resolve(full)).doesNotExist();
         cli.json("backup", "verify", "deleted");
+    }
+
+    @Test
+    void aTimeOfDayNamesTheSameMomentAsItsTimestampWhileTheClocksAreRight() {
+        String written = cli.json("put", "timed/key", "old").get("ts").textValue();
+        Instant timeOfDay = Timestamps.toInstant(Long.parseLong(written));
+        cli.json("backup", "create", "timed", "--as-of", timeOfDay);
+        cli.json("del", "timed/key");
+
+        assertThat(cli.run("get", "timed/key", "--as-of", timeOfDay).out()).isEqualTo("old\n");
+        assertThat(cli.json("fingerprint", "timed", "--as-of", timeOfDay))
+                .isEqualTo(cli.json("fingerprint", "--as-of", written));
+        assertRefused(cli.run("restore", "timed", "--prefix", "timed/", "--as-of", "-1d"), "cannot restore");
+        cli.json("restore", "timed", "--prefix", "timed/", "--as-of", timeOfDay);
+        assertThat(cli.run("get", "timed/key").out()).isEqualTo("old\n");
+        assertRefused(cli.run("declare-successor"), "successor of none");
     }
 
     @Test

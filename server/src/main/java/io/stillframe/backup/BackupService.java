@@ -175,6 +175,7 @@ public final class BackupService implements AutoCloseable {
         cluster.forwardToLeader(JobCalls.PromoteJob.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.ReplaceKeys.class, Role.ADMIN);
         cluster.forwardToLeader(FindOrigin.class, Role.READ);
+        cluster.forwardToLeader(RecoveryCalls.ListSavedUnsettled.class, Role.ADMIN);
         cluster.forwardToLeader(RecoveryCalls.DeclareSuccessor.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.StartFingerprint.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.ShowJob.class, Role.ADMIN);

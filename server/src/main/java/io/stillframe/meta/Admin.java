@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.UnsettledPeriod;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -123,6 +124,11 @@ public final class Admin {
 
     /** Moves the lease of the key's range to a node, giving it a replica first if need be. Answers with that range. */
     public record MoveLease(Key key, int to) implements Call<RangeList> {}
+
+    /** Asks when cluster time may not have been the time of day, within the retained history. */
+    public record ListUnsettled() implements Call<Unsettled> {}
+
+    public record Unsettled(List<UnsettledPeriod> periods) {}
 
     public record ListSettings() implements Call<SettingList> {}
 

@@ -5,6 +5,7 @@ import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.UnsettledPeriod;
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
@@ -47,6 +48,9 @@ public interface MetaLeader {
 
     /** See {@link Settings#inheriting}. The values must be valid. */
     CompletableFuture<?> inheritSettings(SortedMap<String, String> values, boolean forGood);
+
+    /** When cluster time may not have been the time of day, in order, back to the {@link #gcThreshold}. */
+    List<UnsettledPeriod> unsettledPeriods();
 
     /** The oldest timestamp that can still be protected. */
     long gcThreshold();

@@ -1,9 +1,11 @@
 package io.stillframe.node;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.meta.ClusterView;
 import io.stillframe.meta.Founding;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.UnsettledPeriod;
 import io.stillframe.range.clock.Charter;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
@@ -26,7 +28,7 @@ final class NodeFiles {
     private final Loop loop;
     private @Nullable ClusterView unsavedView;
     private boolean savingView;
-    private volatile SavedTimelines timelinesAtStart = new SavedTimelines(Identity.FORMAT, List.of(), 0);
+    private volatile SavedTimelines timelinesAtStart = new SavedTimelines(Identity.FORMAT, List.of(), 0, null);
 
     // These belong to the worker.
     private @Nullable Identity identityOnDisk;
@@ -52,7 +54,13 @@ final class NodeFiles {
     private record SavedView(int format, ClusterView view) {}
 
     /** Releases up to 0.5.0 saved no time. */
-    record SavedTimelines(int format, List<Charter> timelines, long time) {}
+    record SavedTimelines(
+            int format,
+            List<Charter> timelines,
+            long time,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            UnsettledPeriod doubt) {}
 
     NodeFiles(NodeDisk disk, Executor worker, Loop loop) {
         this.disk = disk;
@@ -142,11 +150,11 @@ final class NodeFiles {
         return timelinesAtStart;
     }
 
-    CompletableFuture<Void> saveTimelines(List<Charter> timelines, long time) {
+    CompletableFuture<Void> saveTimelines(List<Charter> timelines, long time, @Nullable UnsettledPeriod doubt) {
         return run(() -> {
                     disk.write(
                             NodeDisk.Item.TIMELINES,
-                            CheckedFile.encode(new SavedTimelines(Identity.FORMAT, timelines, time)));
+                            CheckedFile.encode(new SavedTimelines(Identity.FORMAT, timelines, time, doubt)));
                     return timelines;
                 })
                 .thenAccept(_ -> {});

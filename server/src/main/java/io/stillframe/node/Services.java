@@ -13,6 +13,7 @@ import io.stillframe.meta.Member;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.agent.Agent;
 import io.stillframe.meta.agent.AgentConfig;
+import io.stillframe.protocol.UnsettledPeriod;
 import io.stillframe.range.Ranges;
 import io.stillframe.range.WriteTrace;
 import io.stillframe.range.clock.Charter;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What runs on a node once it has an id: its replicas, its metadata agent and its part in backups. */
 final class Services implements AgentConfig.Host {
@@ -190,13 +192,18 @@ final class Services implements AgentConfig.Host {
     }
 
     @Override
+    public @Nullable UnsettledPeriod savedDoubt() {
+        return files.timelinesAtStart().doubt();
+    }
+
+    @Override
     public ClockMemo clockMemo() {
         return new ClockMemo(config.disk()::clockMemory);
     }
 
     @Override
-    public CompletableFuture<Void> saveTimelines(List<Charter> timelines, long time) {
-        return files.saveTimelines(timelines, time);
+    public CompletableFuture<Void> saveTimelines(List<Charter> timelines, long time, @Nullable UnsettledPeriod doubt) {
+        return files.saveTimelines(timelines, time, doubt);
     }
 
     @Override

@@ -93,6 +93,10 @@ final class TestNode implements NodeConfig.Listener, Environment {
         return node.nodeId();
     }
 
+    void setWallError(Duration error) {
+        machine.setWallError(error);
+    }
+
     SimProcess process() {
         return process;
     }

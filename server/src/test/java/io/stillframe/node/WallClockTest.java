@@ -2,8 +2,9 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
+import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.UnsettledPeriod;
 import io.stillframe.range.Ranges;
 import java.time.Duration;
 import java.util.List;
@@ -147,21 +148,104 @@ class WallClockTest {
         assertThat(offBy(cluster, cluster.nodes.getLast())).isLessThan(Duration.ofSeconds(1));
     }
 
-    /** The others see what they would if two clocks were fast and that node were late. */
-    @Test
-    void norDoesOneThatDiesInThePowerCut() {
+    /** The others see what they would if two clocks were fast and that node were late. So time lags, and must say so. */
+    @ParameterizedTest
+    @ValueSource(longs = {8 * 3600, 40})
+    void oneThatDiesInThePowerCutLeavesTimeUnsettledUntilItIsRemoved(long slowSeconds) {
         TestCluster cluster = TestCluster.of(4);
+        long before = cluster.put("k", "old");
+        cluster.runFor(Duration.ofSeconds(20));
+        switchOff(cluster);
+        int dead = cluster.nodes.removeLast().id();
+        TestNode right = cluster.nodes.getLast();
+
+        setWallErrors(cluster.nodes.subList(0, 1), Duration.ofSeconds(-slowSeconds));
+        startStaggered(cluster, 3);
+        long timeOfDay = right.machine.wallNanos();
+        cluster.runFor(Duration.ofSeconds(5));
+        long later = cluster.put("k", "later");
+
+        assertThat(later).as("a later write's timestamp").isLessThan(timeOfDay);
+        assertUnsettled(cluster, before, later, timeOfDay);
+        cluster.runFor(Duration.ofMinutes(11));
+        assertThat(unsettled(cluster).getLast().isOpen()).isTrue();
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("have not confirmed"));
+
+        cluster.call(new Admin.RemoveNode(dead));
+        cluster.runFor(Duration.ofSeconds(15));
+        assertThat(offBy(cluster, right)).isLessThan(Duration.ofSeconds(1));
+        assertUnsettled(cluster, before, later, timeOfDay);
+        assertThat(unsettled(cluster)).noneMatch(period -> period.contains(right.machine.wallNanos()));
+        assertThat(cluster.status().warnings()).isEmpty();
+    }
+
+    /** A machine without a battery comes back with the time at which it stopped, so nothing seems to be amiss. */
+    @Test
+    void aClockThatAgreesWithTheLagDoesNotSettleIt() {
+        TestCluster cluster = TestCluster.of(3);
+        cluster.runFor(Duration.ofSeconds(20));
         cluster.put("k", "old");
         switchOff(cluster);
-        cluster.nodes.removeLast();
 
+        setWallErrors(cluster.nodes.subList(0, 1), Duration.ofSeconds(-40));
+        cluster.nodes.subList(0, 2).forEach(TestNode::start);
+        cluster.runFor(Duration.ofMinutes(11));
+
+        assertThat(offBy(cluster, cluster.nodes.get(1))).isGreaterThan(Duration.ofSeconds(30));
+        assertThat(unsettled(cluster)).singleElement().matches(UnsettledPeriod::isOpen);
+    }
+
+    @Test
+    void aLagThatNoMetadataLeaderSawIsRecordedToo() {
+        TestCluster cluster = TestCluster.of(3);
+        long before = cluster.put("k", "old");
+        cluster.runFor(Duration.ofSeconds(20));
+        switchOff(cluster);
+        long inTheOutage = cluster.nodes.getLast().machine.wallNanos();
         setWallErrors(cluster.nodes.subList(0, 1), JUMP.negated());
+        cluster.nodes.subList(0, 2).forEach(TestNode::start);
+        cluster.simulator.await("a timeline", Duration.ofSeconds(20), () -> {
+            Ranges ranges = cluster.nodes.getFirst().node.ranges();
+            return ranges != null && ranges.timelines().standing().measured();
+        });
+        switchOff(cluster);
+
+        setWallErrors(cluster.nodes, Duration.ZERO);
         startStaggered(cluster, 3);
 
-        Duration error = offBy(cluster, cluster.nodes.getLast());
-        KnownIssue.expectedToFail(
-                "the error of cluster time",
-                () -> assertThat(error).as("the error of cluster time").isLessThan(Duration.ofSeconds(1)));
+        assertUnsettled(cluster, before, inTheOutage);
+    }
+
+    @Test
+    void clocksThatAreSetForwardLeaveTheProbationUnsettled() {
+        TestCluster cluster = TestCluster.of(3);
+        long before = cluster.put("k", "old");
+        cluster.runFor(Duration.ofSeconds(5));
+
+        setWallErrors(cluster.nodes, JUMP);
+        cluster.runFor(Duration.ofSeconds(5));
+        long timeOfDay = cluster.nodes.getFirst().machine.wallNanos();
+        long later = cluster.put("k", "later");
+        assertUnsettled(cluster, before, later, timeOfDay);
+        cluster.set("history.retention", "1d");
+        cluster.runFor(Duration.ofSeconds(615));
+
+        assertUnsettled(cluster, before, later, timeOfDay);
+        assertThat(unsettled(cluster)).noneMatch(UnsettledPeriod::isOpen);
+    }
+
+    @Test
+    void oneWrongClockAndAnOrdinaryPowerCutUnsettleNothing() {
+        TestCluster cluster = TestCluster.of(5);
+        cluster.set("replication.factor", "5");
+        cluster.awaitAllOn(1, 2, 3, 4, 5);
+        setWallErrors(cluster.nodes.subList(4, 5), JUMP.negated());
+        cluster.runFor(Duration.ofSeconds(20));
+        switchOff(cluster);
+
+        startStaggered(cluster, 3);
+
+        assertThat(unsettled(cluster)).isEmpty();
     }
 
     /** The attempt that heard all three is held up, and a second one, without a majority of right clocks, runs beside it. */
@@ -290,6 +374,18 @@ class WallClockTest {
         cluster.runFor(Duration.ofSeconds(20));
 
         assertThat(Duration.ofNanos(cluster.put("k", "new") - before)).isLessThan(Duration.ofMinutes(2));
+    }
+
+    private static List<UnsettledPeriod> unsettled(TestCluster cluster) {
+        return cluster.call(new Admin.ListUnsettled()).periods();
+    }
+
+    private static void assertUnsettled(TestCluster cluster, long settled, long... times) {
+        List<UnsettledPeriod> periods = unsettled(cluster);
+        assertThat(periods).noneMatch(period -> period.contains(settled));
+        for (long time : times) {
+            assertThat(periods).anyMatch(period -> period.contains(time));
+        }
     }
 
     private static TestCluster fiveThatHoldEverything() {

@@ -6,10 +6,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.UnsettledPeriod;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,29 +23,40 @@ import org.jspecify.annotations.Nullable;
  * @param schedules each as its cluster stores it
  * @param ranges {@linkplain RangeStarts#pack packed}; only a full backup has them, and none before version 0.5.0
  * @param soundPast in a full, that no release before 0.6.0 recovered its cluster, so a moment without keys was empty
+ * @param unsettled when its timestamps may not have shown the time of day
  */
 public record Configuration(
         SortedMap<String, String> settings,
         List<JsonNode> schedules,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Key ranges,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean soundPast) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean soundPast,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<UnsettledPeriod> unsettled) {
     public static final Configuration NONE = new Configuration(Collections.emptySortedMap(), List.of());
 
+    public Configuration {
+        unsettled = Objects.requireNonNullElse(unsettled, List.of());
+    }
+
     public Configuration(SortedMap<String, String> settings, List<JsonNode> schedules) {
-        this(settings, schedules, null, false);
+        this(settings, schedules, List.of());
+    }
+
+    public Configuration(
+            SortedMap<String, String> settings, List<JsonNode> schedules, List<UnsettledPeriod> unsettled) {
+        this(settings, schedules, null, false, unsettled);
     }
 
     public Configuration withRanges(RangeStarts starts) {
-        return new Configuration(settings, schedules, starts.pack(), soundPast);
+        return new Configuration(settings, schedules, starts.pack(), soundPast, unsettled);
     }
 
     public Configuration withSoundPast(boolean sound) {
-        return new Configuration(settings, schedules, ranges, sound);
+        return new Configuration(settings, schedules, ranges, sound, unsettled);
     }
 
     /** Also without all else that is only about one full. */
     public Configuration withoutRanges() {
-        return new Configuration(settings, schedules);
+        return new Configuration(settings, schedules, unsettled);
     }
 
     /** The form that it has in a manifest. */

@@ -73,6 +73,7 @@ public final class Coordinator {
         Coordinator coordinator = new Coordinator(term, schedules);
         new JobDesk(term, coordinator, coordinator.store, coordinator.protections, coordinator.provenance).open();
         coordinator.provenance.serve();
+        SavedUnsettled.serve(term);
         new Janitor(term, coordinator.store).start();
         Chore<Job> watching = new Chore<>(job -> "job " + job.id(), coordinator::watch);
         term.leader().repeat(WATCH_PERIOD, () -> watching.runFor(coordinator.unfinished()));

@@ -37,7 +37,7 @@ final class Inheritance {
 
     /** What a backup saves. */
     Configuration own() {
-        return new Configuration(leader.settings().changed(), schedules.saved());
+        return new Configuration(leader.settings().changed(), schedules.saved(), leader.unsettledPeriods());
     }
 
     /** Notes what the restore's cluster inherits once it is complete. */

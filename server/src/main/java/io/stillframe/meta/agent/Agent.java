@@ -100,6 +100,7 @@ public final class Agent implements Cluster, AutoCloseable {
         Leader started = new Leader(this, jobs, lease, config.founding(), ranges::now);
         LeaderCalls calls = new LeaderCalls(this, started, config.founding(), ranges, config.caller());
         calls.register();
+        started.noteUnsettled(timekeeper.doubt());
         started.addWarnings(timekeeper::warnings);
         started.addWarnings(started::reportedWarnings);
         started.handle(

@@ -16,6 +16,7 @@ import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.UnsettledPeriod;
 import io.stillframe.range.MetaLease;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
@@ -137,6 +138,11 @@ final class JobLeader implements MetaLeader {
     @Override
     public CompletableFuture<?> inheritSettings(SortedMap<String, String> values, boolean forGood) {
         return cluster.ask(() -> control.answerJob(new LeaderCalls.InheritSettings(values, forGood)));
+    }
+
+    @Override
+    public List<UnsettledPeriod> unsettledPeriods() {
+        return control.unsettled.periods();
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Locate;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.UnsettledPeriod;
 import io.stillframe.range.MetaLease;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The metadata service for one term, on the control loop. It loads the rows, decides in memory, and answers once its
@@ -57,6 +59,7 @@ public final class Leader {
     final DirectoryStore catalog;
     final NodeCommands nodeCommands;
     final RangeCommands rangeCommands;
+    final UnsettledTime unsettled;
 
     public Leader(Cluster cluster, JobHost jobCluster, MetaLease lease, Founding founding, LongSupplier clock) {
         this.lease = lease;
@@ -88,6 +91,14 @@ public final class Leader {
         jobsLoop = jobCluster.loop();
         jobs = new JobLeader(jobCluster, this, lease);
         jobReports = new JobReports(loop, jobs.durableGcThreshold(), () -> onJobsLoop(jobs::report));
+        unsettled = new UnsettledTime(cluster, rows, members, jobs::durableGcThreshold);
+        repeat(UnsettledTime.REVIEW_PERIOD, unsettled::review);
+        addWarnings(unsettled::warnings);
+    }
+
+    /** Takes in this node's own doubt about cluster time, before any backup can be published without it. */
+    public void noteUnsettled(@Nullable UnsettledPeriod seen) {
+        unsettled.note(seen);
     }
 
     /** Calls for the jobs queue up behind this. */

@@ -8,6 +8,7 @@ import io.stillframe.meta.Join;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Setting;
 import io.stillframe.meta.Settings;
+import io.stillframe.meta.calls.ClockCalls;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.calls.RouteChain;
 import io.stillframe.meta.placement.Directory;
@@ -57,6 +58,7 @@ public final class LeaderCalls {
         cluster.forwardToLeader(Join.class, Role.NODE);
         cluster.forwardToLeader(Admin.ListNodes.class, Role.READ);
         cluster.forwardToLeader(Admin.ListRanges.class, Role.READ);
+        cluster.forwardToLeader(Admin.ListUnsettled.class, Role.READ);
         cluster.forwardToLeader(Admin.DrainNode.class, Role.ADMIN);
         cluster.forwardToLeader(Admin.RemoveNode.class, Role.ADMIN);
         cluster.forwardToLeader(Admin.SplitRanges.class, Role.ADMIN);
@@ -92,6 +94,12 @@ public final class LeaderCalls {
         leader.handle(Admin.GetStatus.class, _ -> leader.jobReports.fetch().thenApply(this::status));
         answer(Admin.ListNodes.class, _ -> new Admin.Nodes(leader.nodes()));
         answer(Admin.ListRanges.class, call -> leader.rangeCommands.list(call.from()));
+        leader.handle(
+                Admin.ListUnsettled.class, _ -> leader.unsettled.freshPeriods().thenApply(Admin.Unsettled::new));
+        answer(ClockCalls.NoteUnsettled.class, call -> {
+            leader.unsettled.note(call.seen());
+            return new Call.Ok();
+        });
         answer(Admin.ListSettings.class, _ -> listSettings());
         answerOnFreshReports(Internal.AskRedundancy.class, call -> leader.nodeCommands.redundancy(call.askerId()));
         answerOnFreshReports(Admin.DrainNode.class, call -> leader.nodeCommands.drain(call.id(), call.undo()));

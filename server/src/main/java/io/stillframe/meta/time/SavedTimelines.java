@@ -1,9 +1,11 @@
 package io.stillframe.meta.time;
 
+import io.stillframe.protocol.UnsettledPeriod;
 import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.ClockMemo;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Where a node keeps its timelines through a restart. */
 public interface SavedTimelines {
@@ -13,8 +15,12 @@ public interface SavedTimelines {
     /** A time that the cluster had reached when they were saved, or 0. */
     long savedTime();
 
+    /** The doubt about cluster time that the metadata leader had yet to hear of. */
+    @Nullable
+    UnsettledPeriod savedDoubt();
+
     ClockMemo clockMemo();
 
     /** Completes on the control loop, once they are on disk. */
-    CompletableFuture<Void> saveTimelines(List<Charter> timelines, long time);
+    CompletableFuture<Void> saveTimelines(List<Charter> timelines, long time, @Nullable UnsettledPeriod doubt);
 }

@@ -2,10 +2,12 @@ package io.stillframe.meta.time;
 
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Roster;
+import io.stillframe.meta.calls.ClockCalls;
 import io.stillframe.meta.time.TimeCalls.Surveyed;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.UnsettledPeriod;
 import io.stillframe.range.TimelinePort;
 import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.ClusterClock;
@@ -65,6 +67,7 @@ public final class Timekeeper {
     private final SavedTimelines disk;
     private final Roster roster;
     private final TimelinePort timelines;
+    private final TimeDoubt doubt;
 
     /** Later deaths do not count, or the first nodes of a slow start would outvote the rest. */
     private final List<Integer> deadAtStart;
@@ -100,6 +103,7 @@ public final class Timekeeper {
         this.timelines = timelines;
         deadAtStart = roster.dead();
         saved = disk.savedTimelines();
+        doubt = new TimeDoubt(cluster, disk.savedDoubt(), () -> write(saved));
         timelines.clock().observe(disk.savedTime());
         timelines.resume(saved, disk.clockMemo());
         nextTurnNanos = cluster.loop().nanoTime();
@@ -113,10 +117,13 @@ public final class Timekeeper {
                 call -> ok(timelines.becomeMember(call.charter(), call.draftId(), call.leadNanos())));
         answer(TimeCalls.MeasureTimeline.class, call -> ok(measure(call.charter())));
         answer(TimeCalls.BindTimeline.class, call -> bind(call.charter()));
-        answer(TimeCalls.EstablishTimeline.class, call -> {
-            sure |= !call.provisional();
-            return ok(timelines.establish(call.charter(), call.floor()));
-        });
+        answer(TimeCalls.EstablishTimeline.class, call -> ok(establish(call)));
+        cluster.handle(ClockCalls.ReadClocks.class, Role.NODE, _ -> readClocks());
+    }
+
+    /** When cluster time may not have been the time of day, if the metadata leader has yet to hear of that. */
+    public @Nullable UnsettledPeriod doubt() {
+        return doubt.seen();
     }
 
     public void tick() {
@@ -133,6 +140,10 @@ public final class Timekeeper {
             unmeasuredNanos = cluster.loop().nanoTime();
         }
         sure |= cluster.loop().nanoTime() - unmeasuredNanos > WallLead.PROBATION.toNanos();
+        if (standing.measured() && Math.abs(standing.wallLeadNanos()) > WallLead.TOLERANCE.toNanos()) {
+            doubt.raise(timelines.clock().now());
+        }
+        doubt.tick();
         boolean need = seesNeed(standing);
         if (need && !hadNeed && isMyTurn()) {
             waitForTurn(0);
@@ -177,8 +188,7 @@ public final class Timekeeper {
                             .formatted(lead, WallLead.PROBATION.toMinutes()));
         } else if (-leadNanos > WallLead.TOLERANCE.toNanos()) {
             warnings.add(
-                    ("most wall clocks are %s behind cluster time, which cannot go back; if they are right, add that"
-                                    + " much to a time of day in --as-of or a schedule")
+                    "most wall clocks are %s behind cluster time, which cannot go back; if they are right, schedules run early by that much"
                             .formatted(lead));
         }
         return warnings;
@@ -270,6 +280,23 @@ public final class Timekeeper {
         return timelines.survey(silent).thenApply(survey -> new Surveyed(survey, roster.highestId(), sure));
     }
 
+    /** A provisional time may lag by a whole outage. That is on some disk before any write is stamped by it. */
+    private CompletableFuture<Void> establish(TimeCalls.EstablishTimeline call) {
+        if (!call.provisional()) {
+            sure = true;
+            return timelines.establish(call.charter(), call.floor());
+        }
+        doubt.raise(call.floor());
+        write(saved);
+        return saving.thenCompose(_ -> timelines.establish(call.charter(), call.floor()));
+    }
+
+    private CompletableFuture<ClockCalls.Clocks> readClocks() {
+        return Futures.on(cluster.loop(), timelines.survey(List.of()))
+                .thenApply(survey -> new ClockCalls.Clocks(
+                        survey.standing().measured(), survey.highest(), survey.wallNanos(), doubt.seen()));
+    }
+
     private CompletableFuture<Boolean> measure(Charter charter) {
         announcedNanos.put(charter.id(), cluster.loop().nanoTime());
         return eventually(MEASURE_TIMEOUT, () -> timelines.measure(charter), measured -> measured);
@@ -310,6 +337,6 @@ public final class Timekeeper {
     private void write(List<Charter> binding) {
         saved = binding;
         timeSavedNanos = cluster.loop().nanoTime();
-        saving = disk.saveTimelines(binding, timelines.clock().now());
+        saving = disk.saveTimelines(binding, timelines.clock().now(), doubt.seen());
     }
 }

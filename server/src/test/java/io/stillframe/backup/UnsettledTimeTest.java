@@ -1,0 +1,62 @@
+package io.stillframe.backup;
+
+import static io.stillframe.backup.TestCluster.key;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.RecoveryCalls;
+import io.stillframe.backup.jobs.SavedUnsettled;
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.UnsettledPeriod;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A collection knows when its timestamps did not show the time of day, long after its cluster is gone. */
+class UnsettledTimeTest extends ClusterFixture {
+    @Test
+    void backupsCarryThePeriodsOfTheirHistory() {
+        cluster.load(10, 10);
+        JobInfo full = cluster.completed(cluster.startFull());
+        pass(5);
+        cluster.nodes.forEach(node -> node.setWallError(Duration.ofMinutes(1)));
+        pass(5);
+        long lagging = cluster.await(() -> cluster.client.put(key(0), new byte[1]));
+        JobInfo during = cluster.completed(cluster.startIncremental());
+        assertThat(SavedUnsettled.in(archive, null, lagging))
+                .singleElement()
+                .matches(period -> period.contains(lagging));
+        assertThat(SavedUnsettled.in(archive, null, during.asOf() + 1))
+                .singleElement()
+                .matches(UnsettledPeriod::isOpen);
+
+        pass(615);
+        long settled = cluster.await(() -> cluster.client.put(key(0), new byte[2]));
+        cluster.completed(cluster.startIncremental());
+        TestCluster restored = cluster.replace(new Admin.InitForRestore());
+
+        assertThat(List.of(lagging, during.asOf() + 1)).allMatch(time -> isUnsettled(restored, time));
+        assertThat(List.of(full.asOf(), full.asOf() + 1, settled)).noneMatch(time -> isUnsettled(restored, time));
+    }
+
+    @Test
+    void theClusterForgetsAPeriodWithItsHistory() {
+        cluster.set("history.retention", "30s");
+        cluster.nodes.forEach(node -> node.setWallError(Duration.ofMinutes(1)));
+        pass(5);
+        cluster.nodes.forEach(node -> node.setWallError(Duration.ZERO));
+        pass(10);
+        assertThat(cluster.call(new Admin.ListUnsettled()).periods())
+                .singleElement()
+                .matches(period -> !period.isOpen());
+
+        pass(60);
+
+        assertThat(cluster.call(new Admin.ListUnsettled()).periods()).isEmpty();
+    }
+
+    private static boolean isUnsettled(TestCluster asked, long time) {
+        return asked.call(new RecoveryCalls.ListSavedUnsettled(TestCluster.URI, null, null, time)).periods().stream()
+                .anyMatch(period -> period.contains(time));
+    }
+}
