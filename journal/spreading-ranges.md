@@ -35,3 +35,18 @@ placement quiet before it was done. We found them one run at a time, and only th
 
 With all three, 1,000 nodes got 225 to 375 replicas each in 56 s, and a restore left 48 nodes with 50 to 57. The simulator
 showed only a mild form of it, in leases, with 20 ms of delay (`ManyRangesTest`).
+
+**On a jittery network it ended too late, and unevenly.** `ManyRangesTest` with 50 ms of delay, and now and then thirty times that, left
+a node with 7 leases after an unrelated change of timing. A trace showed 7 to 57 of 159 ranges with a late follower in every second. So they
+were never all fit at once, and the wait ran to its timeout. By then the ranges were no longer new, and a node that had lost its leases in
+a stall got them back only step by step. Now each range must have been fit once since it last changed. One run of 40 nodes for each figure:
+
+| Delay | Before: seconds, fewest leases of a mean of 16 | Now |
+|---|---|---|
+| 20 ms | 14, 12 | 11, 12 |
+| 40 ms | 41, 12 | 24, 12 |
+| 50 ms | 40, 0 | 21, 12 |
+| 52 ms | 43, 8 | 34, 12 |
+| 60 ms | 51, 5 | 34, 8 |
+
+A node that stalls in the last seconds of a spread can still end it short of leases, until balancing has caught up.

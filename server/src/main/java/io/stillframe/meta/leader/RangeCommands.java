@@ -188,12 +188,22 @@ final class RangeCommands {
                 "node " + node + " is down, stopping or out of disk space; see `stillframe status`");
     }
 
-    /** Placement is quiet, but not done, while it waits to hear that a range is fit to move. */
+    /**
+     * Placement is quiet, but not done, while it waits to hear that a range is fit to move. Once is enough for each, since
+     * on a jittery network some range of hundreds always has a follower that is late.
+     */
     private CompletableFuture<Void> awaitQuiet(List<Key> keys) {
         AtomicLong fitSinceNanos = new AtomicLong(loop.nanoTime());
+        Map<Key, Route> fitAt = new HashMap<>();
         BooleanSupplier done = () -> {
-            if (!keys.stream().allMatch(this::isFitToMove)) {
-                fitSinceNanos.set(loop.nanoTime());
+            for (Key key : keys) {
+                Route route = directory.route(key);
+                if (!route.equals(fitAt.get(key))) {
+                    fitSinceNanos.set(loop.nanoTime());
+                    if (isFitToMove(key)) {
+                        fitAt.put(key, route);
+                    }
+                }
             }
             return placer.isQuietSince(fitSinceNanos.get());
         };
