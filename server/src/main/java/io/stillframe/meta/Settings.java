@@ -3,6 +3,7 @@ package io.stillframe.meta;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -49,7 +50,7 @@ public record Settings(
      * Takes a backup's values in place of those that were borrowed before, except where an operator has set one. The
      * version rises only if that changes something.
      */
-    public Settings inheriting(SortedMap<String, String> values, boolean forGood) {
+    public Settings inheriting(Map<String, String> values, boolean forGood) {
         SortedMap<String, String> next = new TreeMap<>(changed);
         borrowed.forEach(next::remove);
         List<String> taken =
