@@ -3,7 +3,6 @@ package io.stillframe.meta;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -50,9 +49,9 @@ public record Settings(
      * Takes a backup's values in place of those that were borrowed before, except where an operator has set one. The
      * version rises only if that changes something.
      */
-    public Settings inheriting(Map<String, String> values, boolean forGood) {
+    public Settings inheriting(SortedMap<String, String> values, boolean forGood) {
         SortedMap<String, String> next = new TreeMap<>(changed);
-        borrowed.forEach(next::remove);
+        next.keySet().removeAll(borrowed);
         List<String> taken =
                 values.keySet().stream().filter(name -> !next.containsKey(name)).toList();
         taken.forEach(name -> next.put(name, values.get(name)));
