@@ -6,13 +6,14 @@ import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.range.ReadTimer;
 import io.stillframe.range.clock.ClusterClock;
-import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaServices;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.Waiter;
+import io.stillframe.runtime.LoopThread;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ final class ReadPath {
     /** As long as a write may take, since a read that began again would find new writes in flight. */
     private static final Knob WRITES_PATIENCE = Knob.time("wait for earlier writes", Duration.ofSeconds(4));
 
-    private final LocalNode node;
+    private final Duration writesPatience;
     private final ClusterClock clock;
     private final ReplicaTable replicas;
     private final Reads reads;
@@ -32,7 +33,7 @@ final class ReadPath {
     private final CommitWait commitWait;
 
     ReadPath(ReplicaServices services, ReplicaTable replicas, Reads reads, WaitingRoom room, CommitWait commitWait) {
-        this.node = services.node();
+        this.writesPatience = services.node().durationOf(WRITES_PATIENCE);
         this.clock = services.clock();
         this.replicas = replicas;
         this.reads = reads;
@@ -69,50 +70,78 @@ final class ReadPath {
     }
 
     private void start(Replica replica, Read read, @Nullable ReadTimer timer, Consumer<Response> reply) {
-        if (read.earlier().awaited() != null || !reads.tryServe(replica, read, reply)) {
-            room.submit(new PendingRead(read, timer, reply));
+        Replica awaited = read.earlier().awaited();
+        if (awaited != null) {
+            room.admit(new AfterEarlierWrites(awaited, read, timer, reply));
+        } else if (!reads.tryServe(replica, read, reply)) {
+            room.submit(new PendingRead(read, reply));
         }
     }
 
-    private final class PendingRead extends Pending {
+    /**
+     * Waits at a replica that has some of a read's earlier writes. The read then goes on at the loop that brought it: with
+     * hot keys a fifth of all gets wait, and the range loop has no time to answer them.
+     */
+    private final class AfterEarlierWrites implements Waiter, Runnable {
+        private final Executor home = LoopThread.currentLoop();
+        private final Replica awaited;
         private final Read read;
         private final @Nullable ReadTimer timer;
+        private final Consumer<Response> reply;
 
-        PendingRead(Read read, @Nullable ReadTimer timer, Consumer<Response> reply) {
-            super(room, read.request().routingKey(), read.sealNeeded(), reply);
+        AfterEarlierWrites(Replica awaited, Read read, @Nullable ReadTimer timer, Consumer<Response> reply) {
+            this.awaited = awaited;
             this.read = read;
             this.timer = timer;
+            this.reply = reply;
+        }
+
+        @Override
+        public void run() {
+            awaited.await(this, writesPatience);
+        }
+
+        @Override
+        public boolean advance(Replica replica) {
+            if (read.earlier().awaited() == awaited) {
+                return false;
+            }
+            home.execute(this::goOn);
+            return true;
+        }
+
+        /** Its keys may be another replica's by now. */
+        private void goOn() {
+            if (timer != null) {
+                timer.onEarlierWritesApplied();
+            }
+            Replica replica = replicas.floor(read.request().routingKey());
+            if (replica == null) {
+                abandon();
+            } else {
+                start(replica, read, timer, reply);
+            }
+        }
+
+        @Override
+        public void abandon() {
+            reply.accept(new Response.Redirect(room.route(read.request().routingKey())));
+        }
+    }
+
+    /** A read that waits for a lease or a seal. */
+    private final class PendingRead extends Pending {
+        private final Read read;
+
+        PendingRead(Read read, Consumer<Response> reply) {
+            super(room, read.request().routingKey(), read.sealNeeded(), reply);
+            this.read = read;
         }
 
         @Override
         boolean tryAt(Replica replica) {
-            Replica awaited = read.earlier().awaited();
-            if (awaited != null) {
-                awaited.await(new AfterEarlierWrites(), node.durationOf(WRITES_PATIENCE));
-                return true;
-            }
             replica.seal(notBefore);
             return reads.tryServe(replica, read, this::answer);
-        }
-
-        /** Waits at the replica that has the writes, which for a get of several ranges need not be its first. */
-        private final class AfterEarlierWrites implements Waiter {
-            @Override
-            public boolean advance(Replica replica) {
-                if (read.earlier().awaited() == replica) {
-                    return false;
-                }
-                if (timer != null) {
-                    timer.onEarlierWritesApplied();
-                }
-                room.place(PendingRead.this);
-                return true;
-            }
-
-            @Override
-            public void abandon() {
-                PendingRead.this.abandon();
-            }
         }
     }
 }

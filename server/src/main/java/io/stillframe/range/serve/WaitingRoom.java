@@ -46,6 +46,11 @@ final class WaitingRoom {
         }
     }
 
+    /** Any thread. Runs a step of a request on the range loop, in turn with the other requests. */
+    void admit(Runnable step) {
+        intake.add(step);
+    }
+
     /** After a failover every client asks the wrong node about every range, which must not keep the range loop busy. */
     private boolean isLedElsewhere(Key key) {
         Replica replica = replicas.floor(key);
