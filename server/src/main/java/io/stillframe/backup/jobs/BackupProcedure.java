@@ -18,7 +18,6 @@ import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.backup.work.Work;
 import io.stillframe.meta.Founding;
-import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
@@ -49,18 +48,20 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
             "it was deleted from the collection before its job had ended. Run the backup again";
 
     /** The collection that has a backup's mark, and the timestamp that its history should start after, or 0. */
-    private record Start(String collectionId, long after) {}
+    private record Start(String collectionId, long after) {
+        BackupPlan plan(Kind kind, long oldest, long asOf) {
+            return new BackupPlan(kind, oldest, asOf, collectionId, false);
+        }
+    }
 
     /** The history that a backup can start in: all that is retained, and what its schedule holds of that, or 0. */
     private record Retained(long oldest, long heldFrom) {}
 
     @Override
     public CompletableFuture<Job> step(Job job, PhaseRun run) {
-        if (job.phase() != Phase.PREPARING
-                && job.plan().collectionId() == null
-                && !job.plan().mayLackKeys()) {
+        if (job.plan() instanceof BackupPlan plan && plan.collectionId() == null && !plan.mayLackKeys()) {
             // A release before 0.6.0 stored this job, so nodes of 0.4.0 may have exported a part of it.
-            return CompletableFuture.completedFuture(job.with(job.plan().into(null, true)));
+            return CompletableFuture.completedFuture(job.with(plan.doubted()));
         }
         return switch (job.phase()) {
             case PREPARING -> prepare(job, run);
@@ -111,8 +112,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                             run.waitFor("every range's leader to tell the time");
                             return term.cluster().nowForBackup();
                         })
-                        .thenApply(now -> job.with(plan(job, start.after(), now).into(start.collectionId(), false))
-                                .in(Phase.WORKING)));
+                        .thenApply(now -> job.with(plan(job, start, now)).in(Phase.WORKING)));
     }
 
     /** An operator who waits for the answer is told of any node that is set up wrongly. */
@@ -145,7 +145,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
 
     private CompletableFuture<Job> export(Job job, PhaseRun run) {
         CompletableFuture<Job> next = run.read(
-                        times.portions(selection(job)),
+                        times.portions(job.backup().selection()),
                         versions -> new Work.Export(job.order().collection(), job.name(), versions))
                 .thenApply(outcome -> job.with(outcome).in(Phase.FINISHING));
         failOnceDeleted(job, run, next);
@@ -178,7 +178,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     /** The job's location, with the id of the collection that it began in, or that its schedule has since started there. */
     private Location expectedAt(Job job) {
         Location ofSchedule = schedules.locationOf(job.order().schedule());
-        String id = ofSchedule == null || ofSchedule.id() == null ? job.plan().collectionId() : ofSchedule.id();
+        String id = ofSchedule == null || ofSchedule.id() == null ? job.backup().collectionId() : ofSchedule.id();
         return id == null ? job.order().collection() : job.order().collection().withId(id);
     }
 
@@ -218,12 +218,17 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                 : archive.startForSchedule(clusterId, retained.oldest(), retained.heldFrom());
     }
 
-    private Plan plan(Job job, long start, long now) {
+    private BackupPlan plan(Job job, Start found, long now) {
+        long start = found.after();
         long asOf = times.choose(job.order(), now);
         long oldest = times.firstUsable(term.leader().gcThreshold());
+        if (job.order().withHistory()) {
+            return found.plan(Kind.FULL_WITH_HISTORY, Math.min(oldest, asOf), asOf);
+        }
         if (job.kind() == JobKind.FULL) {
-            long retainedStart = oldest <= start && start < asOf ? start : 0;
-            return Plan.toExport(job.order().withHistory() ? Math.min(oldest, asOf) : retainedStart, asOf);
+            return start > 0 && oldest <= start && start < asOf
+                    ? found.plan(Kind.FULL_WITH_HISTORY, start, asOf)
+                    : found.plan(Kind.FULL, asOf, asOf);
         }
         if (start < oldest) {
             throw new StillframeException(
@@ -242,23 +247,23 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                     "the collection already has a backup as of " + Timestamps.format(start)
                             + ". An incremental must end after that");
         }
-        return Plan.toExport(start, asOf);
+        return found.plan(Kind.INCREMENTAL, start, asOf);
     }
 
     /** Gives the reason why the backup can never be complete, if there is one. */
     private CompletableFuture<Optional<String>> publish(Job job, PhaseRun run) {
         run.waitFor("the destination to store the manifest");
-        Plan plan = job.plan();
+        BackupPlan plan = job.backup();
         Founding founding = term.leader().founding();
         BackupSpec spec = new BackupSpec(
                 job.name(),
                 term.cluster().clusterId(),
-                kind(job),
-                plan.from(),
+                plan.kind(),
+                plan.shownFrom(),
                 plan.asOf(),
-                times.restoresDuring(selection(job).from(), plan.asOf()),
+                times.restoresDuring(plan.oldest(), plan.asOf()),
                 // A full without ranges is known as one that may lack keys.
-                kind(job) == Kind.INCREMENTAL || plan.mayLackKeys()
+                plan.kind() == Kind.INCREMENTAL || plan.mayLackKeys()
                         ? inheritance.own()
                         : inheritance
                                 .own()
@@ -290,21 +295,5 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         Job failed = job.with(new Outcome(JobState.FAILED, term.time(), store.totals(job.id()), reason, null));
         // Its mark may merely look absent, so that is no ground to delete any file.
         return reason.equals(DELETED) ? failed.afterSweep() : failed;
-    }
-
-    private static Kind kind(Job job) {
-        if (job.kind() == JobKind.INCREMENTAL) {
-            return Kind.INCREMENTAL;
-        }
-        return job.order().withHistory() || job.plan().from() > 0 ? Kind.FULL_WITH_HISTORY : Kind.FULL;
-    }
-
-    private static Selection selection(Job job) {
-        Plan plan = job.plan();
-        return switch (kind(job)) {
-            case FULL -> Selection.stateAt(plan.asOf());
-            case FULL_WITH_HISTORY -> Selection.history(plan.from(), plan.asOf());
-            case INCREMENTAL -> Selection.changes(plan.from(), plan.asOf());
-        };
     }
 }

@@ -173,7 +173,7 @@ public final class Coordinator {
                     job.state(),
                     job.error() == null ? "" : ": " + job.error());
             if (job.succeeds()) {
-                job.order().fingerprintAt(job.plan().asOf()).ifPresent(order -> follow(job, order));
+                job.order().fingerprintAt(job.asOf()).ifPresent(order -> follow(job, order));
             }
             procedure(job).onEnd(job, changes);
             endListener.accept(job, changes);
@@ -265,7 +265,7 @@ public final class Coordinator {
     /** Whether some job on record has got into the collection, so that its name is no mistake. */
     private boolean hasWorked(Location collection) {
         return store.all().stream()
-                .filter(job -> job.plan().asOf() > 0)
+                .filter(job -> job.plan() instanceof Plan.Settled)
                 .map(job -> job.order().location())
                 .anyMatch(location -> location != null && location.isSameCollection(collection));
     }

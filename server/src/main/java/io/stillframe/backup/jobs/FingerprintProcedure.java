@@ -16,10 +16,10 @@ record FingerprintProcedure(Term term, JobStore store, ReadTimes times) implemen
             case PREPARING ->
                 term.cluster()
                         .now()
-                        .thenApply(now -> job.with(Plan.toExport(0, times.choose(job.order(), now)))
+                        .thenApply(now -> job.with(new FingerprintPlan(times.choose(job.order(), now)))
                                 .in(Phase.WORKING));
             case WORKING ->
-                run.read(times.portions(Selection.stateAt(job.plan().asOf())), state -> new Work.Hash(state.to()))
+                run.read(times.portions(Selection.stateAt(job.asOf())), state -> new Work.Hash(state.to()))
                         .thenCompose(done -> record(job, run).thenApply(_ -> done))
                         .thenApply(done -> job.with(new Outcome(done.state(), done.at(), done.totals(), null, sum(job)))
                                 .in(Phase.ENDED));
@@ -35,11 +35,7 @@ record FingerprintProcedure(Term term, JobStore store, ReadTimes times) implemen
         run.waitFor("the destination");
         String clusterId = term.cluster().clusterId();
         Fingerprint fingerprint = sum(job);
-        return term.archives()
-                .run(
-                        location,
-                        archive ->
-                                archive.recordFingerprint(clusterId, job.plan().asOf(), fingerprint));
+        return term.archives().run(location, archive -> archive.recordFingerprint(clusterId, job.asOf(), fingerprint));
     }
 
     private Fingerprint sum(Job job) {

@@ -72,7 +72,7 @@ final class Janitor {
         Window window = job.restoreWindow();
         long oldestExported = store.unfinished().stream()
                 .filter(other -> other.kind().isBackup() && other.phase() == Phase.FINISHING)
-                .mapToLong(other -> other.plan().from())
+                .mapToLong(other -> other.backup().oldest())
                 .min()
                 .orElse(Long.MAX_VALUE);
         return window != null
@@ -108,7 +108,7 @@ final class Janitor {
 
     /** Only the job's own row can say that none of its files is needed. A manifest may merely look absent. */
     private static void sweep(Archive archive, Job job) {
-        String collectionId = job.plan().collectionId();
+        String collectionId = job.plan() instanceof BackupPlan plan ? plan.collectionId() : null;
         if (collectionId != null && !archive.hasStarted(job.name())) {
             // Another collection may have been started under the bare mount point.
             DestinationCheck.requireCollection(archive, job.order().collection().withId(collectionId));

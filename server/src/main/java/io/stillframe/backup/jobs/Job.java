@@ -1,14 +1,18 @@
 package io.stillframe.backup.jobs;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import io.stillframe.archive.format.Window;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.RestoreMode;
+import io.stillframe.runtime.Invariants;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A job's row in the metadata group.
+ * A job, which the metadata group stores as a {@link JobRow}.
  *
  * @param name a backup's id in its collection
  * @param swept whether the files that its failed attempts left behind have been deleted
@@ -25,6 +29,16 @@ public record Job(
         boolean swept) {
 
     private static final Duration MANIFEST_PATIENCE = Duration.ofMinutes(1);
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static Job fromRow(JobRow row) {
+        return row.toJob();
+    }
+
+    @JsonValue
+    JobRow toRow() {
+        return JobRow.of(this);
+    }
 
     public JobKind kind() {
         return order.kind();
@@ -45,6 +59,43 @@ public record Job(
         return outcome == null ? null : outcome.error();
     }
 
+    /** Only for a backup that has got past preparing. */
+    public BackupPlan backup() {
+        return planAs(BackupPlan.class);
+    }
+
+    /** Only for a restore that has got past preparing. */
+    RestorePlan restore() {
+        return planAs(RestorePlan.class);
+    }
+
+    /** Only for a job that has got past preparing. */
+    public long asOf() {
+        return planAs(Plan.Settled.class).asOf();
+    }
+
+    /** The ids of the backups that it has chosen to restore, if any. */
+    public List<String> chain() {
+        return plan instanceof RestorePlan restore ? restore.source().chain() : List.of();
+    }
+
+    /** Whose backups it has chosen to restore, if that is known. */
+    @Nullable
+    String sourceCluster() {
+        return plan instanceof RestorePlan restore ? restore.source().cluster() : null;
+    }
+
+    /** Only for a restore, which may still be preparing. */
+    Following following() {
+        return plan instanceof Plan.Pending pending
+                ? pending.following()
+                : restore().following();
+    }
+
+    boolean holdsUpBackups() {
+        return plan instanceof RestorePlan restore && restore.closure().holdsUpBackups();
+    }
+
     boolean succeeds() {
         return outcome != null && outcome.state() == JobState.COMPLETE;
     }
@@ -57,19 +108,15 @@ public record Job(
                 && now - outcome.at() > MANIFEST_PATIENCE.toNanos();
     }
 
-    /** The timestamps at which a restore's span cannot be read: it may be half loaded, or was behind the gate. */
+    /** See {@link RestorePlan#closedWindow}. */
     @Nullable
     Window restoreWindow() {
-        if (plan.fencedAfter() == 0 || plan.emptyAt() == Plan.NOT_LOADING) {
-            return null;
-        }
-        long first = plan.fencedAfter() == Plan.BEHIND_GATE ? 0 : Math.max(plan.fencedAfter(), plan.emptyAt()) + 1;
-        return new Window(first, plan.visibleAt() == 0 ? Long.MAX_VALUE : plan.visibleAt() - 1);
+        return plan instanceof RestorePlan restore ? restore.closedWindow() : null;
     }
 
     /** Whether it replaces keys while backups go on, which read those keys as they were before it. */
     boolean replacesBesideBackups() {
-        return order.mode() == RestoreMode.REPLACE && !plan.holdsUpBackups();
+        return order.mode() == RestoreMode.REPLACE && !holdsUpBackups();
     }
 
     Job in(Phase next) {
@@ -78,6 +125,13 @@ public record Job(
 
     Job with(Plan newPlan) {
         return new Job(id, name, order, startedAt, phase, paused, newPlan, outcome, swept);
+    }
+
+    Job with(Following next) {
+        return with(
+                plan instanceof Plan.Pending
+                        ? new Plan.Pending(next)
+                        : restore().with(next));
     }
 
     Job with(Outcome newOutcome) {
@@ -98,5 +152,12 @@ public record Job(
 
     Job afterSweep() {
         return new Job(id, name, order, startedAt, phase, paused, plan, outcome, true);
+    }
+
+    private <T extends Plan> T planAs(Class<T> type) {
+        if (!type.isInstance(plan)) {
+            throw Invariants.broken("job " + id + " has no " + type.getSimpleName() + " while " + phase);
+        }
+        return type.cast(plan);
     }
 }

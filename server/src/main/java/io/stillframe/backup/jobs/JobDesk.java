@@ -149,7 +149,7 @@ final class JobDesk {
     private CompletableFuture<JobInfo> afterChecks(long id, long sinceNanos) {
         Job job = find(id);
         PhaseRun run = coordinator.runOf(id);
-        if (job.state() == JobState.FAILED && job.plan().equals(Plan.NONE)) {
+        if (job.state() == JobState.FAILED && job.plan() instanceof Plan.Pending) {
             return Futures.failed(ErrorCode.ERR, String.valueOf(job.error()));
         }
         boolean checking = job.phase() == Phase.PREPARING && (run == null || !run.isSetBack());
@@ -172,13 +172,13 @@ final class JobDesk {
             throw new StillframeException(
                     ErrorCode.ERR, "job " + job.id() + " is not a restore that was started with --follow");
         }
-        Following following = job.plan().standby();
+        Following following = job.following();
         Following promoted =
                 following.promoted(atOnce ? Following.Promotion.AT_ONCE : Following.Promotion.AFTER_CATCHING_UP);
         if (!job.succeeds()) {
             requireSteerable(job, "promoted");
             if (job.paused() || !promoted.equals(following)) {
-                coordinator.save(job.with(job.plan().with(promoted)).withPaused(false));
+                coordinator.save(job.with(promoted).withPaused(false));
             }
         }
         return show(job.id());

@@ -99,7 +99,7 @@ final class JobProgress {
 
     private void weigh() {
         if (job.kind() == JobKind.RESTORE) {
-            totalBytes = job.plan().expectedBytes();
+            totalBytes = job.plan() instanceof RestorePlan plan ? plan.expectedBytes() : 0;
             return;
         }
         sizes = term.leader().sizes();

@@ -61,7 +61,7 @@ final class JobStore {
         String name = Layout.ID_TIME.format(Timestamps.toInstant(time))
                 + tagOf(term.cluster().clusterId())
                 + id;
-        return new Job(id, name, order, time, Phase.PREPARING, false, Plan.NONE, null, false);
+        return new Job(id, name, order, time, Phase.PREPARING, false, Plan.Pending.NEW, null, false);
     }
 
     /** The highest timestamp that any round of continuous backup has read at, or 0. */

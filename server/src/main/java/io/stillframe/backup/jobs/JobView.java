@@ -32,8 +32,8 @@ final class JobView {
                 job.kind(),
                 job.state(),
                 location == null ? null : location.uri(),
-                job.plan().from(),
-                job.plan().asOf(),
+                job.plan() instanceof BackupPlan backup ? backup.shownFrom() : 0,
+                job.plan() instanceof Plan.Settled settled ? settled.asOf() : 0,
                 job.startedAt(),
                 TimeUnit.NANOSECONDS.toMillis(Math.max(0, until - job.startedAt())) / 1e3,
                 totals.logicalBytes(),
@@ -51,17 +51,23 @@ final class JobView {
                 fingerprint == null ? null : (Long) fingerprint.keys(),
                 schedule == Order.BY_OPERATOR ? null : (Long) schedule,
                 lagSeconds(job),
-                job.phase() == Phase.FOLLOWING && job.plan().standby().needsKey(),
-                job.plan().mayLackKeys());
+                job.phase() == Phase.FOLLOWING && job.following().needsKey(),
+                mayLackKeys(job.plan()));
+    }
+
+    private static boolean mayLackKeys(Plan plan) {
+        return switch (plan) {
+            case BackupPlan backup -> backup.mayLackKeys();
+            case RestorePlan restore -> restore.source().mayLackKeys();
+            case FingerprintPlan _, Plan.Pending _ -> false;
+        };
     }
 
     private @Nullable Double lagSeconds(Job job) {
         if (job.phase() != Phase.FOLLOWING) {
             return null;
         }
-        return TimeUnit.NANOSECONDS.toMillis(
-                        Math.max(0, term.time() - job.plan().asOf()))
-                / 1e3;
+        return TimeUnit.NANOSECONDS.toMillis(Math.max(0, term.time() - job.asOf())) / 1e3;
     }
 
     private double fraction(Job job, @Nullable PhaseRun run) {

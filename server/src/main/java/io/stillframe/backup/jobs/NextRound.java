@@ -25,9 +25,9 @@ record NextRound(Round round, @Nullable Configuration configuration) {
     private static final int BACKUPS_MAX = 32;
 
     /** Runs on a worker. It finds none only if the keys are exact, and the collection surely has nothing newer. */
-    static Optional<NextRound> find(Archive archive, Plan plan, boolean acceptsIncomplete) {
-        Following following = plan.standby();
-        String source = requireNonNull(plan.source());
+    static Optional<NextRound> find(Archive archive, RestorePlan plan, boolean acceptsIncomplete) {
+        Following following = plan.following();
+        String source = requireNonNull(plan.source().cluster());
         // Some keys may be at an unfinished round's time already, and only a round that gets as far covers them all.
         long least =
                 following.round() == null ? plan.asOf() + 1 : following.round().asOf();
@@ -48,7 +48,8 @@ record NextRound(Round round, @Nullable Configuration configuration) {
         Chain changes = archive.following(source, plan.asOf());
         // One that an earlier release started on such backups goes on with them.
         IncompleteBackups incomplete = archive.incomplete(contents);
-        Consumer<Chain> requireWhole = acceptsIncomplete || plan.mayLackKeys() ? _ -> {} : incomplete::requireNoneIn;
+        Consumer<Chain> requireWhole =
+                acceptsIncomplete || plan.source().mayLackKeys() ? _ -> {} : incomplete::requireNoneIn;
         boolean changesSuffice = changes != null && changes.asOf() >= least;
         boolean changesInDoubt = changes != null && incomplete.firstIn(changes).isPresent();
         // Another try at the incrementals costs far less, so only a second failure turns to a newer full backup.

@@ -49,14 +49,12 @@ public final class Protections {
     OptionalLong neededBy(Job job) {
         Order order = job.order();
         if (job.kind() == JobKind.RESTORE) {
-            return mayGoBack(job) ? OptionalLong.of(job.plan().baselineAt()) : OptionalLong.empty();
+            return mayGoBack(job) ? OptionalLong.of(job.restore().baselineAt()) : OptionalLong.empty();
         }
         if (job.hasEnded() && !(job.succeeds() && job.kind().isBackup())) {
             return OptionalLong.empty();
         }
-        boolean needsHistory = job.kind() == JobKind.INCREMENTAL
-                || order.withHistory()
-                || job.plan().from() > 0;
+        boolean needsHistory = job.kind() == JobKind.INCREMENTAL || order.withHistory();
         return switch (job.phase()) {
             // An incremental does not know its start yet, so it holds all that is left.
             case PREPARING ->
@@ -66,17 +64,17 @@ public final class Protections {
                                 ? OptionalLong.empty()
                                 : OptionalLong.of(times.historyFor(order.asOf()));
             case WORKING ->
-                OptionalLong.of(times.historyFor(
-                        needsHistory ? job.plan().from() : job.plan().asOf()));
-            default -> OptionalLong.of(times.historyFor(job.plan().asOf()));
+                OptionalLong.of(
+                        times.historyFor(job.plan() instanceof BackupPlan backup ? backup.oldest() : job.asOf()));
+            default -> OptionalLong.of(times.historyFor(job.asOf()));
         };
     }
 
     /** Whether the restore may yet have to put back values that it has overwritten, or a backup to read them. */
     private static boolean mayGoBack(Job restore) {
         return restore.order().mode() == RestoreMode.REPLACE
-                ? restore.plan().baseline() != null && !restore.hasEnded()
-                : restore.phase() == Phase.FOLLOWING && restore.plan().standby().round() != null;
+                ? restore.plan() instanceof RestorePlan plan && plan.baseline() != null && !restore.hasEnded()
+                : restore.phase() == Phase.FOLLOWING && restore.following().round() != null;
     }
 
     /** Adds the job's protection to the commit of its row. Refuses a job whose history is already gone. */
@@ -141,8 +139,7 @@ public final class Protections {
         if (job.order().schedule() != Order.BY_OPERATOR) {
             return "";
         }
-        boolean startIsLost =
-                job.phase() != Phase.PREPARING && !isWithinRetention(job.plan().from());
+        boolean startIsLost = job.plan() instanceof BackupPlan plan && !isWithinRetention(plan.oldest());
         return startIsLost ? ", then take a full backup" : ", then run it again";
     }
 

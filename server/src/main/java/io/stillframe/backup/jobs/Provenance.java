@@ -57,7 +57,8 @@ final class Provenance {
     boolean isEarlierRecovery(Job job) {
         if (!term.leader().founding().gated()
                 || !job.order().restoresAllKeys()
-                || job.plan().fencedAfter() <= Plan.BEHIND_GATE) {
+                || !(job.plan() instanceof RestorePlan plan)
+                || plan.closure() instanceof Closure.BehindGate) {
             return false;
         }
         Row row = table.get(KEY);
@@ -74,9 +75,9 @@ final class Provenance {
 
     /** Adds to the commit that completes a restore of all keys. */
     void record(Job restore, Changes changes) {
-        String source = restore.plan().source();
+        String source = restore.sourceCluster();
         if (source != null) {
-            changes.put(table, KEY, new Row(source, restore.plan().asOf(), restore.id(), isGated(), false));
+            changes.put(table, KEY, new Row(source, restore.asOf(), restore.id(), isGated(), false));
         }
     }
 
@@ -113,7 +114,7 @@ final class Provenance {
     }
 
     private static boolean readsBackupsOf(Job restore, @Nullable String asked) {
-        String source = restore.plan().source();
+        String source = restore.sourceCluster();
         return asked == null
                 || (source == null
                         ? asked.equals(restore.order().collection().cluster())

@@ -100,9 +100,8 @@ public final class ReadTimes {
             if (window != null
                     && window.first() <= to
                     && (window.last() >= from || provenance.isEarlierRecovery(job))) {
-                Key prefix = job.plan().holdsUpBackups()
-                        ? Key.EMPTY
-                        : job.order().span().start();
+                Key prefix =
+                        job.holdsUpBackups() ? Key.EMPTY : job.order().span().start();
                 restores.add(new RunningRestore(
                         new Window(window.first(), Math.min(window.last(), to)), prefix, job.replacesBesideBackups()));
             }
@@ -127,8 +126,8 @@ public final class ReadTimes {
     /** The highest timestamp that a job reads at, or has read at. A restore may neither begin nor end below it. */
     long highestInUse() {
         return store.all().stream()
-                .filter(job -> job.kind() != JobKind.RESTORE)
-                .mapToLong(job -> job.plan().asOf())
+                .filter(job -> job.kind() != JobKind.RESTORE && job.plan() instanceof Plan.Settled)
+                .mapToLong(Job::asOf)
                 .reduce(store.roundTime(), Math::max);
     }
 
@@ -146,7 +145,7 @@ public final class ReadTimes {
 
     private @Nullable Job restoreInTheWayAt(long asOf) {
         for (Job job : store.all()) {
-            Window window = job.plan().holdsUpBackups() ? windowOf(job) : null;
+            Window window = job.holdsUpBackups() ? windowOf(job) : null;
             if (window != null && window.contains(asOf)) {
                 return job;
             }
@@ -155,9 +154,7 @@ public final class ReadTimes {
     }
 
     private List<Job> restoresInTheWay() {
-        return store.unfinished().stream()
-                .filter(job -> job.plan().holdsUpBackups())
-                .toList();
+        return store.unfinished().stream().filter(Job::holdsUpBackups).toList();
     }
 
     private static StillframeException waitFor(Job restore) {

@@ -23,7 +23,7 @@ record RestoreFences(Term term, ReadTimes times, Job job, PhaseRun run) {
 
     /** The fence behind which the job loads at present. */
     Fence current() {
-        return withToken(FenceToken.ofRound(job.id(), job.plan().standby().rounds()));
+        return withToken(FenceToken.ofRound(job.id(), job.following().rounds()));
     }
 
     Fence undoing() {
@@ -40,7 +40,7 @@ record RestoreFences(Term term, ReadTimes times, Job job, PhaseRun run) {
 
     CompletableFuture<Void> lift(Fence fence) {
         run.waitFor("its fence to be lifted");
-        return walk(span -> fence.lift(span, job.plan().visibleAt()));
+        return walk(span -> fence.lift(span, job.restore().visibleAt().orElseThrow()));
     }
 
     /**
@@ -63,7 +63,7 @@ record RestoreFences(Term term, ReadTimes times, Job job, PhaseRun run) {
     /** Call it once the fence stands, and commit it in the same turn of the loop. */
     CompletableFuture<Baseline> baseline() {
         return check().thenCompose(at -> isPristine(at).thenApply(pristine -> {
-            long later = afterBackups(Math.max(at, job.plan().fencedAfter()));
+            long later = afterBackups(job.restore().closure().notBeforeCheck(at));
             if (job.order().mode() == RestoreMode.REPLACE
                     && later < term.leader().gcThreshold()) {
                 throw new StillframeException(ErrorCode.UNAVAILABLE, TOO_SLOW);
@@ -83,7 +83,7 @@ record RestoreFences(Term term, ReadTimes times, Job job, PhaseRun run) {
     /** Has every later write of the job stamped above its baseline, and so above the backups that know nothing of it. */
     CompletableFuture<Void> seal() {
         Fence fence = current();
-        Baseline baseline = job.plan().baseline();
+        Baseline baseline = job.restore().baseline();
         // A coordinator of version 0.3.0 keeps no baseline, and has sealed the span itself.
         long least = baseline == null ? 0 : baseline.at();
         return term.cluster()

@@ -46,7 +46,7 @@ final class RestoreHolds {
     /** One call at a time for each job, so that no renewal comes after the release. */
     private void tick() {
         for (Job job : List.copyOf(store.all())) {
-            String source = job.plan().source();
+            String source = job.sourceCluster();
             Attempt last = attempts.get(job.id());
             boolean releases = !job.phase().isSteerable();
             if (source == null || job.swept()) {
@@ -69,11 +69,9 @@ final class RestoreHolds {
      * that chain's place.
      */
     private static long heldFrom(Job job, Archive archive) {
-        Plan plan = job.plan();
         return job.phase() == Phase.FOLLOWING
-                ? plan.asOf()
-                : Math.min(
-                        plan.asOf(), archive.manifest(plan.chain().getFirst()).asOf());
+                ? job.asOf()
+                : Math.min(job.asOf(), archive.manifest(job.chain().getFirst()).asOf());
     }
 
     private CompletableFuture<Void> release(Job job) {

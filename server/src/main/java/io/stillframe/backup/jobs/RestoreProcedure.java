@@ -2,6 +2,7 @@ package io.stillframe.backup.jobs;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.stillframe.archive.Chain;
 import io.stillframe.archive.RestoreSlice;
 import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.restore.Fence;
@@ -24,7 +25,17 @@ import org.jspecify.annotations.Nullable;
  * load from a frozen node is refused, and then takes the span back to its {@link Baseline}.
  */
 final class RestoreProcedure implements Procedure {
-    private record Chosen(@Nullable String collectionId, RestoreSource source) {}
+    private record Chosen(@Nullable String collectionId, RestoreSource source) {
+        RestorePlan plan(Closure closure, Following following) {
+            Chain chain = source.chain();
+            String cluster = chain.backups().getFirst().clusterId();
+            return RestorePlan.of(
+                    new RestorePlan.Source(chain.ids(), cluster, collectionId, source.mayLackKeys()),
+                    chain.asOf(),
+                    closure,
+                    following);
+        }
+    }
 
     private final Term term;
     private final ReadTimes times;
@@ -61,7 +72,7 @@ final class RestoreProcedure implements Procedure {
                                 next.succeeds() ? afterLastWrite(next, Phase.FINISHING) : completedFuture(next));
             case ERASING -> undo(job, run, fences).thenCompose(_ -> afterLastWrite(job, Phase.FINISHING));
             case UNFENCING ->
-                job.plan().visibleAt() == 0
+                job.restore().visibleAt().isEmpty()
                         ? afterLastWrite(job, Phase.UNFENCING)
                         : fences.lift(fences.current()).thenApply(_ -> job.in(Phase.ENDED));
             case FINISHING ->
@@ -102,10 +113,7 @@ final class RestoreProcedure implements Procedure {
                         archive -> new Chosen(Strays.idOf(archive), RestoreSource.choose(archive, job.order(), space)))
                 .thenCompose(chosen -> inherit(job, run, chosen.source())
                         .thenCompose(_ -> fences.check())
-                        .thenApply(now -> provenance.isGated() ? Plan.BEHIND_GATE : fences.afterBackups(now))
-                        .thenApply(checkedAt -> job.plan()
-                                .toRestore(chosen.source().chain(), checkedAt, allowsBackups(job.order()))
-                                .into(chosen.collectionId(), chosen.source().mayLackKeys())))
+                        .thenApply(now -> chosen.plan(closure(job.order(), fences.afterBackups(now)), job.following())))
                 .thenApply(plan -> job.with(plan).in(Phase.FENCING));
     }
 
@@ -122,8 +130,11 @@ final class RestoreProcedure implements Procedure {
      * A backup beside a restore leaves the span out. For all keys it would hold none, and yet be the newest, which a
      * restore picks by default. Keys that are being replaced are saved as they were.
      */
-    private boolean allowsBackups(Order order) {
-        return !order.restoresAllKeys();
+    private Closure closure(Order order, long checkedAt) {
+        if (provenance.isGated()) {
+            return new Closure.BehindGate();
+        }
+        return order.restoresAllKeys() ? new Closure.HoldingUpBackups(checkedAt) : new Closure.Unfenced(checkedAt);
     }
 
     private CompletableFuture<Job> splitAndFence(Job job, PhaseRun run, RestoreFences fences) {
@@ -143,16 +154,15 @@ final class RestoreProcedure implements Procedure {
                         .thenCompose(_ -> fences.raise(fences.current()))
                         .thenCompose(_ -> fences.baseline())
                         .thenApply(baseline -> job.with(
-                                        job.plan().fenced(baseline, RestoreSlice.bytesOf(division.slices())))
+                                        job.restore().fenced(baseline, RestoreSlice.bytesOf(division.slices())))
                                 .in(Phase.WORKING)));
     }
 
     private CompletableFuture<Job> load(Job job, PhaseRun run, Fence fence) {
-        Plan plan = job.plan();
         Location location = expectedAt(job);
         Work work = job.order().mode() == RestoreMode.REPLACE
-                ? new Work.Replace(fence.token(), location, plan.chain(), plan.asOf())
-                : new Work.Load(fence.token(), location, plan.chain(), plan.asOf());
+                ? new Work.Replace(fence.token(), location, job.chain(), job.asOf())
+                : new Work.Load(fence.token(), location, job.chain(), job.asOf());
         return run.work(work)
                 .thenCompose(outcome -> job.order().mode() == RestoreMode.FOLLOW
                         ? completedFuture(job.in(Phase.FOLLOWING))
@@ -160,7 +170,7 @@ final class RestoreProcedure implements Procedure {
     }
 
     private static Location expectedAt(Job job) {
-        String id = job.plan().collectionId();
+        String id = job.restore().source().collectionId();
         return id == null ? job.order().collection() : job.order().collection().withId(id);
     }
 
@@ -169,9 +179,10 @@ final class RestoreProcedure implements Procedure {
         Fence fence = fences.undoing();
         return fences.raise(fence).thenCompose(_ -> {
             if (job.order().mode() == RestoreMode.REPLACE) {
-                return fences.dispatch(new Work.Revert(fence.token(), job.plan().baselineAt()));
+                return fences.dispatch(
+                        new Work.Revert(fence.token(), job.restore().baselineAt()));
             }
-            return job.plan().isPristine()
+            return job.restore().isPristine()
                     ? fences.walk(fence::discard).thenApply(_ -> true)
                     : fences.dispatch(new Work.Erase(fence.token()));
         });
@@ -186,7 +197,7 @@ final class RestoreProcedure implements Procedure {
                 .now()
                 .thenApply(now -> Math.max(now, times.highestInUse() + 1))
                 .thenApply(visibleAt ->
-                        job.with(job.plan().withVisibleAt(visibleAt)).in(next));
+                        job.with(job.restore().withVisibleAt(visibleAt)).in(next));
     }
 
     private CompletableFuture<Void> open(Job job, RestoreFences fences) {

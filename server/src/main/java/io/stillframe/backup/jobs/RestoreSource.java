@@ -35,7 +35,7 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration, boolean
 
     /** Cuts the job's span into a few slices for each node, unless they would be too large or small. */
     static RestoreRanges.Division divide(Archive archive, Job job, int nodes, long bytesMax) {
-        Chain chain = archive.chain(job.plan().chain(), job.plan().asOf());
+        Chain chain = archive.chain(job.chain(), job.asOf());
         Span span = job.order().span();
         long spanBytes = span.equals(Span.ALL)
                 ? chain.logicalBytes()

@@ -69,7 +69,7 @@ final class Standby {
 
     /** Gives the job's next row, which has an outcome if the keys are to open. */
     CompletableFuture<Job> step(Job job, PhaseRun run) {
-        Following following = job.plan().standby();
+        Following following = job.following();
         Round round = following.round();
         if (following.promotion() == Promotion.AT_ONCE) {
             return openAtOnce(job, run, round);
@@ -84,7 +84,7 @@ final class Standby {
     /** A backup that is refused may be one that a later key opens, which this cluster may have been given already. */
     private CompletableFuture<Job> afterFailure(Job job, Throwable failure) {
         Trouble trouble = Trouble.of(failure);
-        Job stopped = with(job, job.plan().standby().stoppedBy(trouble.reason(), false));
+        Job stopped = job.with(job.following().stoppedBy(trouble.reason(), false));
         if (!trouble.fatal()) {
             return completedFuture(stopped);
         }
@@ -106,27 +106,25 @@ final class Standby {
     }
 
     private Job afterKeyChange(Job job, KeyChange change) {
-        Following following = job.plan().standby();
+        Following following = job.following();
         if (!change.atHand()) {
-            return with(
-                    job,
+            return job.with(
                     following.stoppedBy(change.remedy(job.order().collection().keyFile()), true));
         }
         close(job);
         String keyFile = requireNonNull(change.keyFile());
-        return with(job.withKeyFile(keyFile), following.stoppedBy("it is changing to the key in " + keyFile, false));
+        return job.withKeyFile(keyFile).with(following.stoppedBy("it is changing to the key in " + keyFile, false));
     }
 
     /** What an operator should know of a job that follows. */
     Optional<String> warning(Job job) {
-        Following following = job.plan().standby();
-        String standby = "the standby, job %d, stays at %s: "
-                .formatted(job.id(), Timestamps.toInstant(job.plan().asOf()));
+        Following following = job.following();
+        String standby = "the standby, job %d, stays at %s: ".formatted(job.id(), Timestamps.toInstant(job.asOf()));
         if (job.paused() || following.problem() != null) {
             return Optional.of(standby + (job.paused() ? "it is paused" : following.problem()));
         }
         long roundNanos =
-                following.round() == null ? 0 : term.time() - job.plan().baselineAt();
+                following.round() == null ? 0 : term.time() - job.restore().baselineAt();
         return roundNanos > SLOW_ROUND.toNanos()
                 ? Optional.of(standby + "it has been applying changes for " + TimeUnit.NANOSECONDS.toSeconds(roundNanos)
                         + " s")
@@ -140,15 +138,15 @@ final class Standby {
         if (round.way() == Way.REVERSAL) {
             return apply(job, run, round);
         }
-        Round reversal = new Round(Way.REVERSAL, List.of(), job.plan().asOf(), true);
-        return completedFuture(with(job, job.plan().standby().beginning(reversal)));
+        Round reversal = new Round(Way.REVERSAL, List.of(), job.asOf(), true);
+        return completedFuture(job.with(job.following().beginning(reversal)));
     }
 
     private CompletableFuture<Job> apply(Job job, PhaseRun run, Round round) {
         run.waitFor("its keys to reach " + Timestamps.toInstant(round.asOf()));
         RestoreFences fences = new RestoreFences(term, times, job, run);
         Fence fence = fences.current();
-        Plan plan = job.plan();
+        RestorePlan plan = job.restore();
         Location location = job.order().collection();
         Work work = switch (round.way()) {
             case CHANGES -> new Work.Update(fence.token(), location, round.chain(), plan.asOf());
@@ -159,8 +157,7 @@ final class Standby {
         return fences.walk(span -> fence.raiseAbove(span, plan.baselineAt()))
                 .thenCompose(_ -> fences.dispatch(work))
                 .thenApply(_ -> {
-                    Job reached = job.with(
-                            plan.withAsOf(round.asOf()).with(plan.standby().caughtUp()));
+                    Job reached = job.with(plan.caughtUpTo(round.asOf()));
                     return round.last() ? reached.with(run.success()) : reached;
                 });
     }
@@ -176,13 +173,13 @@ final class Standby {
         if (run.isStopped() || term.leader().ended().isDone()) {
             return;
         }
-        Following following = job.plan().standby();
+        Following following = job.following();
         boolean promoted = following.promotion() != Promotion.NONE;
         Loop loop = term.cluster().loop();
         OpenCollection collection = collections.computeIfAbsent(
                 job.id(), _ -> new OpenCollection(term.archives(), job.order().collection()));
         CompletableFuture<Optional<NextRound>> asked = collection.call(
-                archive -> NextRound.find(archive, job.plan(), job.order().acceptsIncomplete()));
+                archive -> NextRound.find(archive, job.restore(), job.order().acceptsIncomplete()));
         unlessStalled(collection, asked).whenComplete((found, failure) -> {
             if (failure != null) {
                 // A reading that has only stalled leaves its manifests to the next one.
@@ -193,7 +190,7 @@ final class Standby {
             } else if (found.isPresent()) {
                 Futures.attempt(() -> begin(job, run, found.get())).whenComplete(Futures.into(next));
             } else if (promoted || following.problem() != null) {
-                Job caughtUp = with(job, following.caughtUp());
+                Job caughtUp = job.with(following.caughtUp());
                 next.complete(promoted ? caughtUp.with(run.success()) : caughtUp);
             } else {
                 loop.schedule(POLL_PAUSE, () -> poll(job, run, next));
@@ -208,17 +205,13 @@ final class Standby {
     }
 
     private CompletableFuture<Job> begin(Job job, PhaseRun run, NextRound found) {
-        Following following = job.plan().standby();
-        Job next = with(job, following.beginning(found.round()));
+        Following following = job.following();
+        Job next = job.with(following.beginning(found.round()));
         if (!run.isStopped() && job.order().restoresAllKeys()) {
             inheritance.expect(job, found.configuration());
         }
         return following.round() != null
                 ? completedFuture(next)
-                : term.cluster().now().thenApply(now -> next.with(next.plan().withBaselineAt(now)));
-    }
-
-    private static Job with(Job job, Following following) {
-        return job.with(job.plan().with(following));
+                : term.cluster().now().thenApply(now -> next.with(next.restore().withBaselineAt(now)));
     }
 }

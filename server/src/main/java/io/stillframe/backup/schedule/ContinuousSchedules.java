@@ -205,7 +205,7 @@ final class ContinuousSchedules {
         return coordinator.all().stream()
                 .anyMatch(job -> job.kind() == JobKind.FULL
                         && job.state() == JobState.COMPLETE
-                        && job.plan().asOf() >= time
+                        && job.asOf() >= time
                         && job.order().collection().isSameCollection(collection));
     }
 }

@@ -8,6 +8,7 @@ import io.stillframe.archive.Evidence;
 import io.stillframe.archive.Retention;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.export.DestinationCheck;
+import io.stillframe.backup.jobs.BackupPlan;
 import io.stillframe.backup.jobs.Coordinator;
 import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.Phase;
@@ -152,11 +153,11 @@ final class Pruning {
                                 && job.order().collection().isSameCollection(schedule.location())));
     }
 
-    /** A slow incremental must still have something to follow when it completes. One without a plan starts at 0. */
+    /** A slow incremental must still have something to follow when it completes. One without a plan may need any backup. */
     private static long keepFrom(long asked, List<Job> jobs, Archive archive) {
         return jobs.stream()
                 .filter(job -> isIncrementalInto(archive, job))
-                .mapToLong(job -> job.plan().from())
+                .mapToLong(job -> job.plan() instanceof BackupPlan plan ? plan.oldest() : 0)
                 .reduce(asked, Math::min);
     }
 
@@ -165,6 +166,6 @@ final class Pruning {
     }
 
     private static Set<String> beingRestored(List<Job> jobs) {
-        return jobs.stream().flatMap(job -> job.plan().chain().stream()).collect(Collectors.toSet());
+        return jobs.stream().flatMap(job -> job.chain().stream()).collect(Collectors.toSet());
     }
 }

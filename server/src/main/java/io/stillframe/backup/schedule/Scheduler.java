@@ -180,9 +180,9 @@ public final class Scheduler {
      * history moves no hold, since the time before it is still to be saved.
      */
     private void onSuccess(Schedule schedule, Job job, Changes changes) {
-        long asOf = job.plan().asOf();
+        long asOf = job.asOf();
         Schedule next = schedule.madeUpFor(job.kind(), job.startedAt()).withSuccess(asOf);
-        if (job.plan().from() > 0 || schedule.lastSuccess() == 0 || held.hasLost(schedule)) {
+        if (job.backup().holdsHistory() || schedule.lastSuccess() == 0 || held.hasLost(schedule)) {
             next = next.withCoveredTo(Math.max(schedule.heldFrom(), asOf), term.time());
         }
         if (!schedule.chained() && schedule.continuesAt(job.order().collection())) {

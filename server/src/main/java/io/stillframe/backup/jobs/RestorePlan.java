@@ -1,0 +1,82 @@
+package io.stillframe.backup.jobs;
+
+import static java.util.Objects.requireNonNull;
+
+import io.stillframe.archive.format.Window;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a restore reads, and how far it has come.
+ *
+ * @param expectedBytes about how much it will load, as far as it has looked
+ * @param baseline what it goes back to if it is given up; null until its span is fenced
+ * @param visibleAt a timestamp after all of its writes, once there will be no more
+ * @param following where a standby stands. Any other restore stays at the start
+ */
+record RestorePlan(
+        Source source,
+        long asOf,
+        Closure closure,
+        long expectedBytes,
+        @Nullable Baseline baseline,
+        OptionalLong visibleAt,
+        Following following)
+        implements Plan.Settled {
+
+    /**
+     * The backups that it loads.
+     *
+     * @param cluster whose they are. Version 0.3.0 did not note that
+     * @param collectionId that of the collection in which it began; null if that is not known
+     * @param mayLackKeys whether version 0.4.0 may have written some of them
+     */
+    record Source(
+            List<String> chain,
+            @Nullable String cluster,
+            @Nullable String collectionId,
+            boolean mayLackKeys) {}
+
+    static RestorePlan of(Source source, long asOf, Closure closure, Following following) {
+        return new RestorePlan(source, asOf, closure, 0, null, OptionalLong.empty(), following);
+    }
+
+    RestorePlan fenced(Baseline start, long bytes) {
+        return new RestorePlan(source, asOf, closure.fenced(start.at()), bytes, start, visibleAt, following);
+    }
+
+    RestorePlan withVisibleAt(long timestamp) {
+        return new RestorePlan(source, asOf, closure, expectedBytes, baseline, OptionalLong.of(timestamp), following);
+    }
+
+    RestorePlan caughtUpTo(long reached) {
+        return new RestorePlan(source, reached, closure, expectedBytes, baseline, visibleAt, following.caughtUp());
+    }
+
+    RestorePlan withBaselineAt(long timestamp) {
+        Baseline moved = new Baseline(timestamp, isPristine());
+        return new RestorePlan(source, asOf, closure, expectedBytes, moved, visibleAt, following);
+    }
+
+    RestorePlan with(Following next) {
+        return new RestorePlan(source, asOf, closure, expectedBytes, baseline, visibleAt, next);
+    }
+
+    long baselineAt() {
+        return requireNonNull(baseline).at();
+    }
+
+    boolean isPristine() {
+        return baseline != null && baseline.pristine();
+    }
+
+    /** The timestamps at which its span cannot be read, if any: it may be half loaded, or was behind the gate. */
+    @Nullable
+    Window closedWindow() {
+        OptionalLong first = closure.firstClosed();
+        return first.isEmpty()
+                ? null
+                : new Window(first.getAsLong(), visibleAt.isPresent() ? visibleAt.getAsLong() - 1 : Long.MAX_VALUE);
+    }
+}
