@@ -189,7 +189,7 @@ public final class PlanningRound {
         }
         return state.voters().stream()
                 .filter(voter -> leases.count(voter) < topology.node(voter).leasesMax())
-                .filter(voter -> !state.figures().lagging().contains(voter))
+                .filter(voter -> couldServe(state, voter))
                 .min(Comparator.comparingLong(leases::count))
                 .map(Move.MoveLease::new)
                 .orElse(null);
@@ -314,14 +314,18 @@ public final class PlanningRound {
         for (int voter : state.voters()) {
             double gain = leases.gain(
                     List.of(state.leader()), List.of(voter), state.figures().load(), false);
-            if (gain > bestGain
-                    && isReadyFor(state, voter)
-                    && !state.figures().lagging().contains(voter)) {
+            if (gain > bestGain && isReadyFor(state, voter) && couldServe(state, voter)) {
                 best = new Move.MoveLease(voter);
                 bestGain = gain;
             }
         }
         return best;
+    }
+
+    /** A damaged replica gives its lease away to be copied again. If the lease came straight back, it never would be. */
+    private boolean couldServe(DirectoryEntry state, int voter) {
+        List<Integer> counted = topology.counted(state);
+        return !state.figures().lagging().contains(voter) && (counted == null || counted.contains(voter));
     }
 
     /** A new, idle range asks nothing of a cold node, and a new cluster must spread such ranges at once. */
