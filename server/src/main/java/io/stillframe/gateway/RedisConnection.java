@@ -55,7 +55,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     RedisConnection(
             Channel channel, GatewayState gateway, RedisSession session, Backend backend, LongSupplier waitedNanos) {
         this.channel = channel;
-        presence = new Presence(System::nanoTime, waitedNanos);
+        presence = new Presence(channel.eventLoop().ticker()::nanoTime, waitedNanos);
         memory = session.memory();
         this.session = session;
         scheduler =

@@ -96,6 +96,11 @@ public final class SimDisk implements NodeDisk {
         }
     }
 
+    /** Returns false if the store has no segment yet. */
+    public boolean damageSegment(RandomGenerator random) {
+        return data.damageSegment(random);
+    }
+
     public @Nullable Store store() {
         return store;
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** One run of a program on a machine. Once it has ended, none of its tasks or timers run. */
@@ -20,7 +21,7 @@ public final class SimProcess implements Environment {
     private final long clockOriginNanos;
     private final List<Consumer<Boolean>> whenEnded = new ArrayList<>();
     private final Map<String, Long> stalledUntilNanos = new LinkedHashMap<>();
-    private final ServerNetwork network;
+    private ServerNetwork network;
     private NodeMemory memory = new NodeMemory(1L << 30);
     private Consumer<Throwable> haltHandler = this::failSimulation;
     private long pausedUntilNanos;
@@ -85,6 +86,11 @@ public final class SimProcess implements Environment {
     /** Call it before anything runs in the process. */
     public void setHeapBytes(long bytes) {
         memory = new NodeMemory(bytes);
+    }
+
+    /** Call it before anything runs in the process. */
+    public void wrapNetwork(UnaryOperator<ServerNetwork> wrap) {
+        network = wrap.apply(network);
     }
 
     @Override

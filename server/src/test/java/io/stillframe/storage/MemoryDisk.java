@@ -31,6 +31,11 @@ public final class MemoryDisk {
         folder = folder.copy();
     }
 
+    /** Flips one bit of some whole segment. Returns false if there is none. */
+    public boolean damageSegment(RandomGenerator random) {
+        return folder.flipSomeBit(random);
+    }
+
     Engine engine() {
         return engine;
     }

@@ -5,12 +5,14 @@ import io.stillframe.storage.run.ReadQueue;
 import io.stillframe.storage.run.SegmentFolder;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /** Segments in memory. A file is durable once it has its last part, as {@link SegmentFolder} promises. */
 final class MemoryFolder implements SegmentFolder {
@@ -52,6 +54,22 @@ final class MemoryFolder implements SegmentFolder {
 
     long bytesWritten() {
         return bytesWritten.get();
+    }
+
+    boolean flipSomeBit(RandomGenerator random) {
+        List<Long> whole = files.keySet().stream()
+                .filter(id -> !unfinished.contains(id) && files.get(id).length > 0)
+                .sorted()
+                .toList();
+        if (whole.isEmpty()) {
+            return false;
+        }
+        long id = whole.get(random.nextInt(whole.size()));
+        // Copies of the folder share the array.
+        byte[] bytes = files.get(id).clone();
+        bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+        files.put(id, bytes);
+        return true;
     }
 
     /** What a crash leaves. Of an unfinished file that is some part, which depends only on its number. */

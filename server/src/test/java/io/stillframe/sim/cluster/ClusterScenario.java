@@ -22,10 +22,10 @@ public final class ClusterScenario {
     private boolean healed;
 
     /** With {@code zoned}, the hosts are spread over zones, and suffer {@link Outages} too. */
-    public ClusterScenario(Simulator simulator, boolean zoned) {
+    public ClusterScenario(Simulator simulator, boolean zoned, Extra... certain) {
         this.simulator = simulator;
         this.zoned = zoned;
-        world = World.choose(simulator);
+        world = World.choose(simulator, Extra.choose(simulator, List.of(certain)));
         simulator.log(world.shape()::toString);
         List<String> names = world.shape().hosts();
         int zones = zoned ? simulator.pick(List.of(2, 3, 3, 3, 4)) : 0;
@@ -53,11 +53,11 @@ public final class ClusterScenario {
         }
         Optional<Schedules> schedules =
                 simulator.chance(0.5) ? Optional.of(new Schedules(world, terminal, hosts)) : Optional.empty();
-        List<User> users = IntStream.rangeClosed(1, world.shape().users())
-                .mapToObj(number -> new User(world, "user" + number))
-                .toList();
-        User.introduce(users);
+        List<Application> users = Application.startAll(world);
         Nemesis nemesis = new Nemesis(world, terminal, hosts, users);
+        Optional<Upgrade> upgrade = world.shape().has(Extra.UPGRADE)
+                ? Optional.of(new Upgrade(world, hosts, FAULTY_PERIOD))
+                : Optional.empty();
         Optional<Outages> outages = zoned ? Optional.of(new Outages(simulator, terminal, hosts)) : Optional.empty();
         nemesis.beforeEachClockJump(() -> {
             schedules.ifPresent(Schedules::onClockJump);
@@ -73,16 +73,20 @@ public final class ClusterScenario {
             wholeCheck.begin();
             reshaper.stop();
             prober.stopReading();
-            users.forEach(User::stop);
+            users.forEach(Application::stop);
             healed = true;
         });
         while (!healed) {
             operator.doSomething();
         }
         simulator.await(
-                "every request to end", Terminal.PATIENCE, () -> users.stream().allMatch(User::isIdle));
+                "every request to end", Terminal.PATIENCE, () -> users.stream().allMatch(Application::isIdle));
         wholeCheck.awaitEnd();
         requireService();
+        if (upgrade.isPresent()) {
+            upgrade.get().finish();
+            requireService();
+        }
         outages.ifPresent(Outages::requireRightTime);
         schedules.ifPresent(Schedules::finish);
         operator.finish();

@@ -1,9 +1,15 @@
 package io.stillframe.sim.cluster;
 
+import io.stillframe.client.ClientOptions;
 import io.stillframe.environment.NodeMemory;
+import io.stillframe.gateway.SimGateway;
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.Release;
 import io.stillframe.node.Node;
 import io.stillframe.node.NodeConfig;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Version;
 import io.stillframe.range.Ranges;
 import io.stillframe.runtime.Loop;
 import io.stillframe.sim.FailedSync;
@@ -11,8 +17,11 @@ import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
+import io.stillframe.sim.release.Wiretap;
+import io.stillframe.storage.Store;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs a node, and starts it again whenever it ends. */
@@ -30,6 +39,9 @@ final class Host implements NodeConfig.Listener {
     private SimProcess process;
     private Node node;
     private Loop probeLoop;
+    private CompletableFuture<Cluster> cluster;
+    private int installedRelease;
+    private int startedRelease;
     private boolean diskIsOld;
     private boolean mayBeRemoved;
     private boolean keptDown;
@@ -40,6 +52,7 @@ final class Host implements NodeConfig.Listener {
     }
 
     Host(World world, String name, String zone) {
+        installedRelease = world.shape().has(Extra.UPGRADE) ? Release.PREVIOUS : Release.CURRENT;
         this.world = world;
         this.zone = zone;
         simulator = world.simulator();
@@ -71,6 +84,10 @@ final class Host implements NodeConfig.Listener {
         process.cutPower();
         disk = replacement;
         diskIsOld = old;
+        if (!old) {
+            // Its node may have been the last of the previous release, and then no other of that release can join.
+            installedRelease = Release.CURRENT;
+        }
     }
 
     /** The snapshot takes the disk's place, and the machine stays up. */
@@ -86,12 +103,45 @@ final class Host implements NodeConfig.Listener {
         node.handOver().whenComplete((_, _) -> simulator.after(0, stopping::kill));
     }
 
+    /** Installs this release, and restarts on it unless it runs that already. */
+    void upgrade() {
+        installedRelease = Release.CURRENT;
+        if (startedRelease != Release.CURRENT && process.isAlive()) {
+            simulator.log(() -> machine + " is upgraded");
+            simulator.count("nodes upgraded");
+            if (simulator.chance(0.7)) {
+                stopGracefully();
+            } else {
+                process.kill();
+            }
+        }
+    }
+
+    boolean holdsUpgradeBack() {
+        return startedRelease != Release.CURRENT && !mayBeRemoved;
+    }
+
+    boolean isGateOpen() {
+        return process.isAlive() && cluster.isDone() && cluster.resultNow().isUpgraded();
+    }
+
     /** Does what the comparison of replicas does to one that differs. */
     void discardSomeReplica() {
         Ranges ranges = ranges();
         Route route = ranges == null ? null : ranges.route(simulator.pick(world.keys().all));
         if (route != null) {
             ranges.discardData(route.range().id());
+        }
+    }
+
+    /** Flips a bit in one of the store's segments. */
+    void damageSegment() {
+        Store store = disk.store();
+        if (process.isAlive() && store != null) {
+            store.flush();
+        }
+        if (disk.damageSegment(simulator.random())) {
+            simulator.count("segments damaged");
         }
     }
 
@@ -175,6 +225,10 @@ final class Host implements NodeConfig.Listener {
     private void start() {
         simulator.log(() -> machine + " starts");
         process = machine.start();
+        startedRelease = installedRelease;
+        if (startedRelease != Release.CURRENT) {
+            process.wrapNetwork(network -> new Wiretap(network, address, this::holdsUpgradeBack));
+        }
         process.memory()
                 .budget(NodeMemory.Share.REQUESTS)
                 .setLimitBytes(world.shape().requestBytes());
@@ -190,7 +244,19 @@ final class Host implements NodeConfig.Listener {
                 zone,
                 List.of(),
                 world::destinationAt,
-                this));
+                this,
+                false,
+                startedRelease));
+        cluster = node.cluster();
+        if (world.shape().has(Extra.REDIS)) {
+            SimGateway.start(
+                    process, Shape.redisAddress(machine.name()), ClientOptions.of(address), node, this::latestAtHand);
+        }
+    }
+
+    private @Nullable Version latestAtHand(Key key) {
+        Ranges ranges = ranges();
+        return ranges == null ? null : ranges.latestAtHand(key);
     }
 
     private void onEnded(boolean powerLost) {

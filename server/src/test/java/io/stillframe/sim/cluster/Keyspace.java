@@ -38,6 +38,14 @@ final class Keyspace {
         groups.forEach(all::addAll);
     }
 
+    Span randomSpan(RandomGenerator random) {
+        List<Key> bounds =
+                random.ints(2, 0, all.size()).mapToObj(all::get).sorted().toList();
+        return random.nextInt(4) == 0
+                ? Span.ALL
+                : new Span(bounds.getFirst(), bounds.getLast().next());
+    }
+
     /** A key at which a range may start. */
     Key randomBoundary(RandomGenerator random) {
         List<Key> keys = random.nextInt(4) == 0 ? restored : all;

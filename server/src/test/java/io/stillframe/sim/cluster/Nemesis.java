@@ -35,6 +35,7 @@ final class Nemesis {
         DESTINATION_ERRORS,
         LOST_DISK,
         DISCARDED_REPLICA,
+        DAMAGED_SEGMENT,
         DRAIN
     }
 
@@ -58,13 +59,13 @@ final class Nemesis {
     private Runnable clockListener = () -> {};
     private boolean stopped;
 
-    Nemesis(World world, Terminal terminal, List<Host> hosts, List<User> users) {
+    Nemesis(World world, Terminal terminal, List<Host> hosts, List<? extends Application> users) {
         this.world = world;
         this.hosts = hosts;
         simulator = world.simulator();
         random = simulator.random();
         machines = Stream.concat(
-                        hosts.stream().map(host -> host.machine), users.stream().map(user -> user.machine))
+                        hosts.stream().map(host -> host.machine), users.stream().map(Application::machine))
                 .toList();
         faults =
                 Arrays.stream(Fault.values()).filter(_ -> simulator.chance(0.5)).toList();
@@ -129,7 +130,8 @@ final class Nemesis {
     private void strike() {
         if (!stopped && !faults.isEmpty()) {
             Fault fault = simulator.pick(faults);
-            boolean losesData = fault == Fault.LOST_DISK || fault == Fault.DISCARDED_REPLICA;
+            boolean losesData =
+                    fault == Fault.LOST_DISK || fault == Fault.DISCARDED_REPLICA || fault == Fault.DAMAGED_SEGMENT;
             inject(fault, losesData ? losses.unsound : simulator.pick(hosts));
         }
     }
@@ -172,6 +174,7 @@ final class Nemesis {
             }
             case LOST_DISK -> losses.loseDisk(lengthNanos);
             case DISCARDED_REPLICA -> host.discardSomeReplica();
+            case DAMAGED_SEGMENT -> host.damageSegment();
             case DRAIN -> drain(host.nodeId(), lengthNanos);
         }
     }

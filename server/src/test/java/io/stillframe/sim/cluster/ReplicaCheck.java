@@ -1,6 +1,7 @@
 package io.stillframe.sim.cluster;
 
 import io.stillframe.audit.Mismatches;
+import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.mvcc.Cursor;
@@ -99,6 +100,8 @@ final class ReplicaCheck {
                 cursor = page.resume();
             }
             world.ledger().requireExactly(what, versions, span, retained);
+        } catch (DamagedStoreException damage) {
+            throw new AssertionError("No progress: " + what + " stays damaged", damage);
         }
     }
 }

@@ -1,6 +1,6 @@
 package io.stillframe.sim.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.backup.api.JobCalls;
@@ -26,12 +26,14 @@ final class Restores {
     private final Jobs jobs;
     private Map<Key, String> expected = new TreeMap<>();
     private List<Version> versionsWhenIdle = List.of();
+    private int largeValuesLeft;
 
     Restores(World world, Terminal terminal, Jobs jobs) {
         this.world = world;
         this.simulator = world.simulator();
         this.terminal = terminal;
         this.jobs = jobs;
+        largeValuesLeft = world.shape().has(Extra.LARGE_VALUES) ? 1 : 0;
     }
 
     void fill() {
@@ -93,11 +95,9 @@ final class Restores {
         Map<Key, String> values = new TreeMap<>();
         for (Key key : world.keys().restored) {
             if (simulator.chance(liveShare)) {
-                String padding =
-                        " ".repeat(simulator.random().nextInt(world.shape().valueBytesMax()));
-                String value = simulator.random().nextLong() + padding;
-                values.put(key, value);
-                terminal.await("a write", client -> client.put(key, value.getBytes(UTF_8)));
+                byte[] value = largeValuesLeft-- > 0 ? LargeValueUser.newValue(simulator) : world.newValue();
+                values.put(key, new String(value, ISO_8859_1));
+                terminal.await("a write", client -> client.put(key, value));
             } else if (expected.containsKey(key)) {
                 terminal.await("a delete", client -> client.delete(key));
             }
@@ -122,7 +122,7 @@ final class Restores {
         Map<Key, String> values = new TreeMap<>();
         versions.stream()
                 .filter(Version::isLive)
-                .forEach(version -> values.put(version.key(), new String(version.value(), UTF_8)));
+                .forEach(version -> values.put(version.key(), new String(version.value(), ISO_8859_1)));
         return values;
     }
 }

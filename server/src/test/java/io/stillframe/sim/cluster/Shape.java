@@ -5,6 +5,7 @@ import io.stillframe.wal.WalOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -20,9 +21,10 @@ record Shape(
         Duration changeGapMax,
         WalOptions log,
         long requestBytes,
+        Set<Extra> extras,
         Map<String, String> settings) {
 
-    static Shape choose(Simulator simulator) {
+    static Shape choose(Simulator simulator, Set<Extra> extras) {
         int nodes = simulator.pick(List.of(3, 3, 4, 4, 4, 5, 5, 6, 7));
         int replicas = nodes >= 5 && simulator.chance(0.4) ? 5 : 3;
         Map<String, String> settings = new TreeMap<>();
@@ -37,6 +39,10 @@ record Shape(
         settings.put("range.max-size", simulator.pick(List.of("64KiB", "512MiB")));
         settings.put("range.merge-after", simulator.pick(List.of("2s", "5m")));
         settings.put("replication.check-rate", simulator.pick(List.of("1MiB", "16MiB")));
+        if (extras.contains(Extra.LARGE_VALUES)) {
+            settings.put("export.rate", simulator.pick(List.of("16MiB", "unlimited")));
+            settings.put("restore.rate", "unlimited");
+        }
         return new Shape(
                 nodes,
                 replicas,
@@ -52,6 +58,7 @@ record Shape(
                         8192,
                         simulator.pick(List.of(1L << 10, 1L << 20))),
                 simulator.chance(0.2) ? tinyRequestBytes(simulator) : 96L << 20,
+                extras,
                 settings);
     }
 
@@ -62,6 +69,14 @@ record Shape(
 
     static String address(String host) {
         return host + ":7400";
+    }
+
+    static String redisAddress(String host) {
+        return host + ":7401";
+    }
+
+    boolean has(Extra extra) {
+        return extras.contains(extra);
     }
 
     Duration retention() {

@@ -1,11 +1,8 @@
 package io.stillframe.sim.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
-import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.Simulator;
@@ -15,16 +12,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
-/** An application: it makes random requests through the Java client. */
-final class User {
+/** Makes random requests through the Java client. */
+final class User implements Application {
     private static final int OUTSTANDING_MAX = 6;
     private static final double FRESH_CLIENT_RATE = 0.02;
     private static final int LARGE_VALUE_BYTES = 17 << 10;
 
-    final SimMachine machine;
-
+    private final World world;
     private final Simulator simulator;
     private final RandomGenerator random;
     private final History history;
@@ -36,6 +31,7 @@ final class User {
     private List<User> others = List.of();
 
     User(World world, String name) {
+        this.world = world;
         simulator = world.simulator();
         random = simulator.random();
         history = world.history();
@@ -47,7 +43,6 @@ final class User {
             default -> 0;
         };
         caller = new Caller(world, name, Duration.ofMillis(simulator.pick(List.of(300, 2_000, 20_000))));
-        machine = caller.machine;
         caller.afterEachAnswer(this::maybeTellAnother);
         caller.loop.execute(this::act);
     }
@@ -58,11 +53,18 @@ final class User {
                 user.others = users.stream().filter(other -> other != user).toList());
     }
 
-    void stop() {
+    @Override
+    public SimMachine machine() {
+        return caller.machine;
+    }
+
+    @Override
+    public void stop() {
         stopped = true;
     }
 
-    boolean isIdle() {
+    @Override
+    public boolean isIdle() {
         return caller.outstanding() == 0;
     }
 
@@ -93,7 +95,7 @@ final class User {
             switch (random.nextInt(4)) {
                 case 0 -> caller.read(List.of(simulator.pick(keys.all)));
                 case 1 -> caller.read(someKeys());
-                default -> caller.write(Step.put(simulator.pick(keys.registers), newValue()));
+                default -> caller.write(Step.put(simulator.pick(keys.registers), world.newValue()));
             }
         }
     }
@@ -102,18 +104,22 @@ final class User {
         Key register = simulator.pick(keys.registers);
         Key counter = simulator.pick(keys.counters);
         switch (random.nextInt(20)) {
-            case 0, 1 -> caller.write(Step.put(register, newValue()));
+            case 0, 1 -> caller.write(Step.put(register, world.newValue()));
             case 2 -> caller.write(Step.delete(random.nextBoolean() ? register : counter));
-            case 3 -> caller.write(List.of(unchanged(register)), Step.put(register, newValue()));
-            case 4 -> caller.write(new Step.Set(register, newValue(), Step.When.IF_ABSENT, null, true));
-            case 5, 6 -> caller.write(newIncrement(counter));
+            case 3 -> caller.write(List.of(unchanged(register)), Step.put(register, world.newValue()));
+            case 4 -> caller.write(new Step.Set(register, world.newValue(), Step.When.IF_ABSENT, null, true));
+            case 5, 6 -> caller.write(world.newIncrement(counter));
             case 7 -> pipeline(register, counter);
             case 8 -> writeGroup(simulator.pick(keys.groups));
             case 9, 10 -> caller.read(List.of(simulator.pick(keys.all)));
             case 11 -> caller.read(someKeys());
             case 12 -> caller.read(simulator.pick(keys.groups));
             case 13 -> caller.readAsOf(someKeys(), someTimestamp());
-            case 14 -> scan(random.nextBoolean() ? Request.LATEST : someTimestamp());
+            case 14 ->
+                caller.scan(
+                        keys.randomSpan(random),
+                        random.nextBoolean() ? Request.LATEST : someTimestamp(),
+                        random.nextInt(1, 30));
             case 15 -> watch(simulator.pick(keys.groups));
             case 16 -> flicker(simulator.pick(keys.groups).get(2));
             case 17 -> incrementText(register);
@@ -124,7 +130,7 @@ final class User {
 
     private void pipeline(Key register, Key counter) {
         for (int i = random.nextInt(2, 5); i > 0; i--) {
-            caller.write(random.nextBoolean() ? newIncrement(counter) : Step.put(register, newValue()));
+            caller.write(random.nextBoolean() ? world.newIncrement(counter) : Step.put(register, world.newValue()));
         }
     }
 
@@ -133,12 +139,12 @@ final class User {
         Condition unchangedSince = new Condition.UnchangedSince(watched, Math.max(1, caller.knownVersion(watched)));
         List<Condition> conditions =
                 simulator.pick(List.of(List.of(), List.of(), List.of(unchanged(watched)), List.of(unchangedSince)));
-        Step last = random.nextInt(4) == 0 ? Step.delete(group.get(2)) : Step.put(group.get(2), newValue());
+        Step last = random.nextInt(4) == 0 ? Step.delete(group.get(2)) : Step.put(group.get(2), world.newValue());
         caller.write(
                 conditions,
                 new Step.Read(group.get(1)),
-                newIncrement(group.get(0)),
-                Step.put(group.get(1), newValue()),
+                world.newIncrement(group.get(0)),
+                Step.put(group.get(1), world.newValue()),
                 last);
     }
 
@@ -149,13 +155,13 @@ final class User {
             if (random.nextInt(4) == 0) {
                 flicker(watched);
             }
-            caller.write(List.of(unchanged), newIncrement(group.get(0)));
+            caller.write(List.of(unchanged), world.newIncrement(group.get(0)));
         });
     }
 
     /** It fails while the key holds text. A retry after the delete would succeed, were it applied again. */
     private void incrementText(Key register) {
-        caller.write(newIncrement(register));
+        caller.write(world.newIncrement(register));
         if (random.nextBoolean()) {
             caller.write(Step.delete(register));
         }
@@ -164,25 +170,14 @@ final class User {
     /** The second write returns more than a receipt keeps. */
     private void swapLargeValue(Key register) {
         if (largeValuesLeft-- > 0) {
-            caller.write(Step.put(register, Arrays.copyOf(newValue(), LARGE_VALUE_BYTES)));
+            caller.write(Step.put(register, Arrays.copyOf(world.newValue(), LARGE_VALUE_BYTES)));
         }
-        caller.write(new Step.Set(register, newValue(), Step.When.ALWAYS, null, true));
+        caller.write(new Step.Set(register, world.newValue(), Step.When.ALWAYS, null, true));
     }
 
     private void flicker(Key key) {
-        caller.write(Step.put(key, newValue()));
+        caller.write(Step.put(key, world.newValue()));
         caller.write(Step.delete(key));
-    }
-
-    private void scan(long asOf) {
-        List<Key> bounds = Stream.generate(() -> simulator.pick(keys.all))
-                .limit(2)
-                .sorted()
-                .toList();
-        Span span = random.nextInt(4) == 0
-                ? Span.ALL
-                : new Span(bounds.getFirst(), bounds.getLast().next());
-        caller.scan(span, asOf, random.nextInt(1, 30));
     }
 
     private Condition unchanged(Key key) {
@@ -201,14 +196,5 @@ final class User {
     private long someTimestamp() {
         long offsetNanos = simulator.between(Duration.ofNanos(1), Duration.ofSeconds(8));
         return Math.max(1, history.newestAcknowledged() + (random.nextBoolean() ? -offsetNanos : offsetNanos / 16));
-    }
-
-    /** Values and deltas are unique, so that a version shows which write made it. */
-    private byte[] newValue() {
-        return (random.nextLong() + " ".repeat(random.nextInt(shape.valueBytesMax()))).getBytes(UTF_8);
-    }
-
-    private Step newIncrement(Key key) {
-        return new Step.Increment(key, random.nextLong(1, 1L << 40));
     }
 }

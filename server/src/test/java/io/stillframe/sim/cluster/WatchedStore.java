@@ -1,5 +1,6 @@
 package io.stillframe.sim.cluster;
 
+import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.PageLimits;
 import io.stillframe.mvcc.Selection;
@@ -67,6 +68,8 @@ final class WatchedStore {
                     .stream()
                     .filter(version -> version.timestamp() == timestamp)
                     .forEach(world.ledger()::add);
+        } catch (DamagedStoreException _) {
+            // Only one host's disk is damaged, so the range's other replicas record them.
         }
     }
 

@@ -1,10 +1,15 @@
 package io.stillframe.sim.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Step;
 import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.Simulator;
 import io.stillframe.sim.history.History;
 import io.stillframe.sim.history.Ledger;
+import java.util.Set;
 
 /** What all the actors in one run share. */
 record World(
@@ -17,8 +22,12 @@ record World(
         MemoryDestination scheduleDestination) {
 
     static World choose(Simulator simulator) {
+        return choose(simulator, Set.of());
+    }
+
+    static World choose(Simulator simulator, Set<Extra> extras) {
         Ledger ledger = new Ledger();
-        Shape shape = Shape.choose(simulator);
+        Shape shape = Shape.choose(simulator, extras);
         return new World(
                 simulator,
                 shape,
@@ -31,6 +40,16 @@ record World(
 
     MemoryDestination destinationAt(String uri) {
         return uri.equals(Schedules.URI) ? scheduleDestination : destination;
+    }
+
+    /** Values and deltas are unique, so that a version shows which write made it. */
+    byte[] newValue() {
+        return (simulator.random().nextLong() + " ".repeat(simulator.random().nextInt(shape.valueBytesMax())))
+                .getBytes(UTF_8);
+    }
+
+    Step newIncrement(Key key) {
+        return new Step.Increment(key, simulator.random().nextLong(1, 1L << 40));
     }
 
     SimDisk newDisk() {

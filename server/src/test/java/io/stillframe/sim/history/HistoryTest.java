@@ -210,6 +210,47 @@ class HistoryTest {
     }
 
     @Test
+    void findsTheTimestampOfARedisWriteAndHoldsLaterReadsToIt() {
+        putUnanswered(A, 10, "x");
+        setByRedis(B, "y");
+        apply(B, 20, "y");
+        read(Version.absent(A));
+        assertFault("is older");
+    }
+
+    @Test
+    void catchesALostRedisWrite() {
+        setByRedis(A, "x");
+        assertFault("answered wrongly, or lost");
+    }
+
+    @Test
+    void catchesAPipelinedReadThatOvertakesItsConnectionsWrite() {
+        Consumer<List<Version>> read = history.beginRead(List.of(A), history.start("redis", List.of(A)));
+        setByRedis(A, "x");
+        apply(A, 10, "x");
+        read.accept(List.of(Version.absent(A)));
+        assertFault("is older");
+    }
+
+    @Test
+    void catchesATransactionThatRunsAlthoughItsWatchedKeyWasWritten() {
+        Watch watch = history.watched(A, history.start());
+        put(A, 10, "x");
+        history.endTransaction(begin(Step.put(B, "y".getBytes(UTF_8))), watch, List.of(StepResult.DONE));
+        apply(B, 20, "y");
+        assertFault("is stamped below 10");
+    }
+
+    @Test
+    void catchesATransactionThatDoesNotRunAlthoughItsWatchedKeyIsUnchanged() {
+        put(A, 10, "x");
+        Watch watch = history.watched(A, history.start());
+        history.refuseTransaction(begin(Step.delete(B)), watch);
+        assertFault("was unchanged");
+    }
+
+    @Test
     void catchesAWriteThatLandsBeneathAnEarlierScan() {
         history.scanned(List.of(), Span.ALL, 20);
         put(A, 10, "x");
@@ -280,6 +321,12 @@ class HistoryTest {
     private Version putUnanswered(Key key, long timestamp, String value) {
         begin(Step.put(key, value.getBytes(UTF_8)));
         return apply(key, timestamp, value);
+    }
+
+    private void setByRedis(Key key, String value) {
+        Write write = new Write(List.of(), List.of(Step.put(key, value.getBytes(UTF_8))), false);
+        history.endWrite(
+                history.beginWrite("redis", write, 0, history.start("redis", List.of(key))), List.of(StepResult.DONE));
     }
 
     private void deleteUnanswered(Key key, long timestamp) {

@@ -91,6 +91,17 @@ public final class Ledger {
         return entry == null ? Version.absent(key) : entry.getValue();
     }
 
+    boolean has(Version version) {
+        return at(version.key(), version.timestamp()).equals(version);
+    }
+
+    /** Equal versions that share the ledger's memory, so that a history can keep many answers with large values. */
+    List<Version> shared(List<Version> versions) {
+        return versions.stream()
+                .map(each -> has(each) ? at(each.key(), each.timestamp()) : each)
+                .toList();
+    }
+
     boolean changesValue(Version version) {
         return !Arrays.equals(
                 version.value(), at(version.key(), version.timestamp() - 1).value());

@@ -1,7 +1,9 @@
 package io.stillframe.sim.history;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
@@ -14,20 +16,23 @@ import java.util.function.Supplier;
  * least, so if this finds no order, there is none.
  */
 final class Order {
-    /** When a request began: after so many others had ended. */
-    record Start(int endedBefore) {}
-
     private record Ended(Supplier<String> name, Start start, LongUnaryOperator placeAbove) {}
 
-    private record Floor(long timestamp, Supplier<String> setBy) {}
+    private record Floor(long timestamp, Supplier<String> setBy) {
+        Floor orLater(Floor other) {
+            return other.timestamp > timestamp ? other : this;
+        }
+    }
 
     private final List<Ended> ended = new ArrayList<>();
 
     /** The floor after each number of ended requests. */
     private final List<Floor> floors = new ArrayList<>(List.of(new Floor(0, () -> "nothing")));
 
-    Start begin() {
-        return new Start(ended.size());
+    private final Map<Start.Lane, Floor> laneFloors = new HashMap<>();
+
+    Start begin(long nanos, List<Start.Lane> lanes) {
+        return new Start(ended.size(), nanos, lanes);
     }
 
     /** The function gets the request's floor, and returns its place. It throws if the request has none. */
@@ -37,18 +42,23 @@ final class Order {
 
     void placeAll() {
         for (Ended request : ended.subList(floors.size() - 1, ended.size())) {
-            long place = place(request);
-            floors.add(place > floors.getLast().timestamp() ? new Floor(place, request.name()) : floors.getLast());
+            Floor reached = new Floor(place(request), request.name());
+            floors.add(floors.getLast().orLater(reached));
+            request.start().lanes.forEach(lane -> laneFloors.merge(lane, reached, Floor::orLater));
         }
     }
 
     /** Known once all requests are placed. */
     long floor(Start start) {
-        return floors.get(start.endedBefore()).timestamp();
+        return floors.get(start.endedBefore).timestamp();
     }
 
     private long place(Ended request) {
-        Floor floor = floors.get(request.start().endedBefore());
+        Floor floor = floors.get(request.start().endedBefore);
+        // A connection's answers come in order, so the earlier commands of its lanes have just been placed.
+        for (Start.Lane lane : request.start().lanes) {
+            floor = floor.orLater(laneFloors.getOrDefault(lane, floor));
+        }
         try {
             return request.placeAbove().applyAsLong(floor.timestamp());
         } catch (AssertionError fault) {

@@ -1,10 +1,11 @@
 package io.stillframe.sim.history;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
-import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,8 +13,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 
 /** Gives every version in the ledger the one write that made it. */
 final class WriteCheck {
@@ -37,20 +38,37 @@ final class WriteCheck {
         return answer.timestamp();
     }
 
-    /** A failure tells no timestamp. It is a read, which shows that the keys were such that the write had to fail. */
-    static long placeFailed(WriteCall call, long floor, Ledger ledger) {
-        List<Key> keys = call.write.steps().stream().map(Step::key).toList();
-        long from = Math.max(floor, call.seenByClient);
-        Stream<Long> changes =
-                keys.stream().flatMap(key -> ledger.versionsOf(key).tailMap(from, false).keySet().stream());
-        Optional<Long> moment = Stream.concat(Stream.of(from), changes.sorted())
-                .filter(each -> Effect.of(call.write, each + 1, ledger).fails())
-                .findFirst();
-        require(moment.isPresent(), "failed without a reason", call);
-        return keys.stream()
-                .mapToLong(key -> ledger.at(key, moment.get()).timestamp())
+    /** If it made versions, those tell its timestamp. If not, it is a read of the keys that it found. */
+    static long placeUnstamped(WriteCall call, long floor, Ledger ledger) {
+        OptionalLong fit = firstFit(call, Math.max(floor, call.seenByClient), ledger);
+        require(
+                fit.isPresent(),
+                call.refusal == null ? "was answered wrongly, or lost" : "failed without a reason",
+                call);
+        long timestamp = fit.getAsLong();
+        Effect effect = Effect.of(call.write, timestamp, ledger);
+        if (!effect.versions().isEmpty()) {
+            call.answer = new Response.Written(timestamp, true, effect.results());
+            return timestamp;
+        }
+        return call.keys().stream()
+                .mapToLong(key -> ledger.at(key, timestamp - 1).timestamp())
                 .max()
                 .orElseThrow();
+    }
+
+    /** The first timestamp above the floor at which the write gives its answer, and only versions that exist. */
+    static OptionalLong firstFit(WriteCall call, long floor, Ledger ledger) {
+        LongStream changes = call.keys().stream()
+                .flatMap(key -> ledger.versionsOf(key).tailMap(floor, false).keySet().stream())
+                .flatMapToLong(change -> LongStream.of(change, change + 1));
+        return LongStream.concat(LongStream.of(floor + 1), changes.sorted())
+                .filter(timestamp -> {
+                    Effect effect = Effect.of(call.write, timestamp, ledger);
+                    return requireNonNull(call.explainedBy).test(effect)
+                            && effect.versions().stream().allMatch(ledger::has);
+                })
+                .findFirst();
     }
 
     /** Takes the calls in the order in which they began. */
@@ -88,7 +106,7 @@ final class WriteCheck {
         require(effect.applied() == answer.applied(), "judged its conditions wrongly", call);
         require(effect.hasResults(answer.results()), "has the wrong results", call);
         for (Version version : effect.versions()) {
-            require(isInLedger(version), "was acknowledged but did not make " + Ledger.describe(version), call);
+            require(ledger.has(version), "was acknowledged but did not make " + Ledger.describe(version), call);
             require(authors.put(version, call) == null, "shares a version with another write", call);
             Long earlier = lastBySession.put(new SessionKey(call.client, version.key()), version.timestamp());
             require(earlier == null || earlier < version.timestamp(), "overtook its client's earlier write", call);
@@ -108,7 +126,7 @@ final class WriteCheck {
             List<Version> made =
                     Effect.of(call.write, version.timestamp(), ledger).versions();
             boolean fits = made.contains(version)
-                    && made.stream().allMatch(each -> isInLedger(each) && !authors.containsKey(each));
+                    && made.stream().allMatch(each -> ledger.has(each) && !authors.containsKey(each));
             if (fits && version.timestamp() > floor(call)) {
                 made.forEach(each -> authors.put(each, call));
                 unsettled.remove(call);
@@ -116,10 +134,6 @@ final class WriteCheck {
             }
         }
         throw new AssertionError(Ledger.describe(version) + " comes from a write that was refused, or applied twice");
-    }
-
-    private boolean isInLedger(Version version) {
-        return ledger.at(version.key(), version.timestamp()).equals(version);
     }
 
     private static void require(boolean holds, String fault, WriteCall call) {

@@ -1,0 +1,57 @@
+package io.stillframe.sim.release;
+
+import io.stillframe.environment.ServerNetwork;
+import io.stillframe.net.Connection;
+import io.stillframe.rpc.Hello;
+import io.stillframe.runtime.Loop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The network of a node that reports the previous release. It fails the run at a frame which that release cannot read. */
+public record Wiretap(ServerNetwork network, String nodeAddress, BooleanSupplier isMember) implements ServerNetwork {
+    @Override
+    public Connection connect(String address, Loop loop, Receiver receiver) {
+        return network.connect(address, loop, receiver);
+    }
+
+    @Override
+    public CompletableFuture<List<String>> addressesOf(String address, Loop loop) {
+        return network.addressesOf(address, loop);
+    }
+
+    @Override
+    public AutoCloseable listen(String address, Function<Connection, Receiver> acceptor) {
+        return network.listen(
+                address,
+                address.equals(nodeAddress) ? acceptor.andThen(receiver -> new Tapped(this, receiver)) : acceptor);
+    }
+
+    private static final class Tapped implements Receiver {
+        private final Wiretap tap;
+        private final Receiver receiver;
+        private @Nullable Hello hello;
+
+        Tapped(Wiretap tap, Receiver receiver) {
+            this.tap = tap;
+            this.receiver = receiver;
+        }
+
+        @Override
+        public void onFrame(byte[] frame) {
+            if (hello == null) {
+                hello = Hello.read(frame);
+            } else if (frame.length > 0 && tap.isMember.getAsBoolean()) {
+                PreviousRelease.requireKnownFrame(tap.nodeAddress, hello.opensLink(), frame);
+            }
+            receiver.onFrame(frame);
+        }
+
+        @Override
+        public void onClosed(String reason) {
+            receiver.onClosed(reason);
+        }
+    }
+}
