@@ -69,8 +69,8 @@ final class GroupCommit {
         return add(record);
     }
 
-    void addEmptyChange() {
-        changes++;
+    void addEmptyChanges(long count) {
+        changes += count;
         headerWanted = true;
     }
 

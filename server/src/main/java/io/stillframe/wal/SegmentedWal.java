@@ -135,8 +135,8 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     }
 
     @Override
-    public void advancePosition() {
-        commits.addEmptyChange();
+    public void advancePosition(long changes) {
+        commits.addEmptyChanges(changes);
     }
 
     @Override

@@ -78,8 +78,8 @@ public interface Wal extends AutoCloseable {
     /** How many changes to range logs are on disk, over the node's whole life. Witness notes do not count. */
     long durablePosition();
 
-    /** Makes the position grow with the next sync, as a change would. */
-    void advancePosition();
+    /** Makes the position grow with the next sync, as so many changes would. */
+    void advancePosition(long changes);
 
     /** The highest durable position that a peer is known to have reached, or 0. */
     long witnessed(int node);

@@ -84,7 +84,9 @@ final class Inbox {
             return;
         }
         liveness.onFrame(frame);
-        boolean dealsWithSender = seeksDealings(frame) && vouching.dealsWith(frame.from(), frame.incarnation());
+        boolean dealsWithSender = seeksDealings(frame)
+                && !liveness.isOutrun(frame)
+                && vouching.dealsWith(frame.from(), frame.incarnation());
         for (PeerMessage message : frame.messages()) {
             switch (message) {
                 case PeerMessage.Heartbeat heartbeat -> liveness.onHeartbeat(frame, heartbeat);
@@ -95,7 +97,8 @@ final class Inbox {
                 case PeerMessage.TimeQuery query -> timeExchange.onQuery(frame, query);
                 case PeerMessage.TimeAnswer answer -> timeExchange.onAnswer(frame.from(), answer);
                 case ForRange forRange -> {
-                    if (dealsWithSender) {
+                    boolean resigns = forRange instanceof ForRaft(long _, RaftMessage.Resigned _);
+                    if (dealsWithSender && !(resigns && liveness.mayFormerRunLead(frame))) {
                         onRangeMessage(frame.from(), forRange);
                     }
                 }

@@ -12,8 +12,20 @@ import org.jspecify.annotations.Nullable;
  * Compares this node's log with how far its peers remember it to have been, and keeps that memory for them. A peer is
  * told nothing of this node's position until it has vouched, so its first answer can only speak of earlier runs. See
  * {@code journal/old-disks.md}.
+ *
+ * <p>A disk in doubt may be a copy whose original still runs, and whose position grows too. So before it takes part, it
+ * <em>leaps</em> out of the original's reach, and waits until its peers have that on disk. They ignore whatever is so far
+ * behind. See {@code journal/moving-nodes.md}.
  */
 public final class DiskCheck {
+    /** No frame of the one disk is delayed for so many changes. */
+    private static final long OUTRUN_BY = 1L << 24;
+
+    private static final long LEAP_MIN = 1L << 32;
+
+    /** Leaps differ, so that of two copies that both leap, one outruns the other. */
+    private static final int LEAP_SPREAD_BITS = 40;
+
     /** None is dropped, since a peer's vouching must be asked for only once. */
     private static final class Peer {
         /** Whether its answer has been noted in the log. It counts as vouching once that note is on disk. */
@@ -35,6 +47,8 @@ public final class DiskCheck {
 
         long witnessedBeforeSync;
         int witnessSyncs;
+
+        final PeerRuns runs = new PeerRuns();
     }
 
     final Doubts doubts;
@@ -47,6 +61,7 @@ public final class DiskCheck {
     private BooleanSupplier needed = () -> false;
     private volatile @Nullable String evidence;
     private boolean stale;
+    private long leaptTo;
 
     /** {@code inDoubt} says that the machine itself cannot show the disk to be current. */
     public DiskCheck(Wal wal, boolean inDoubt, Consumer<String> onStale) {
@@ -62,7 +77,7 @@ public final class DiskCheck {
         if (startedInDoubt) {
             doubts.add(startPosition);
             // Once peers have seen this, a twin of the directory that is left on another machine is old to them.
-            wal.advancePosition();
+            wal.advancePosition(1);
             wal.sync(() -> {});
         }
     }
@@ -107,12 +122,30 @@ public final class DiskCheck {
 
     /** Whether the peer has also written down that this run got further than any other copy of the directory. */
     boolean isFollowedBy(int node) {
-        return hasBeenSeenAt(node, startPosition + 1);
+        return hasBeenSeenAt(node, Math.max(startPosition + 1, leaptTo));
     }
 
-    /** The same, if it was this run of the peer that vouched. A run forgets nothing, while a crash may. */
+    boolean hasLeapt() {
+        return leaptTo > 0;
+    }
+
+    /** Only once a replica could be let in, or an old copy would outrun the right disk. {@code noise} differs between machines. */
+    void leap(long noise, Runnable onDurable) {
+        long changes = LEAP_MIN + (noise * 0x9e3779b97f4a7c15L >>> (Long.SIZE - LEAP_SPREAD_BITS));
+        leaptTo = wal.durablePosition() + changes;
+        wal.advancePosition(changes);
+        wal.sync(onDurable);
+    }
+
+    /** Whether a peer that gives this position runs on a disk that a twin has left behind. */
+    public boolean isOutrun(int node, long incarnation, long position) {
+        return (position > 0 && wal.witnessed(node) - position > OUTRUN_BY)
+                || peer(node).runs.isRefused(incarnation);
+    }
+
+    /** Whether this very run of the peer vouched, and has seen the disk since. A run forgets nothing, while a crash may. */
     boolean isFollowedBy(int node, long incarnation) {
-        return isFollowedBy(node) && peer(node).answeredIncarnation == incarnation;
+        return hasBeenSeenAt(node, startPosition + 1) && peer(node).answeredIncarnation == incarnation;
     }
 
     boolean hasBeenSeenAt(int node, long position) {
@@ -135,6 +168,10 @@ public final class DiskCheck {
     /** Takes in how far a run of the peer remembers this node's log to have been. */
     public void onAnswer(int node, long incarnation, long witnessed) {
         Peer peer = peer(node);
+        if (peer.vouched && witnessed - wal.durablePosition() > OUTRUN_BY) {
+            giveUp("node %d has seen another copy of this directory get further".formatted(node));
+            return;
+        }
         if (peer.vouched) {
             peer.echoedPosition = Math.max(peer.echoedPosition, witnessed);
             return;
@@ -163,12 +200,16 @@ public final class DiskCheck {
         }
     }
 
-    /** Notes a peer's position. The first of each of its runs is reported back only once it is on disk. */
+    /** Notes a peer's position. The first of each of its runs, and a leap, are reported back only once they are on disk. */
     public void onPosition(int node, long incarnation, long position) {
         Peer peer = peer(node);
-        if (position > 0 && peer.witnessedIncarnation != incarnation) {
+        boolean leaps = position - wal.witnessed(node) > OUTRUN_BY;
+        if (position == 0 || !peer.runs.accept(incarnation, position, leaps)) {
+            return;
+        }
+        if (leaps || peer.witnessedIncarnation != incarnation) {
+            peer.witnessedBeforeSync = witnessed(node, incarnation);
             peer.witnessedIncarnation = incarnation;
-            peer.witnessedBeforeSync = wal.witnessed(node);
             peer.witnessSyncs++;
             wal.sync(() -> peer.witnessSyncs--);
         }
@@ -178,6 +219,9 @@ public final class DiskCheck {
     /** How far to tell a run of the peer that its log has been seen. */
     public long witnessed(int node, long incarnation) {
         Peer peer = peer(node);
+        if (peer.runs.isRefused(incarnation)) {
+            return Long.MAX_VALUE;
+        }
         boolean unsynced = peer.witnessSyncs > 0 && peer.witnessedIncarnation == incarnation;
         return unsynced ? peer.witnessedBeforeSync : wal.witnessed(node);
     }

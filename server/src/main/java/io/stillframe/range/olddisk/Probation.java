@@ -50,7 +50,7 @@ public final class Probation {
     /** The same, after a fresh look at what the peers have said. */
     public boolean review() {
         if (!over) {
-            over = inDoubt ? hasEveryWord() || mayRejoin() : isVouchedForByMajority();
+            over = inDoubt ? (hasEveryWord() || mayRejoin()) && node.leapOnce() : isVouchedForByMajority();
         }
         return over;
     }

@@ -183,6 +183,15 @@ public final class Vouching {
         return loop.nanoTime() - startNanos > FORGOTTEN_VOTES_NANOS;
     }
 
+    /** Returns whether the disk had already leapt. If not, the peers' words must be had again. */
+    boolean leapOnce() {
+        if (check.hasLeapt()) {
+            return true;
+        }
+        check.leap(loop.nanoTime(), () -> lockouts.present().forEach(heartbeats::beatNow));
+        return false;
+    }
+
     void track(int node) {
         if (node != self) {
             heartbeats.track(node);

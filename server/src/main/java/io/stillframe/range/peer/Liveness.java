@@ -169,8 +169,14 @@ public final class Liveness implements Promises, Heartbeats {
      */
     private boolean isStranger(PeerFrame frame) {
         boolean unanswered = frame.logPosition() == 0 && diskCheck.witnessed(frame.from(), frame.incarnation()) > 0;
-        return (unanswered || isSuperseded(frame))
-                && frame.messages().stream().noneMatch(message -> message instanceof Promise);
+        return isOutrun(frame)
+                || ((unanswered || isSuperseded(frame))
+                        && frame.messages().stream().noneMatch(message -> message instanceof Promise));
+    }
+
+    /** Whether a twin of the sender's disk has got further. It gets only answers that tell it so. */
+    public boolean isOutrun(PeerFrame frame) {
+        return diskCheck.isOutrun(frame.from(), frame.incarnation(), frame.logPosition());
     }
 
     private boolean isSuperseded(PeerFrame frame) {
@@ -195,10 +201,28 @@ public final class Liveness implements Promises, Heartbeats {
             if (peer.incarnation != 0) {
                 noteComingOrGoing(peer);
             }
+            notePromisesOfFormerRun(peer);
             peer.formerIncarnation = peer.incarnation;
             peer.incarnation = frame.incarnation();
             listener.onPeerChanged(peer.id, true);
         }
+    }
+
+    private void notePromisesOfFormerRun(Peer peer) {
+        if (peer.givenEpoch != NO_EPOCH || heldFrom(peer.id) != NO_EPOCH) {
+            long heldUntil = heldFrom(peer.id) == NO_EPOCH ? peer.givenUntilNanos : peer.held.untilNanos();
+            boolean givenLonger = peer.givenEpoch != NO_EPOCH && peer.givenUntilNanos - heldUntil > 0;
+            peer.formerPromisesUntilNanos = OptionalLong.of(givenLonger ? peer.givenUntilNanos : heldUntil);
+        }
+    }
+
+    /**
+     * Whether the sender's former run may still hold leases, since it may be the original of the sender's disk. Until
+     * then the sender cannot resign for it, and gets none of the echoes that would let a disk in doubt in.
+     */
+    public boolean mayFormerRunLead(PeerFrame frame) {
+        OptionalLong untilNanos = peers.get(frame.from()).formerPromisesUntilNanos;
+        return untilNanos.isPresent() && environment.steadyNanos() - untilNanos.getAsLong() < 0;
     }
 
     public void onHeartbeat(PeerFrame frame, Heartbeat heartbeat) {
@@ -232,7 +256,8 @@ public final class Liveness implements Promises, Heartbeats {
     }
 
     private void answer(PeerFrame frame, Heartbeat heartbeat, long epoch) {
-        long witnessed = diskCheck.witnessed(frame.from(), frame.incarnation());
+        boolean withheld = frame.logPosition() > 0 && !isOutrun(frame) && mayFormerRunLead(frame);
+        long witnessed = withheld ? 0 : diskCheck.witnessed(frame.from(), frame.incarnation());
         Promise promise = new Promise(frame.incarnation(), heartbeat.sentNanos(), epoch, witnessed);
         outbox.sendNow(frame.from(), Lane.HEARTBEAT, timeExchange.withReadings(frame, promise));
     }
@@ -240,7 +265,7 @@ public final class Liveness implements Promises, Heartbeats {
     public void onPromise(PeerFrame frame, Promise promise) {
         int from = frame.from();
         Peer peer = peers.get(from);
-        if (diskCheck.isStale() || promise.incarnation() != outbox.incarnation) {
+        if (diskCheck.isStale() || isOutrun(frame) || promise.incarnation() != outbox.incarnation) {
             return;
         }
         peer.pace.onRoundTrip(environment.steadyNanos() - promise.sentNanos());

@@ -25,6 +25,9 @@ final class Peer {
     /** The run that the present one took over from. */
     long formerIncarnation;
 
+    /** Until when a promise to or from that run may have been counted on. */
+    OptionalLong formerPromisesUntilNanos = OptionalLong.empty();
+
     /** Whether it fell silent while it shared a range with this node, and has not been heard from since. */
     boolean away;
 
