@@ -8,9 +8,7 @@
 but before it logs its promotion, the group has four voters and needs three. Peers do not dial a replaced node, and only a leader can make node 3 active again.
 That moment lasts 7 to 17 ms in the simulator. It was not hit again in 68 tries on real processes, so the tester's case may have had another cause.
 
-**Not fixed.** No cure was tried. Dialling replaced nodes would touch the detection of old disks.
+**Fix.** A node without a metadata leader dials a replaced member again while that member's own disk answers at its address. The group then has a majority, and its leader
+takes the member back. The rules for old disks apply to it as to any returning node.
 
-**What to do.** Start the node on the wrong directory until `status` is whole, and then on the right one. That worked in the simulator.
-By reading, deleting the wrong directory would leave the group without a majority for good.
-
-**Tests.** `MistypedDirectoryTest`, where one test is expected to fail.
+**Tests.** `MistypedDirectoryTest`.

@@ -50,7 +50,7 @@ final class Nodes {
     @Nullable
     RpcConnection connection(int node) {
         String address = addresses.get(node);
-        RpcConnection connection = address == null ? null : caller.connection(address);
+        RpcConnection connection = address == null ? null : caller.connection(node, address);
         if (connection == null || connection.isToOtherThan(node)) {
             unknown.add(node);
             lookUp();

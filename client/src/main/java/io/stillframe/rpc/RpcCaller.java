@@ -58,6 +58,16 @@ public final class RpcCaller implements AutoCloseable {
         return callAny(List.of(address), call, timeout);
     }
 
+    /** The same, for a call that is meant for one node. Another may still answer it. */
+    public <R> CompletableFuture<R> call(int node, String address, Call<R> call, Duration timeout) {
+        PendingCall<R> pending = new PendingCall<>(this, loop, List.of(address), call);
+        loop.execute(() -> {
+            connection(node, address);
+            pending.start(timeout);
+        });
+        return pending.result;
+    }
+
     /** Calls the first of the nodes that can be reached. A slow one gets a short head start over the next. */
     public <R> CompletableFuture<R> callAny(List<String> addresses, Call<R> call, Duration timeout) {
         PendingCall<R> pending = new PendingCall<>(this, loop, List.copyOf(addresses), call);
@@ -80,10 +90,28 @@ public final class RpcCaller implements AutoCloseable {
         return new Seeds(network, loop, addresses);
     }
 
+    /**
+     * The connection to a node's address. If a stale record led it to the node that now has that IP address, it would
+     * never fail, so it is opened anew now and then. Only for use on the loop.
+     */
+    public RpcConnection connection(int node, String address) {
+        RpcConnection connection = connection(address);
+        if (closed || !connection.isMisdirected(node)) {
+            return connection;
+        }
+        connection.retire();
+        connections.remove(address);
+        return connection(address);
+    }
+
     /** The connection to an address, in whatever state. Only for use on the loop. */
     public RpcConnection connection(String address) {
         RpcConnection connection = connections.get(address);
         if (connection == null || (connection.isWorthReplacing() && !closed)) {
+            if (connection == null) {
+                // Nodes that keep moving would leave ever more addresses behind.
+                connections.values().removeIf(RpcConnection::isWorthReplacing);
+            }
             connection = new RpcConnection(network, loop, self, check, address, clock);
             connections.put(address, connection);
             if (closed) {

@@ -1,5 +1,6 @@
 package io.stillframe.rpc;
 
+import io.stillframe.net.Addresses;
 import io.stillframe.net.Connection;
 import io.stillframe.net.Network;
 import io.stillframe.protocol.ByteReader;
@@ -31,6 +32,7 @@ public final class RpcConnection {
     private static final int SILENT_TICKS = 5;
     private static final int DEAD_TICKS = 50;
     private static final int HELLO_TICKS = 100;
+    private static final long REDIAL_NANOS = 500_000_000;
 
     public enum State {
         CONNECTING,
@@ -76,6 +78,8 @@ public final class RpcConnection {
     /** How far the node was behind the shared clock at its last answer. */
     private long behindNanos;
 
+    private final long openedAtNanos;
+    private boolean retired;
     private long closedAtNanos;
     private String problem = "it does not answer";
 
@@ -86,6 +90,7 @@ public final class RpcConnection {
         clock = new HeardClock(loop);
         this.address = address;
         this.loop = loop;
+        openedAtNanos = loop.nanoTime();
         connection = network.connect(address, loop, new Inbound());
         connection.send(Hello.of(self, RangeDescriptor.NO_NODE).toFrame());
         startTicking();
@@ -98,6 +103,19 @@ public final class RpcConnection {
     /** Whether the node that answers here has said that it is not this one. */
     public boolean isToOtherThan(int node) {
         return nodeId != RangeDescriptor.NO_NODE && nodeId != node;
+    }
+
+    /** Whether a name leads to another node here, and has had time to be corrected. */
+    boolean isMisdirected(int node) {
+        return isToOtherThan(node)
+                && loop.nanoTime() - openedAtNanos > REDIAL_NANOS
+                && !Addresses.isNumeric(Addresses.parse(address).getHostString());
+    }
+
+    /** Closes it once its requests have been answered. */
+    void retire() {
+        retired = true;
+        startTicking();
     }
 
     /** Why the connection is not ready, for an error message. */
@@ -190,6 +208,9 @@ public final class RpcConnection {
 
     private void tick() {
         ticking = false;
+        if (retired && outstanding.isEmpty()) {
+            close("another node answers there");
+        }
         if (state == State.CLOSED || (state == State.READY && outstanding.isEmpty())) {
             silence.onHeard();
             return;

@@ -32,10 +32,15 @@ public final class Console implements AutoCloseable {
         metrics = new Metrics(environment.memory(), environment.tls());
     }
 
-    /** Opens the port, or throws. Any thread may call {@code describe}. */
-    public void listen(String address, Supplier<Description> describe) {
-        Site site =
-                new Site(describe, this::askLeader, this::scannedBytes, metrics, environment.newWorkers("console", 1));
+    /** Opens the port, or throws. Any thread may call the suppliers. The second says why a node that serves is not ready, or null. */
+    public void listen(String address, Supplier<Description> describe, Supplier<@Nullable String> catchingUp) {
+        Site site = new Site(
+                describe,
+                catchingUp,
+                this::askLeader,
+                this::scannedBytes,
+                metrics,
+                environment.newWorkers("console", 1));
         listener = HttpPort.open(environment, address, site);
     }
 

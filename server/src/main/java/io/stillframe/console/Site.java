@@ -37,6 +37,7 @@ final class Site {
     }
 
     private final Supplier<Description> node;
+    private final Supplier<@Nullable String> catchingUp;
     private final Leader leader;
     private final Supplier<CompletableFuture<Long>> scannedBytes;
     private final Metrics metrics;
@@ -45,11 +46,13 @@ final class Site {
     /** The worker renders pages, which is too slow for the loops that carry traffic. */
     Site(
             Supplier<Description> node,
+            Supplier<@Nullable String> catchingUp,
             Leader leader,
             Supplier<CompletableFuture<Long>> scannedBytes,
             Metrics metrics,
             Executor worker) {
         this.node = node;
+        this.catchingUp = catchingUp;
         this.leader = leader;
         this.scannedBytes = scannedBytes;
         this.metrics = metrics;
@@ -74,7 +77,7 @@ final class Site {
         };
     }
 
-    private static HttpAnswer readiness(Description node, @Nullable Role role) {
+    private HttpAnswer readiness(Description node, @Nullable Role role) {
         String reason;
         if (!node.serving()) {
             reason = node.waitingFor();
@@ -83,7 +86,10 @@ final class Site {
         } else if (!node.awaitedNodes().isEmpty()) {
             reason = PeerWait.describe(node.awaitedNodes());
         } else {
-            return HttpAnswer.text(OK, "ready");
+            reason = catchingUp.get();
+            if (reason == null) {
+                return HttpAnswer.text(OK, "ready");
+            }
         }
         return HttpAnswer.text(SERVICE_UNAVAILABLE, role == null ? "not ready" : "not ready: waiting for " + reason);
     }

@@ -1,8 +1,10 @@
 package io.stillframe.meta;
 
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,9 @@ public final class Roster {
     private volatile int release;
     private volatile boolean missedAddress;
     private long membersVersion;
+
+    /** See {@link #redirect}. They are not saved, and not passed on. */
+    private final Map<Integer, String> detours = new ConcurrentSkipListMap<>();
 
     /** {@code save} is given the whole view after each change, and must not block. */
     public Roster(ClusterView saved, Consumer<ClusterView> save) {
@@ -33,7 +38,24 @@ public final class Roster {
         if (member == null) {
             missedAddress = true;
         }
-        return member != null && member.state().mayReturn() ? member.address() : null;
+        String detour = detours.get(node);
+        return detour == null && member != null && member.state().mayReturn() ? member.address() : detour;
+    }
+
+    /**
+     * Sends what is meant for a member to where it has been found, until the leader has news of it. Only a leader changes
+     * an address or takes a replaced node back, and there can be none while its voters cannot find each other.
+     */
+    public void redirect(int node, String address) {
+        detours.put(node, address);
+    }
+
+    public void endRedirection(int node) {
+        detours.remove(node);
+    }
+
+    public List<Integer> redirected() {
+        return List.copyOf(detours.keySet());
     }
 
     /** The addresses of the metadata group's voters. */
@@ -137,7 +159,12 @@ public final class Roster {
 
     private void putAll(List<Member> changed) {
         NavigableMap<Integer, Member> next = new TreeMap<>(members);
-        changed.forEach(member -> next.put(member.id(), member));
+        for (Member member : changed) {
+            Member before = next.put(member.id(), member);
+            if (before != null && (!before.address().equals(member.address()) || before.state() != member.state())) {
+                detours.remove(member.id());
+            }
+        }
         members = next;
     }
 

@@ -78,7 +78,7 @@ final class Incarnation {
                     new Node.Watcher(onJoined.andThen(console::attach), console::recordWrite));
             closers.push(node::close);
             console.watchClock(node::clockUncertaintyNanos);
-            console.listen(endpoints.listen(NodeOptions.HTTP_PORT_OFFSET), node::describe);
+            console.listen(endpoints.listen(NodeOptions.HTTP_PORT_OFFSET), node::describe, node::catchingUp);
             closers.push(console::close);
             ClientOptions self = ClientOptions.of(endpoints.advertised());
             gateway = Gateway.start(

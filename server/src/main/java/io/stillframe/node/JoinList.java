@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>The metadata group's voters call them all the time, so that empty nodes there join, and form no second cluster.
- *   <li>A node without a metadata leader asks them where the voters are, since those may have moved.
+ *   <li>A node without a metadata leader asks them where the voters are, and {@linkplain MovedPeers follows} those that have moved.
  *   <li>A node that founded its cluster alone, and whose disk may be old, asks them whether the cluster has grown. If
  *       they lead to no other node, it cannot know, and waits unless an operator has said {@code --single-node}.
  * </ul>
@@ -54,6 +54,7 @@ final class JoinList {
     private final Loop loop;
     private final RpcCaller caller;
     private final Roll.Caller rolls;
+    private final MovedPeers movedPeers;
     private final Candidate self;
     private final Replicas replicas;
     private final Roster roster;
@@ -81,6 +82,7 @@ final class JoinList {
         this.agent = agent;
         rolls = new Roll.Caller(config.environment().network(), loop, caller, TIMEOUT);
         roster = replicas.roster();
+        movedPeers = new MovedPeers(self, roster, rolls);
         random = config.environment().newRandom();
         addresses = config.join().stream()
                 .filter(address -> !address.equals(config.address()))
@@ -111,20 +113,34 @@ final class JoinList {
         return waitingFor;
     }
 
+    /** The caller may have moved, and not be on the list. */
+    void onCallFromMember(String address) {
+        if (!closed && !agent.hasLeader()) {
+            // A plain probe, or two such nodes would call each other back without a pause.
+            rolls.ask(address, new Enrolment.Probe(config.address()))
+                    .thenAccept(roll -> roll.answers().values().forEach(movedPeers::hear));
+        }
+    }
+
     private void tick() {
         if (closed) {
             return;
         }
-        boolean voter = roster.metaVoters().stream().anyMatch(member -> member.id() == agent.nodeId());
+        boolean voter = isVoter();
         if (voter || !unheard.isEmpty()) {
             Enrolment.someOf(addresses, random).forEach(this::call);
         } else if (!agent.hasLeader() && !addresses.isEmpty()) {
             call(addresses.get(random.nextInt(addresses.size())));
         }
+        movedPeers.review();
         if (replicas.diskAge() != DiskAge.CURRENT) {
             tellOfAllNodes();
         }
         loop.schedule(voter ? PAUSE : PAUSE.plus(PAUSE_PER_NODE.multipliedBy(roster.size())), this::tick);
+    }
+
+    private boolean isVoter() {
+        return roster.metaVoters().stream().anyMatch(member -> member.id() == agent.nodeId());
     }
 
     private void tellOfAllNodes() {
@@ -157,7 +173,9 @@ final class JoinList {
     private void call(String name) {
         if (calling.add(name)) {
             Enrolment.Probe probe = new Enrolment.Probe(config.address(), config.join(), null);
-            rolls.ask(name, probe, all -> Enrolment.someOf(all, random))
+            // The other voters may be anywhere among a thousand records.
+            boolean searching = isVoter() && !agent.hasLeader();
+            rolls.ask(name, probe, all -> searching ? all : Enrolment.someOf(all, random))
                     .thenCompose(this::hear)
                     .whenComplete((_, _) -> calling.remove(name));
         }
@@ -181,6 +199,9 @@ final class JoinList {
         boolean twin = node.token().equals(self.token());
         if (twin || (agent.hasLeader() && unheard.isEmpty())) {
             return CompletableFuture.completedFuture(null);
+        }
+        if (!agent.hasLeader()) {
+            movedPeers.hear(standing);
         }
         return caller.call(address, new Internal.FindLeader(), TIMEOUT).thenAccept(hint -> {
             hint.metaVoters().stream()

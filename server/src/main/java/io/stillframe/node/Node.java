@@ -59,6 +59,7 @@ public final class Node implements Self {
     private volatile @Nullable Identity identity;
     private volatile @Nullable Replicas replicas;
     private volatile @Nullable JoinList joinList;
+    private volatile @Nullable Readiness readiness;
     private volatile boolean stopping;
 
     /** Hears of the cluster on the control loop, before the node can lead, and of served writes on any thread. */
@@ -128,6 +129,13 @@ public final class Node implements Self {
                 ranges != null && ranges.diskHangs());
     }
 
+    /** Why the next node of a rolling restart should not be stopped yet, or null. Any thread may call this. */
+    @Nullable
+    String catchingUp() {
+        Readiness started = readiness;
+        return started == null ? "its data to open" : started.waitingFor();
+    }
+
     /** Gives the node's leases away, so that stopping it stalls nobody. */
     public CompletableFuture<Void> handOver() {
         stopping = true;
@@ -142,7 +150,12 @@ public final class Node implements Self {
         server.close();
         caller.close();
         services.thenAcceptAsync(Services::close, loop);
-        services.thenRunAsync(() -> Objects.requireNonNull(joinList).close(), loop);
+        services.thenRunAsync(
+                () -> {
+                    Objects.requireNonNull(joinList).close();
+                    Objects.requireNonNull(readiness).close();
+                },
+                loop);
         // Queued behind any opening that is under way, so that nothing opens after it.
         Futures.await(files.run(() -> this));
         Replicas open = replicas;
@@ -201,8 +214,16 @@ public final class Node implements Self {
                 .onCall(
                         Enrolment.Probe.class,
                         Role.NODE,
-                        probe -> enrolment.thenApplyAsync(it -> it.answer(probe), loop))
+                        probe -> enrolment.thenApplyAsync(it -> answer(it, probe), loop))
                 .listen(config.listen());
+    }
+
+    private Enrolment.Standing answer(Enrolment started, Enrolment.Probe probe) {
+        JoinList list = joinList;
+        if (list != null && probe.join() != null) {
+            list.onCallFromMember(probe.from());
+        }
+        return started.answer(probe);
     }
 
     private CompletableFuture<Admin.Formed> form(boolean gated) {
@@ -276,6 +297,8 @@ public final class Node implements Self {
         }
         watcher.onJoined().accept(started.agent().forJobs());
         joinList = new JoinList(config, loop, caller, enrolment.resultNow().self(), open, started.agent());
+        readiness =
+                new Readiness(started.agent(), open.ranges(), open.identity().replicasToCreate());
         services.complete(started);
         Futures.withTimeout(loop, started.agent().firstNews(), FIRST_CONTACT_TIMEOUT, "finding the metadata leader")
                 .whenComplete((_, _) -> {

@@ -147,9 +147,15 @@ final class SilentPeers {
         if (member == null || !member.state().mayReturn()) {
             return CompletableFuture.completedFuture(member != null);
         }
-        return caller.call(member.address(), new Enrolment.Probe(config.address()), PROBE_TIMEOUT)
-                .thenApply(standing ->
-                        replicas.roster().isReplacedBy(member, standing.node().token()));
+        return caller.call(node, member.address(), new Enrolment.Probe(config.address()), PROBE_TIMEOUT)
+                .thenApply(standing -> !isElsewhere(member, standing.node())
+                        && replicas.roster()
+                                .isReplacedBy(member, standing.node().token()));
+    }
+
+    /** A name's stale record may lead to a new node that has only inherited the IP address. */
+    private static boolean isElsewhere(Member member, Candidate answering) {
+        return !answering.address().equals(member.address());
     }
 
     private static void addIf(boolean isLost, int node, Set<Integer> lost) {

@@ -20,6 +20,18 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class SiteTest {
+    private String catchingUp;
+
+    @Test
+    void aNodeThatServesIsReadyOnlyOnceItHasCaughtUp() {
+        Site site = siteOf(new Description(2, "cluster", true, null, List.of(), false));
+        catchingUp = "node 1 to answer";
+        assertThat(site.get("/readyz", Role.READ).join().status().code()).isEqualTo(503);
+
+        catchingUp = null;
+        assertThat(site.get("/readyz", Role.READ).join().status().code()).isEqualTo(200);
+    }
+
     @Test
     void aServingNodeWhoseReplicasWaitForAPeerSaysSoWithoutAMetadataLeader() {
         Site site = siteOf(new Description(2, "cluster", true, null, List.of(1), false));
@@ -62,7 +74,7 @@ class SiteTest {
         }
     }
 
-    private static Site siteOf(Description node) {
+    private Site siteOf(Description node) {
         Site.Leader none = new Site.Leader() {
             @Override
             public <R> CompletableFuture<R> ask(Call<R> call) {
@@ -71,6 +83,12 @@ class SiteTest {
         };
         Metrics metrics =
                 new Metrics(new Simulator(1).newMachine("node").start().memory(), null);
-        return new Site(() -> node, none, () -> CompletableFuture.completedFuture(0L), metrics, Runnable::run);
+        return new Site(
+                () -> node,
+                () -> catchingUp,
+                none,
+                () -> CompletableFuture.completedFuture(0L),
+                metrics,
+                Runnable::run);
     }
 }

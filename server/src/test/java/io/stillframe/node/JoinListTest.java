@@ -129,6 +129,7 @@ class JoinListTest {
         assertThat(second.node.describe().waitingFor()).contains("n1:7400 runs with --single-node");
 
         restart(first, false);
+        cluster.awaitServing();
         cluster.awaitAllOn(1, 2);
         restart(first, true);
         cluster.runFor(Duration.ofSeconds(1));

@@ -1,9 +1,7 @@
 package io.stillframe.node;
 
-import static io.stillframe.KnownIssue.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.stillframe.meta.Admin;
 import io.stillframe.range.ReplicaStatus;
@@ -16,26 +14,11 @@ import org.junit.jupiter.api.Test;
 class MistypedDirectoryTest {
     @Test
     void theMetadataGroupServesOnceEveryNodeHasItsOwnDirectoryAgain() {
-        expectedToFail(
-                "the metadata group has no leader",
-                () -> seeds().mapToObj(Mistake::new)
-                        .forEach(mistake ->
-                                assertThatCode(mistake.cluster::status).doesNotThrowAnyException()));
-    }
-
-    @Test
-    void anotherStartOnTheMistypedDirectoryEndsTheWait() {
-        Mistake mistake = seeds().mapToObj(Mistake::new)
-                .filter(tried -> catchThrowable(tried.cluster::status) != null)
-                .findFirst()
-                .orElseThrow();
-
-        mistake.restartOn(mistake.mistyped);
-        mistake.cluster.awaitAllOn(1, 2, 4);
-        mistake.restartOn(mistake.right);
-        mistake.cluster.awaitAllOn(1, 2, 3);
-
-        assertThat(mistake.cluster.get("k")).isEqualTo("v");
+        seeds().mapToObj(Mistake::new).forEach(mistake -> {
+            assertThatCode(mistake.cluster::status).doesNotThrowAnyException();
+            mistake.cluster.awaitAllOn(1, 2, 3);
+            assertThat(mistake.cluster.get("k")).isEqualTo("v");
+        });
     }
 
     /** The moment lasts a few milliseconds, so a run can miss it. */

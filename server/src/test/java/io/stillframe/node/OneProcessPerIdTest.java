@@ -111,6 +111,33 @@ class OneProcessPerIdTest {
         cluster.awaitAllOn(1, 2, 3);
     }
 
+    @Test
+    void anOriginalNeverTakesPartAgainOnceItsNameHasLedToACopy() {
+        TestCluster cluster = formed(1);
+        TestNode original = cluster.withId(3);
+        cluster.simulator.network().publish("db", _ -> List.of(original.machine));
+        original.kill();
+        original.advertised = "db:7400";
+        original.start();
+        cluster.runFor(Duration.ofSeconds(20));
+        original.freeze(Duration.ofSeconds(20));
+        cluster.runFor(Duration.ofSeconds(2));
+        TestNode copy = cluster.add("");
+        copy.disk = original.disk.copy();
+        copy.advertised = original.advertised;
+        cluster.simulator.network().publish("db", _ -> List.of(copy.machine));
+        copy.start();
+        cluster.eventually("the copy to be let in", copy::isReady);
+        assertThat(copy.id()).isEqualTo(3);
+        cluster.put("k", "new");
+
+        copy.kill();
+        cluster.simulator.network().publish("db", _ -> List.of(original.machine));
+
+        cluster.eventually("the original's new id", () -> original.id() == 4);
+        assertThat(cluster.get("k")).isEqualTo("new");
+    }
+
     private static TestCluster formed(int seed) {
         TestCluster cluster = new TestCluster(seed);
         IntStream.range(0, 3).forEach(_ -> cluster.add("").start());

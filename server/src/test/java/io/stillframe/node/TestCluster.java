@@ -43,7 +43,11 @@ final class TestCluster {
     }
 
     TestCluster(long seed) {
-        simulator = new Simulator(seed);
+        this(new Simulator(seed));
+    }
+
+    TestCluster(Simulator simulator) {
+        this.simulator = simulator;
         outside = simulator.newMachine("operator").start();
         loop = outside.newLoop("operator");
         caller = new RpcCaller(outside, loop, Self.CLIENT);

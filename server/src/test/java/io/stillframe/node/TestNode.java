@@ -58,6 +58,11 @@ final class TestNode implements NodeConfig.Listener {
         return isUp() && node.describe().serving();
     }
 
+    /** What {@code /readyz} says. */
+    boolean isReady() {
+        return isServing() && node.describe().awaitedNodes().isEmpty() && node.catchingUp() == null;
+    }
+
     void start() {
         startOn(disk);
     }

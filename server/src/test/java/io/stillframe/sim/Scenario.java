@@ -1,6 +1,7 @@
 package io.stillframe.sim;
 
 import io.stillframe.backup.CollectionScenario;
+import io.stillframe.node.AddressScenario;
 import io.stillframe.sim.cluster.ClusterScenario;
 import io.stillframe.sim.cluster.ContinuousScenario;
 import io.stillframe.sim.cluster.RecoveryScenario;
@@ -24,6 +25,8 @@ public enum Scenario {
     RECOVERY,
     /** Whole nodes and clients under continuous backup, with replacements, changes of key and deletions beside it. */
     CONTINUOUS,
+    /** Whole nodes that move to new addresses, one by one and all at once, and then a copy of one beside its original. */
+    ADDRESSES,
     /** Two clusters that share one collection, under random commands. */
     COLLECTION;
 
@@ -51,6 +54,7 @@ public enum Scenario {
             case RECOVERY -> new RecoveryScenario(simulator).run();
             case CONTINUOUS -> new ContinuousScenario(simulator).run();
             case COLLECTION -> new CollectionScenario(simulator).run();
+            case ADDRESSES -> new AddressScenario(simulator).run();
             case CLUSTER -> new ClusterScenario(simulator, false).run();
             case ZONES -> new ClusterScenario(simulator, true).run();
         }

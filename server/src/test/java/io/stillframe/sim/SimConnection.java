@@ -37,6 +37,7 @@ final class SimConnection implements Connection {
             return false;
         }
         simulator.traceFrame(frame);
+        simulator.network().onSent(this, frame);
         outgoing.add(frame);
         resume();
         return true;

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** The links between machines. As with TCP, a blocked link holds frames back, and loses them only with a connection. */
@@ -31,6 +32,7 @@ public final class SimNetwork {
     private final Set<String> deaf = new LinkedHashSet<>();
     private final Map<String, Integer> frameBytesMax = new HashMap<>();
     private final Map<String, Function<SimMachine, List<SimMachine>>> names = new HashMap<>();
+    private BiConsumer<Connection, byte[]> frameWatcher = (_, _) -> {};
     private long delayNanosMax = 1_000_000;
 
     private record Link(String from, String to) {}
@@ -58,6 +60,15 @@ public final class SimNetwork {
     /** Makes a name stand for machines, perhaps for other ones at each lookup and on each machine that asks. */
     public void publish(String name, Function<SimMachine, List<SimMachine>> answer) {
         names.put(name, answer);
+    }
+
+    /** Shows every frame that is sent from now on. */
+    public void watchFrames(BiConsumer<Connection, byte[]> watcher) {
+        frameWatcher = watcher;
+    }
+
+    void onSent(Connection connection, byte[] frame) {
+        frameWatcher.accept(connection, frame);
     }
 
     /** Blocks one direction. */

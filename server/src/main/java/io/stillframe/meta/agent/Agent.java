@@ -250,7 +250,7 @@ public final class Agent implements Cluster, AutoCloseable {
         String address = roster.addressOf(node);
         return address == null
                 ? Futures.on(loop, Futures.failed(ErrorCode.UNAVAILABLE, "node " + node + " has no known address"))
-                : caller.call(address, call, timeout);
+                : caller.call(node, address, call, timeout);
     }
 
     @Override

@@ -131,7 +131,7 @@ public final class DiskCheck {
 
     /** Only once a replica could be let in, or an old copy would outrun the right disk. {@code noise} differs between machines. */
     void leap(long noise, Runnable onDurable) {
-        long changes = LEAP_MIN + (noise * 0x9e3779b97f4a7c15L >>> (Long.SIZE - LEAP_SPREAD_BITS));
+        long changes = LEAP_MIN + ((noise * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - LEAP_SPREAD_BITS));
         leaptTo = wal.durablePosition() + changes;
         wal.advancePosition(changes);
         wal.sync(onDurable);

@@ -25,6 +25,7 @@ import io.stillframe.range.state.Tombstone;
 import io.stillframe.wal.Wal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -236,7 +237,9 @@ public final class RangeChanger implements Waiter {
     }
 
     private boolean isUnsettled(int member) {
-        return member != node.id() && liveness.hasComeOrGoneWithin(member, node.durationOf(SETTLING));
+        // However short the settling is, a node that has restarted cannot stand until it has waited out its promises.
+        Duration time = Collections.max(List.of(node.durationOf(SETTLING), Liveness.PROMISE));
+        return member != node.id() && liveness.hasComeOrGoneWithin(member, time);
     }
 
     private void remove(Replica replica, Leadership leadership, int target, int votersMin) {

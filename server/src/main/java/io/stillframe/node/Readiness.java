@@ -1,0 +1,133 @@
+package io.stillframe.node;
+
+import io.stillframe.meta.PeerWait;
+import io.stillframe.meta.agent.Agent;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.range.ReplicaStatus;
+import io.stillframe.range.host.RangeHost;
+import io.stillframe.range.olddisk.Absences;
+import io.stillframe.range.peer.Liveness;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out when a node that has started counts for its ranges again, so that a rolling restart may stop the next one.
+ * It asks the peers themselves, since the metadata group is off the data path. Once the node counts, it asks no more,
+ * or one node's failure would take all its peers out of a load balancer.
+ */
+final class Readiness {
+    private static final Duration PAUSE = Duration.ofMillis(250);
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    /** A peer that cannot be called by now is taken to be down, and this node must serve without it. */
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    /** Listing the replicas takes a peer's range loop some time. */
+    private static final Duration PAUSE_PER_REPLICA = Duration.ofNanos(200_000);
+
+    /** Asks in how many of the ranges that a peer leads the node is a voter that does not keep up. */
+    record AskLag(int node) implements Call<Lag> {}
+
+    record Lag(int from, long ranges) {}
+
+    private final Agent agent;
+    private final RangeHost ranges;
+    private final Loop loop;
+    private final long startNanos;
+    private volatile @Nullable String waitingFor = "its peers";
+    private Duration pause = PAUSE;
+    private boolean closed;
+
+    /** Call it on the control loop. A node that {@code isNew} has nothing to return to. */
+    Readiness(Agent agent, RangeHost ranges, boolean isNew) {
+        this.agent = agent;
+        this.ranges = ranges;
+        loop = agent.loop();
+        startNanos = loop.nanoTime();
+        agent.handle(AskLag.class, Role.NODE, this::answer);
+        if (isNew) {
+            waitingFor = null;
+        } else {
+            // Until then it gives no vote, so a lease could not be handed over.
+            loop.schedule(Liveness.PROMISE, this::look);
+        }
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    /** Null once the node counts. Any thread may call this. */
+    @Nullable
+    String waitingFor() {
+        return waitingFor;
+    }
+
+    private CompletableFuture<Lag> answer(AskLag call) {
+        return Futures.on(loop, ranges.replicas())
+                .thenApply(all -> new Lag(
+                        agent.nodeId(),
+                        all.stream()
+                                .filter(replica -> replica.lagging().contains(call.node()))
+                                .filter(replica ->
+                                        replica.route().range().voters().contains(call.node()))
+                                .count()));
+    }
+
+    private void look() {
+        if (closed) {
+            return;
+        }
+        ranges.absences()
+                .thenCompose(absences -> ranges.replicas().thenComposeAsync(all -> findObstacle(absences, all), loop))
+                .whenCompleteAsync(
+                        (obstacle, failure) -> {
+                            waitingFor = failure == null ? obstacle : Futures.messageOf(failure);
+                            if (waitingFor != null) {
+                                loop.schedule(pause, this::look);
+                            }
+                        },
+                        loop);
+    }
+
+    private CompletableFuture<@Nullable String> findObstacle(Absences absences, List<ReplicaStatus> replicas) {
+        if (!absences.awaited().isEmpty()) {
+            return CompletableFuture.completedFuture(PeerWait.describe(absences.awaited()));
+        }
+        pause = PAUSE.plus(PAUSE_PER_REPLICA.multipliedBy(replicas.size()));
+        return Futures.all(replicas.stream()
+                        .flatMap(replica -> replica.route().range().voters().stream())
+                        .filter(peer -> peer != agent.nodeId())
+                        .distinct()
+                        .sorted()
+                        .map(peer -> ask(peer, absences.silent().contains(peer)))
+                        .toList())
+                .thenApply(obstacles ->
+                        obstacles.stream().flatMap(List::stream).findFirst().orElse(null));
+    }
+
+    /** Completes with the obstacle, or with nothing. */
+    private CompletableFuture<List<String>> ask(int peer, boolean silent) {
+        return agent.call(peer, new AskLag(agent.nodeId()), TIMEOUT).handle((lag, failure) -> {
+            // Release 0.6.0 refuses the question, and so says only that it runs.
+            boolean running = failure == null ? lag.from() == peer : Futures.codeOf(failure) == ErrorCode.ERR;
+            if (!running) {
+                return loop.nanoTime() - startNanos < PATIENCE.toNanos()
+                        ? List.of("node " + peer + " to answer")
+                        : List.of();
+            }
+            if (silent) {
+                return List.of("node " + peer + " to reach it at the address that it advertises");
+            }
+            return failure == null && lag.ranges() > 0
+                    ? List.of(lag.ranges() + " of its replicas to catch up with node " + peer)
+                    : List.of();
+        });
+    }
+}
