@@ -1,0 +1,291 @@
+# Bugs
+
+Each file tells how one bug showed, its cause, its fix and what that cost. They are grouped by the mechanism that had the bug.
+One that is marked open has a row in the [known issues](../../docs/known-issues.md), which are the current list.
+
+## Buckets and shares
+
+- [Archived files stopped pruning, and the credentials were blamed](archived-files-blame-the-credentials.md)
+- [A bucket that demands an encryption header took no backup](bucket-that-demands-encryption-takes-no-backup.md)
+- [Deleted backups stayed as data in a versioned bucket](deleted-backups-stay-as-data-in-a-versioned-bucket.md)
+- [A doubled slash in an S3 prefix gave a complete backup that could not be found](doubled-slash-in-s3-prefix-gives-a-backup-that-cannot-be-found.md)
+- [Every local user could read the data and the S3 secret](every-local-user-can-read-data-and-the-s3-secret.md)
+- [A store's proxy and private authority were ignored](proxy-and-private-authority-are-ignored.md)
+- [Rounds without the right to delete exported everything again](rounds-without-the-right-to-delete-export-everything-again.md)
+
+## Keys and encryption of backups
+
+- [An authority could not sign beside one with an RSA key of another size](authority-with-another-key-size-cannot-sign.md)
+- [A cancelled backup's files outlasted its key file](cancelled-backup-stays-once-its-key-file-is-removed.md)
+- [`backup delete` removed the full that plain incrementals needed](delete-removes-the-full-that-plain-incrementals-need.md)
+- [A deleted plain backup may leave a gap that retained history could fill](deleted-plain-backup-may-leave-a-gap.md)
+- [A metadata leader of 0.5.0 accepts a first key during an upgrade](earlier-leader-accepts-a-first-key.md)
+- [An encrypted full of a plain moment destroyed restore points](encrypted-full-as-of-a-plain-moment-destroys-restore-points.md)
+- [Encrypted rounds followed a plain chain](encrypted-rounds-follow-a-plain-chain.md)
+- [A first encrypted full could be wrong beside nodes of 0.4.0](first-encrypted-full-beside-0.4.0-is-wrong.md)
+- [A first encrypted full beside an unreadable manifest left a gap](first-encrypted-full-past-an-unreadable-manifest-leaves-a-gap.md)
+- [The first key cut a paused schedule's hold short](first-key-cuts-a-paused-schedules-hold-short.md)
+- [The first key, set during an incremental, left a gap](first-key-during-an-incremental-leaves-a-gap.md)
+- [A full by hand after the first key left a gap](full-by-hand-after-first-key-leaves-a-gap.md)
+- [`--keep` stopped when encryption started](keep-stops-when-encryption-starts.md)
+- [A change of key as an incremental started broke the chain](key-change-as-an-incremental-starts-breaks-the-chain.md)
+- [A change of key on a copy stopped the original's schedule](key-change-on-a-copy-stops-the-schedule.md)
+- [A change of key with a lost answer stopped the schedule](key-change-with-a-lost-answer-stops-the-schedule.md)
+- [One node with another key stopped continuous backup](one-nodes-other-key-stops-rounds.md)
+- [Plain files stayed for good in an encrypted collection](plain-round-stays-in-an-encrypted-collection.md)
+- [A recovery failed when its source changed key](restore-fails-when-its-source-changes-key.md)
+- [A standby took its collection's first key too early](standby-takes-the-first-key-too-early.md)
+
+## Clients that follow a restore
+
+- [A client left its healthy cluster for a drill](client-leaves-a-healthy-cluster-for-a-drill.md)
+- [A restore listener that threw kept its client from following, silently](listener-that-throws-keeps-a-client-from-following.md)
+- [Calls chained in a restore listener went to the lost cluster](listeners-chained-calls-go-to-the-old-cluster.md)
+- [A scan ended early after its client had followed a restore](scan-ends-early-after-following-a-restore.md)
+
+## Restores, rollbacks and standbys
+
+- **Open:** [A promotion at once read every key twice](promotion-at-once-reads-every-key-twice.md)
+- **Open:** [A restore has no hold in its first step](restore-is-pruned-while-it-prepares.md)
+- **Open:** [A rollback filled the disk, and could not be cancelled](rollback-fills-the-disk-and-cannot-be-cancelled.md)
+- **Open:** [A standby whose manifests took over 30 s to read never got past them](standby-never-reads-many-manifests.md)
+- **Open:** [Two hung restores held up a healthy one](two-hung-restores-hold-up-a-healthy-one.md)
+- [A cancelled rollback stayed closed while its share hung](cancelled-rollback-stays-closed-on-a-hung-share.md)
+- [A damaged identity file stopped a standby from applying sound backups](damaged-identity-stops-a-standby.md)
+- [A share that hung under a restore stopped every other collection](hung-share-under-a-restore-stops-every-other-collection.md)
+- [`init --restore --as-of AGE` could not be repeated](init-restore-with-an-age-cannot-be-repeated.md)
+- [A large old backup with a damaged manifest killed a standby](large-damaged-backup-kills-a-standby.md)
+- [A member could go back to a release below its cluster](node-put-back-on-0.4.0-backs-up-a-rollback-wrongly.md)
+- [An old backup's unreadable folder stopped a standby](old-folder-stops-a-standby.md)
+- [One full disk of three refused every rollback](one-low-disk-refuses-every-rollback.md)
+- [A moment at which a cluster really was empty could not be restored](really-empty-moment-is-refused.md)
+- [The end of a restore deleted `holds/`, and with it a standby's access](restore-deletes-the-folder-of-holds.md)
+- [A restore failed beside a stray collection](restore-fails-beside-a-stray-collection.md)
+- [A restore from a mistyped endpoint never ended](restore-from-a-mistyped-endpoint-never-ends.md)
+- [A restore never got past a key whose history took a minute to read](restore-never-gets-past-a-hot-key.md)
+- [A restore of the newest state skipped a damaged newer backup](restore-of-the-newest-skips-a-damaged-newer-backup.md)
+- [A restore waited for ever after a fold, beside an old unreadable manifest](restore-waits-after-a-fold-beside-an-unreadable-manifest.md)
+- [A rollback counted a dead node's disk, and filled one that was needed](rollback-counts-a-dead-nodes-disk.md)
+- [A rollback was refused beside an almost full disk](rollback-refused-beside-an-almost-full-disk.md)
+- [A second `init --restore` kept the settings of the one that was cancelled](second-init-restore-keeps-the-first-ones-settings.md)
+- [A second `init --restore` reset a setting that the operator had made](second-init-restore-resets-an-operators-setting.md)
+- [A standby opened although another cluster had taken its collection over](standby-is-promoted-after-a-take-over.md)
+- [A standby that ran as another user stopped its source's folding and pruning](standby-of-another-user-stops-pruning.md)
+
+## Schedules and continuous backup
+
+- [A backup tried during an unmount broke the waiting schedule](backup-tried-while-unmounted-breaks-the-schedule.md)
+- [A continuous backup went on over a damaged manifest](continuous-backup-goes-on-over-a-damaged-manifest.md)
+- [A cron range that wrapped ran only on its first value](cron-range-over-the-years-end-runs-only-once.md)
+- [Each lost answer doubled the next stall of rounds](each-lost-answer-doubles-the-stall-of-rounds.md)
+- [Every round wrote one name twice, and was throttled](every-round-writes-one-name-twice.md)
+- [One failed incremental let the schedule's history go](failed-incremental-lets-the-schedules-history-go.md)
+- [`fingerprint URI` failed beside a continuous schedule](fingerprint-of-a-continuous-collection-fails.md)
+- [A new schedule did not follow the backups that were there](new-schedule-does-not-follow-a-backup-by-hand.md)
+- [No warning while a scheduled backup waited for its share](no-warning-while-a-scheduled-backup-waits-for-its-share.md)
+- [One node without its share stopped every scheduled backup](one-unmounted-node-stops-scheduled-backups.md)
+- [After a partial start with clocks gone back, rounds missed writes](partial-start-stamps-writes-below-the-rounds.md)
+- [Raising `history.max-hold` did not extend a schedule's hold](raised-max-hold-does-not-keep-a-schedules-history.md)
+- [Rounds after a gap starved the incremental that was to mend it](rounds-after-a-gap-starve-the-incremental.md)
+- [Every round waited for the same troubled node](rounds-wait-for-the-same-node-again.md)
+- [A schedule built on a full that may lack keys](schedule-builds-on-a-full-that-may-lack-keys.md)
+- [A scheduled full waited for ever for a manifest that could not be read](scheduled-full-waits-for-an-unreadable-manifest.md)
+- [A skipped run was forgotten when the earlier one ended](skipped-run-is-forgotten-when-the-earlier-one-ends.md)
+- [A backup that was stuck at its manifest held history until the disk was full](stuck-manifest-holds-history-until-the-disk-is-full.md)
+- [A warning about folding outlasted its cause](warning-about-folding-outlasts-its-cause.md)
+- [The warning about a replica that differs left out a dropped schedule's rounds](warning-omits-a-dropped-schedule.md)
+
+## Backups and collections
+
+- **Open:** [Hung backups of large values held up a healthy one](hung-backup-of-large-values-holds-up-a-healthy-one.md)
+- **Open:** [With 1,020 nodes, four backups overloaded the metadata leader](several-backups-overload-the-metadata-leader.md)
+- [A backup or restore of a moment before a recovery was complete and empty](backup-as-of-before-a-recovery-is-empty.md)
+- [`backup delete` hid a locked backup](backup-delete-hides-a-locked-backup.md)
+- [A backup that was deleted as it published stayed listed](backup-deleted-as-it-publishes-stays-listed.md)
+- [A backup that was read from a replica that differs was called complete](backup-from-a-replica-that-differs-is-complete.md)
+- [A backup's job was complete, and the backup was never listed](backup-is-complete-but-never-listed.md)
+- [A backup that had lost its folder waited for ever](backup-that-lost-its-folder-waits-for-ever.md)
+- [A backup waited while one replica was down and another had a bad block](backup-waits-beside-a-damaged-and-a-dead-replica.md)
+- [`backup delete` did not read back the full that was left](delete-does-not-read-back-the-full-that-is-left.md)
+- [A deletion by root left a collection that its nodes could not write](deletion-by-root-blocks-backups.md)
+- [An earlier coordinator dropped two guards from a backup's plan](earlier-coordinator-drops-a-plans-guards.md)
+- [A folder that could not be synced or listed stopped backups, or a node](folder-that-cannot-be-synced-stops-backups.md)
+- [A former owner completed one more backup](former-owner-completes-a-backup-after-take-over.md)
+- [A former owner pruned after a take-over](former-owner-prunes-after-take-over.md)
+- [A full by hand beside an unreadable manifest left a gap](full-by-hand-past-an-unreadable-manifest-leaves-a-gap.md)
+- [An interrupted `backup delete` could not be repeated](interrupted-delete-cannot-be-repeated.md)
+- [Backups stopped while the metadata leader alone could not reach the store](metadata-leader-without-the-store-stops-all-backups.md)
+- [One cut link stopped all backup jobs](one-cut-link-stops-all-backups.md)
+- [One old manifest that could not be read stopped listings, restores and incrementals](one-unreadable-old-manifest-stops-everything.md)
+- [A second backup during an unmount failed the waiting one](second-backup-during-an-unmount-kills-the-waiting-one.md)
+- [One stray folder in an expired backup stopped all pruning](stray-folder-stops-pruning.md)
+
+## Certificates and permissions
+
+- [An expired certificate opened new connections](expired-certificate-connects-by-resuming-a-session.md)
+- [With two authorities, `cert create` made pairs that nodes refused](renewal-with-two-authorities-makes-dead-certificates.md)
+
+## The Redis protocol
+
+- **Open:** [A node that had been frozen refused new Redis writes](thawed-node-refuses-new-redis-writes.md)
+- [A closed connection's write landed when its frozen node came back](closed-connections-write-lands-after-a-freeze.md)
+- [A pipelined write can start long after its connection was closed](closed-connections-write-starts-late.md)
+- [A closed connection's commands overwrote newer writes](closed-connections-writes-overwrite-newer-ones.md)
+- [An empty line after a stall made a later Redis write fail](empty-line-after-a-stall-refuses-a-later-write.md)
+- [`EXISTS` of large values in `MULTI` was refused while one of its keys kept changing](exists-in-multi-is-starved.md)
+- [`EXISTS` and `WATCH` were refused for the size of values that they do not return](exists-of-large-values-is-refused.md)
+- [A graceful restart made ioredis repeat increments](graceful-stop-leaves-applied-commands-unanswered.md)
+- [A half-closed pipeline lost its last replies](half-closed-pipeline-is-cut-short.md)
+- [Inline commands on many connections killed a node](inline-commands-on-many-connections-kill-a-node.md)
+- [A transaction of `COMMAND`s killed a node](queued-command-replies-fill-the-heap.md)
+- [Some Redis libraries repeat increments, and run `EXEC` without its `WATCH`](redis-libraries-resend-after-a-reconnect.md)
+
+## Watches and the order of reads
+
+- [`EXEC` kept answering nil when its watched key had an old delete](exec-answers-nil-for-ever-after-an-old-delete.md)
+- [After a refused `WATCH`, `EXEC` wrote unguarded](exec-runs-after-a-refused-watch.md)
+- [Writes that keep failing starve a transaction that watches their key](failing-writes-starve-a-watch.md)
+- [A client that had followed a restore could never update a key that was deleted before it moved](follower-can-never-update-a-deleted-key.md)
+- [A client that had followed a restore could never update a restored key on `UnchangedSince`](follower-can-never-update-restored-keys.md)
+- [A refused read of the future made a multi-get blind to a suspension](future-read-blinds-multi-get.md)
+- [A get returned an older value than an earlier scan](get-goes-back-behind-a-scan.md)
+- [Idle watches got everyone else's larger commands refused](idle-watches-refuse-every-other-clients-writes.md)
+- [Many large multi-gets are refused during a failover](large-mgets-are-refused-in-a-failover.md)
+- [Multi-gets that waited for one range killed a healthy node](mgets-waiting-for-a-range-fill-the-heap.md)
+- [A multi-get brought back a deleted key](multi-get-brings-back-a-deleted-key.md)
+- [One waiting multi-get made its node refuse reads of healthy ranges](one-waiting-mget-refuses-other-reads.md)
+- [A scan at a timestamp from elsewhere still ended early after a restore](scan-at-a-given-timestamp-ends-early.md)
+- [A scan of healthy ranges needed every range](scan-of-healthy-ranges-needs-every-range.md)
+- [One writer with a short timeout stopped all reads of a range](short-timeout-writes-starve-reads.md)
+- [A suspended client's multi-get was no snapshot](suspended-clients-multi-get-is-no-snapshot.md)
+- [Two multi-gets disagreed on the order of two writes](two-multi-gets-disagree-on-the-order.md)
+- [`UnchangedSince` failed although it held, and took a timestamp in the future](unchanged-since-is-judged-before-its-timestamp.md)
+- [`EXEC` ran after a delete of its watched key had been collected](watch-misses-a-collected-delete.md)
+- [`EXEC` ran although its watched key had been set and deleted](watch-misses-a-key-set-and-deleted.md)
+
+## Retries, receipts and late writes
+
+- **Open:** [A write that returned over 16 KiB got UNKNOWN in a failover](failover-gives-unknown-for-writes-that-return-values.md)
+- [An abandoned put wrote the caller's next value](abandoned-put-writes-the-next-value.md)
+- [The first write to a restarted node could not ride out a failover](first-write-to-a-restarted-node-expires-at-once.md)
+- [Large receipts kept a range from being rebuilt](kept-replies-stop-a-range-from-healing.md)
+- [A healthy cluster of one node refused a pipeline of conditional writes](lone-node-reordered-pipelined-writes.md)
+- [After one refused increment, no node started again](one-failed-increment-and-no-node-starts-again.md)
+- [A restart dropped a receipt, and one replica applied a retry twice](restart-drops-a-receipt-and-a-retry-applies-twice.md)
+- [Reusing a key's array reordered later writes](reused-key-array-reorders-writes.md)
+- [After `UNKNOWN`, a write landed after the read that should settle it, on a stalled leader](stalled-leader-hides-an-expired-write.md)
+- [A write landed after the read that was to settle it](unknown-write-lands-after-the-read-that-settles-it.md)
+- [A write could land after its Java client was closed](write-lands-after-its-client-was-closed.md)
+- [A write landed after `UNKNOWN` once cluster time had fallen behind](write-lands-after-unknown-when-cluster-time-fell-behind.md)
+- [A write still landed after `UNKNOWN` if its connection had been slow to open](write-lands-after-unknown-when-the-greeting-was-slow.md)
+- [A write that returned too much was retried until its timeout after a failover](write-that-returns-too-much-hangs-in-a-failover.md)
+- [The YCSB binding stored empty fields when an insert was retried](ycsb-retried-insert-stores-empty-fields.md)
+
+## Cluster time
+
+- **Open:** [A reboot beside absent nodes slows writes, and `status` gave no way out](reboot-beside-absent-nodes-slows-writes.md)
+- [A passing jump stuck while the node that ran throughout was cut off](cut-off-node-lets-a-clock-jump-stick.md)
+- [With half of the nodes dead, a power cut left cluster time behind](half-dead-roster-sets-time-back.md)
+- [A node that failed as cluster time was being started left a lag behind](node-that-fails-as-time-starts-leaves-a-lag.md)
+- [One restart beside two dead nodes stopped all writes](one-restart-beside-two-dead-nodes-stops-all-writes.md)
+- [One slow clock of three set cluster time back](one-slow-clock-sets-cluster-time-back.md)
+- [Two nodes that ended a holdover at once started it again](two-nodes-outlive-a-timeline-at-once.md)
+- [Two wrong clocks of five moved cluster time](two-wrong-clocks-of-five-move-cluster-time.md)
+
+## Old disks and reboots
+
+- **Open:** [A restart makes an old disk go while its ranges still need it](restart-sets-a-needed-old-disk-aside.md)
+- [One start without UTF-8 made every node set sound data aside](data-set-aside-when-its-real-path-is-not-ascii.md)
+- [A kill seconds after a rebooted node was whole stopped ranges](kill-long-after-a-reboot-stops-ranges.md)
+- [An old disk from a cluster's one-node days served, and lost writes](old-disk-from-one-node-days-serves-and-loses-writes.md)
+- [An old disk that was noticed late stopped ranges that `status` had called whole](old-disk-noticed-late-stops-its-ranges.md)
+- [`status` named a node that was put back by its successor's id](put-back-node-is-named-by-its-successors-id.md)
+- [A range that was split off just after a reboot needed all its nodes](range-split-off-after-a-reboot-needs-all-its-nodes.md)
+- [A restarted node waited for voters that had been replaced](restarted-node-waits-for-replaced-voters.md)
+- [A returning zone was shut out while another was down](returning-zone-is-shut-out-while-another-is-down.md)
+- [Set-aside data blocked the rebuild on a disk that was over half full](set-aside-data-blocks-the-rebuild.md)
+- [`status` advised `node lost` for the peer that had exposed an old disk](status-offered-to-give-up-an-accuser.md)
+
+## Identity, names and joining
+
+- **Open:** [A corrected `--dir` left the metadata group without a leader](corrected-directory-leaves-no-metadata-leader.md)
+- [Clients went round in circles after a node took another's address](clients-loop-on-a-reused-address.md)
+- [A running copy of a node's directory blocked failover](cloned-node-blocks-failover.md)
+- [A crash during `init` blocked every later `init`](crash-during-init-blocks-every-later-init.md)
+- [A dead node held back an upgrade, and nothing said so](dead-node-holds-back-an-upgrade-unseen.md)
+- [Dead nodes' names blocked connections between live ones](dead-nodes-names-block-connections-to-live-nodes.md)
+- [A drain of a node that held nothing yet left every range short](drain-of-an-empty-successor-leaves-ranges-short.md)
+- [A former member joined any cluster that called it](former-member-joins-any-cluster-that-calls.md)
+- [Applications that had every place kept out joining nodes and operators](full-places-keep-out-joining-nodes-and-operators.md)
+- [Machines from an image of a started node all became node 1](image-with-a-started-node-forms-three-node-ones.md)
+- [`init` formed a second cluster at a living one's addresses](init-forms-a-second-cluster-beside-a-healthy-one.md)
+- [The log was lost under a locale with other digits](log-is-lost-under-a-locale-with-other-digits.md)
+- [One bit in a node's identity made the others set their data aside](one-bit-in-identity-file-wipes-the-other-nodes.md)
+- [One bit in the list of peers crashed a node at every start](one-bit-in-peers-file-gives-a-crash-loop.md)
+- [One name in `--join` formed three clusters](one-join-name-forms-three-clusters.md)
+- [Nodes with a right `--join` list never found their cluster](replaced-join-nodes-never-join.md)
+- [A replaced machine took its address from its successor](replaced-machine-evicts-its-successor.md)
+
+## Damaged and full disks
+
+- **Open:** [Damage in the log cost the whole node at once](damaged-logs-cost-whole-nodes.md)
+- **Open:** [One write of a damaged key stops a range of one replica](one-write-stops-a-lone-range.md)
+- **Open:** [A split beside a stalled replica left its right half without a majority](split-beside-a-stalled-replica.md)
+- **Open:** [A stalled replica's log grows without a limit of its own](stalled-replica-fills-the-disk.md)
+- [The comparison of replicas could report a false difference](audit-can-report-a-false-mismatch.md)
+- [A blocked log left a metadata leader that did nothing](blocked-log-output-leaves-a-dead-metadata-leader.md)
+- [Beside one cut link, a bad block on the leaseholder stopped its range](cut-link-keeps-the-lease-on-a-damaged-replica.md)
+- [The runbook for a damaged majority stopped ranges that were being served](damage-runbook-stops-rebuilt-ranges.md)
+- [A read of a bad block handed the lease to a full disk](damaged-leader-hands-its-range-to-a-full-disk.md)
+- [A damaged node discarded its data beside a useless replica](damaged-node-rebuilt-beside-a-dead-one.md)
+- [Damage in flushed log still cost a node at once, in two ways](flushed-log-damage-still-stops-the-cluster.md)
+- [With two full followers, one gave up a sound replica](full-follower-gives-up-a-replica-beside-another.md)
+- [A follower that had filled its disk never recovered](full-follower-never-recovers-after-deletes.md)
+- [A node with a hung disk, or that nobody could call, counted as whole](hung-disk-counts-as-whole-for-ever.md)
+- [A cluster's only node was told to discard its data](lone-node-told-to-discard-its-data.md)
+- [A lost log was taken for a new one](lost-log-is-taken-for-a-new-one.md)
+- [Old damage in the log was taken to explain new damage](old-log-damage-explained-new-damage.md)
+- [`/readyz` stayed ready on a node whose disk hung](readyz-stays-ready-on-a-hung-disk.md)
+- [RocksDB's list of tables: a torn write was damage, and damage a torn write](torn-manifest-sets-a-sound-store-aside.md)
+- [Two bad blocks in different ranges stopped the whole cluster](two-bad-blocks-stop-the-whole-cluster.md)
+- [Damage across an idle log's last two batches passed for a torn write](wiped-end-of-an-idle-log.md)
+
+## Placement and bad links
+
+- **Open:** [One cut link keeps a dead node's replica from being rebuilt](cut-link-holds-up-a-repair.md)
+- **Open:** [A frozen zone gave long stalls, and refusals at the healthy nodes](frozen-zone-stalls-and-refuses-at-healthy-nodes.md)
+- **Open:** [A node that loses only large packets keeps its leases](node-that-loses-large-packets.md)
+- **Open:** [One cut link gave errors to the clients of two nodes](one-cut-link-fails-two-nodes-clients.md)
+- **Open:** [A replica behind a slow link keeps its range from merging](slow-replica-keeps-its-range-from-merging.md)
+- [A short stop put two replicas in one zone](a-short-stop-puts-two-replicas-in-one-zone.md)
+- [With a factor of five on three nodes, a replaced id stayed a voter](dead-voters-kept-under-factor-five.md)
+- [`node drain` counted dead nodes as left, and hung](drain-counts-dead-nodes.md)
+- [A client kept asking a node that was cut off](java-client-keeps-asking-a-cut-off-node.md)
+- [At a low transfer rate no copy of large values ended](low-transfer-rate-never-finishes-a-copy.md)
+- [A lower factor dropped live replicas, and kept the node that was down](lowering-the-factor-drops-live-replicas.md)
+- [`node remove` gave up a node that a range needed](node-remove-gives-up-a-node-that-is-needed.md)
+- [One cut link during a merge left a range frozen](one-cut-link-leaves-a-merging-range-frozen.md)
+- [Raising the factor during a merge left a range short](raising-the-factor-during-a-merge-leaves-a-range-short.md)
+- [A large reply never arrived over a slow link](slow-link-never-gets-a-large-reply.md)
+- [Receipts filled the heap, and again at every start](splitting-after-a-load-stops-the-cluster.md)
+- [A metadata leader that had been frozen called the cluster whole on old news](woken-metadata-leader-calls-the-cluster-whole.md)
+
+## Memory, connections and overload
+
+- **Open:** [After a kill of all nodes, errors went on when they served again](errors-go-on-after-all-nodes-are-back.md)
+- [Collecting the history of one large key killed its replicas](collecting-a-large-value-kills-its-replicas.md)
+- [Idle connections used up the open files, and stopped nodes](connections-use-up-open-files-and-kill-nodes.md)
+- [Copying a range with large values killed its sender](copying-large-values-kills-the-senders.md)
+- [With a short timeout, a failover gave `OVERLOADED`](failover-is-taken-for-overload-under-a-short-timeout.md)
+- [A backlog for one range stalls a client's writes to others](hot-large-key-stalls-writes-of-other-ranges.md)
+- [Idle sockets without a certificate failed the health checks](idle-sockets-fail-the-health-checks.md)
+- [In a flood, a request had its connection reset and got no answer for 20 s](no-answer-for-20-s-after-a-connection-reset.md)
+- [Pipelined deletes of large values stalled a healthy range](pipelined-deletes-of-large-values-stall-a-range.md)
+
+## Other
+
+- [The metrics charged every write ten seconds for its arrival](arrival-stage-shows-ten-seconds.md)
+- [`fetchAllRoutes` never completed if its client was closed](fetch-of-all-routes-outlives-its-client.md)
+- [Small traps in the Java client's interface](java-client-small-traps.md)
+- [`put KEY -hello` exited with 0 and wrote nothing](put-of-a-dash-h-value-exits-0-unwritten.md)
+- [One seed sometimes gave another run](same-seed-gives-another-run.md)
