@@ -1,11 +1,18 @@
 /**
- * The one write-ahead log that all of the ranges on a node share.
+ * The one write-ahead log that all of the ranges on a node share. It is a stream of checksummed batches, cut into
+ * segment files. A <i>location</i> is a byte offset in that stream, over the log's whole life.
  *
- * <p>The log is a stream of checksummed batches, cut into segment files. A batch is written only once the one before it
- * is on disk, so a crash can tear only the last, and recovery keeps all of a batch or none. Any other unreadable byte
- * is damage, which recovery gets past only if a later checkpoint needs nothing before it. A <i>location</i> is a byte offset in that stream, over the log's whole life.
+ * <ul>
+ *   <li>Changes show at once, and reach the disk in the order in which they were made, across all ranges.
+ *   <li>A batch is written only once the one before it is on disk. So a crash can tear only the last, and recovery
+ *       keeps all of a batch or none.
+ *   <li>Any other unreadable byte is damage. Recovery gets past it only if a later checkpoint needs nothing before it.
+ *   <li>Each use of a file has its own salt, so neither an earlier use nor a client's value can pass for a batch.
+ *   <li>What is still needed in a segment is written again before that segment is dropped, so no range pins a file.
+ * </ul>
  *
- * <p>The range loop owns all state. Three worker threads write batches, read old entries and prepare files.
+ * <p>The range loop owns all state, and no method blocks it. Three worker threads write batches, read old entries and
+ * prepare files.
  */
 @NullMarked
 package io.stillframe.wal;
