@@ -20,3 +20,5 @@ cannot open. Simulated clients now make writes that fail, and each seed ends by 
 and never applied. The older test in `JournalTest` had been applying nothing for the same reason. Both now check that.
 
 **Cost.** During a rolling upgrade, the retry of a failed write gets `UNKNOWN` from a replica that was copied after it.
+
+**Since 0.7.0** the log and receipts have [codecs of their own](../log-formats.md), so the wire cannot change them.

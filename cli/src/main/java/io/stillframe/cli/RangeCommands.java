@@ -1,5 +1,6 @@
 package io.stillframe.cli;
 
+import io.stillframe.audit.DifferingReplicas;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Admin.RangeList;
 import io.stillframe.protocol.Call;
@@ -8,6 +9,7 @@ import io.stillframe.protocol.RangeDescriptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -19,7 +21,8 @@ import picocli.CommandLine.Parameters;
             RangeCommands.ListRanges.class,
             RangeCommands.Split.class,
             RangeCommands.Merge.class,
-            RangeCommands.MoveLease.class
+            RangeCommands.MoveLease.class,
+            RangeCommands.Trust.class
         })
 final class RangeCommands extends Helpful {
     /** A command that answers with the ranges that it concerns. */
@@ -74,6 +77,30 @@ final class RangeCommands extends Helpful {
         @Override
         Call<RangeList> request() {
             return new Admin.MoveLease(key, node);
+        }
+    }
+
+    @Command(
+            name = "trust",
+            description = "Choose the right replica of a range whose replicas differ with no majority. The others are"
+                    + " thrown away and copied again from it.")
+    static final class Trust extends ClusterAction {
+        @Parameters(paramLabel = "RANGE", description = "The range's id, as `status` gives it.")
+        long range;
+
+        @Option(
+                names = "--node",
+                required = true,
+                paramLabel = "NODE",
+                description = "The node whose replica is right.")
+        int node;
+
+        @Override
+        void run() {
+            cluster().call(new DifferingReplicas.TrustReplica(range, node));
+            answer(
+                    new TreeMap<>(Map.of("range", range, "trusted", node)),
+                    () -> "Range %d goes on from node %d's replica.".formatted(range, node));
         }
     }
 

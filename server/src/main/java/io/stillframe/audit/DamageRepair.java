@@ -61,7 +61,7 @@ final class DamageRepair {
 
     private void askForCopies() {
         DamageWatch.Needs needs = ranges.integrity().damage().needs();
-        if (!needs.damaged().isEmpty()) {
+        if (!needs.unreadable().isEmpty()) {
             damagedAtNanos = OptionalLong.of(cluster.loop().nanoTime());
         }
         for (Route route : needs.toCopy()) {
@@ -72,7 +72,7 @@ final class DamageRepair {
     }
 
     private List<String> warnings() {
-        List<Long> damaged = ranges.integrity().damage().needs().damaged();
+        List<Long> damaged = ranges.integrity().damage().needs().unreadable();
         if (!damaged.isEmpty()) {
             return List.of(
                     "has %d damaged replicas, as of ranges %s; each is copied again once a majority of its range keeps up without it"

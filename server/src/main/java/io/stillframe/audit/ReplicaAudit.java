@@ -97,6 +97,7 @@ public final class ReplicaAudit implements AutoCloseable {
         hasher = new SpanHasher(environment, cluster.loop(), ranges.integrity().data());
         exposure = new Exposure(cluster, ranges.integrity().exports(), backups);
         DamageRepair.start(cluster, ranges, setAside);
+        DifferingReplicas.start(cluster, ranges, exposure);
         random = environment.newRandom();
         cluster.handle(HashSpan.class, Role.NODE, call -> hasher.whole(call.span(), call.asOf(), PAGE_BYTES));
         cluster.handle(DiscardReplica.class, Role.NODE, call -> {

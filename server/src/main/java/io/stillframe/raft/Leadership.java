@@ -217,6 +217,12 @@ public final class Leadership {
         }
     }
 
+    /** Whether the member gets no entries until it has had a copy. */
+    public boolean isCopyingTo(int node) {
+        Progress member = progress(node);
+        return member != null && member.mode == Mode.COPYING;
+    }
+
     /** Ends a copy. The member may now have the state at this index; 0 if the copy failed. */
     public void onCopyEnded(int node, long index) {
         Progress member = progress(node);

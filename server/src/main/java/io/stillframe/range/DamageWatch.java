@@ -4,11 +4,15 @@ import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.disk.FailedReadException;
 import io.stillframe.disk.FileReads;
 import io.stillframe.environment.Environment;
+import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.StillframeException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,15 +26,23 @@ public final class DamageWatch {
     private final Environment environment;
     private final CompletableFuture<String> found = new CompletableFuture<>();
 
-    private volatile Needs needs = new Needs(List.of(), List.of());
+    private volatile Needs needs = new Needs(List.of(), List.of(), List.of(), List.of());
+    private final Map<Long, RangeDescriptor> unreported = new ConcurrentSkipListMap<>();
 
     /**
      * What this node's replicas lack.
      *
-     * @param damaged the ids of those that cannot read all their keys
+     * @param damaged the ids of those that cannot read all their keys, or differ
+     * @param differing those of them that a majority's running hash has contradicted
+     * @param disputed those whose ranges' hashes differ with no majority
      * @param toCopy those whose leaders should be asked to copy them again
      */
-    public record Needs(List<Long> damaged, List<Route> toCopy) {}
+    public record Needs(List<Long> damaged, List<Long> differing, List<Long> disputed, List<Route> toCopy) {
+        public List<Long> unreadable() {
+            Set<Long> readable = Set.copyOf(differing);
+            return damaged.stream().filter(id -> !readable.contains(id)).toList();
+        }
+    }
 
     public DamageWatch(Environment environment) {
         this.environment = environment;
@@ -59,6 +71,17 @@ public final class DamageWatch {
             found.complete(String.valueOf(damage.getMessage()));
         }
         return damage;
+    }
+
+    public void noteDifference(RangeDescriptor range) {
+        unreported.put(range.id(), range);
+    }
+
+    /** The replicas found to differ since the last call, even if they have been copied again by now. */
+    public List<RangeDescriptor> takeDifferences() {
+        List<RangeDescriptor> taken = List.copyOf(unreported.values());
+        taken.forEach(range -> unreported.remove(range.id()));
+        return taken;
     }
 
     public Needs needs() {

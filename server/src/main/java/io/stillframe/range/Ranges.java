@@ -71,6 +71,9 @@ public interface Ranges {
     /** Throws away a follower's data, which is damaged, and has it copied again from the leader. */
     void discardData(long rangeId);
 
+    /** Ends a dispute between a range's replicas in favour of this node's. Fails with ERR if it is in none. */
+    CompletableFuture<Void> trust(long rangeId);
+
     /**
      * While set, the node gives its leases away and takes none, as before a stop or with a full disk. The future
      * completes when it leads nothing that another node could, or after a few seconds.

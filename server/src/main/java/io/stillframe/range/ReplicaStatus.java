@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param leading whether this replica leads and can serve
  * @param hasData false while the replica waits for, or receives, a copy
+ * @param appliedHash the running hash of its effects up to the applied index
  * @param lagging on a leader, the members that are down or far behind
  * @param requests reads and writes that it has served as leader
  * @param writtenBytes key and value bytes that it has applied
@@ -20,6 +21,7 @@ public record ReplicaStatus(
         boolean leading,
         boolean hasData,
         long appliedIndex,
+        long appliedHash,
         List<Integer> lagging,
         long requests,
         long writtenBytes,

@@ -55,6 +55,8 @@ class CommitProofTest {
         cluster.lose((to, message) -> isLost(to, message, isChange));
         cluster.change("a", change);
         cluster.run(100);
+        // While node 2 is in reach, node 1 would wait to compare its state with it.
+        cluster.separate(1, 2);
         cluster.node(3).ranges.discardData(RANGE);
         cluster.await("the copy to begin", () -> generationOn(3) == generationOn(1));
         assertThat(generationOn(2)).isLessThan(generationOn(3));

@@ -15,6 +15,7 @@ import io.stillframe.range.state.ApplyTask;
 import io.stillframe.range.state.LargeWrite;
 import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.RangeState;
+import io.stillframe.range.state.Trust;
 import io.stillframe.storage.Store;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -172,6 +173,7 @@ public final class Applier {
         if (replica.isGone()
                 || replica.isHeld()
                 || replica.isStalled()
+                || replica.trust() == Trust.DIFFERS
                 || !replica.hasData()
                 || from > replica.raft.commit()) {
             return null;

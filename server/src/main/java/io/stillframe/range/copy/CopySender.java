@@ -12,6 +12,7 @@ import io.stillframe.raft.Promises;
 import io.stillframe.range.DamageWatch;
 import io.stillframe.range.apply.LogHolds;
 import io.stillframe.range.apply.StoreWriter;
+import io.stillframe.range.compare.Comparisons;
 import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.range.peer.PeerMessage.CopyReply;
@@ -22,6 +23,7 @@ import io.stillframe.range.replica.ReplicaScheduler;
 import io.stillframe.range.replica.ReplicaServices;
 import io.stillframe.range.reshape.LeaseShedder;
 import io.stillframe.range.state.RangeState;
+import io.stillframe.range.state.Trust;
 import io.stillframe.storage.Store;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -68,6 +70,7 @@ public final class CopySender {
     private final DamageWatch damage;
     private final Executor background;
     private final LeaseShedder leaseShedder;
+    private final Comparisons comparisons;
     private final MemoryBudget budget;
     private final Deque<Wish> queue = new ArrayDeque<>();
     private final Map<Long, Copy> open = new LinkedHashMap<>();
@@ -79,7 +82,8 @@ public final class CopySender {
             LogHolds logHolds,
             DamageWatch damage,
             Executor background,
-            LeaseShedder leaseShedder) {
+            LeaseShedder leaseShedder,
+            Comparisons comparisons) {
         this.node = services.node();
         this.store = store;
         this.writer = writer;
@@ -90,6 +94,7 @@ public final class CopySender {
         this.damage = damage;
         this.background = background;
         this.leaseShedder = leaseShedder;
+        this.comparisons = comparisons;
         MemoryBudget all = node.environment().memory().budget(NodeMemory.Share.COPIES);
         this.budget = all.branch("sent", all.limitBytes() * 2 / 3);
         this.pace = new CopyPace(node.loop(), LEAST_BYTES_PER_SECOND);
@@ -134,6 +139,7 @@ public final class CopySender {
             Wish wish = queue.remove();
             if (wish.replica().raft.leadership() == wish.leadership()
                     && isWanted(wish)
+                    && wish.replica().trust() == Trust.TRUSTED
                     && !wish.replica().isHeld()) {
                 new Copy(wish, memory).start();
             } else {
@@ -185,9 +191,20 @@ public final class CopySender {
                 if (scheduler.isStopped()) {
                     opened.close();
                 } else {
-                    send(opened.offer);
+                    comparisons.vouchForCopy(wish.replica(), opened.index, wish.target(), this::offerIf);
                 }
             });
+        }
+
+        private void offerIf(boolean sound) {
+            if (scheduler.isStopped()) {
+                return;
+            }
+            if (sound) {
+                send(requireNonNull(source).offer);
+            } else {
+                end(0);
+            }
         }
 
         void onVerdict(PeerMessage.Verdict verdict) {

@@ -13,6 +13,7 @@ import io.stillframe.range.replica.ReplicaScheduler;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.reshape.LeaseShedder;
 import io.stillframe.range.state.RangeShape;
+import io.stillframe.range.state.Trust;
 import io.stillframe.storage.Store;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -122,8 +123,10 @@ public final class Mending {
     }
 
     private void act(boolean urgent) {
-        List<Replica> damaged =
-                replicas.all().stream().filter(Replica::isDamaged).toList();
+        List<Replica> unfit = replicas.all().stream()
+                .filter(replica -> replica.isDamaged() || replica.trust() != Trust.TRUSTED)
+                .toList();
+        List<Replica> damaged = unfit.stream().filter(Replica::isDamaged).toList();
         damaged.forEach(replica -> giveLeaseAway(replica, urgent));
         List<Replica> starved = starvation.due();
         Stream<Replica> oneStarved = starved.isEmpty()
@@ -134,7 +137,17 @@ public final class Mending {
                 .map(replica -> replica.view().route())
                 .toList();
         damage.publish(new DamageWatch.Needs(
-                damaged.stream().map(replica -> replica.id).toList(), toCopy));
+                damaged.stream().map(replica -> replica.id).toList(),
+                idsOf(unfit, Trust.DIFFERS),
+                idsOf(unfit, Trust.DISPUTED),
+                toCopy));
+    }
+
+    private static List<Long> idsOf(List<Replica> all, Trust trust) {
+        return all.stream()
+                .filter(replica -> replica.trust() == trust)
+                .map(replica -> replica.id)
+                .toList();
     }
 
     /** From a random place on, so that ranges which cannot spare this node do not keep the others waiting. */

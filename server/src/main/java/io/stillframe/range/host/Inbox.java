@@ -5,6 +5,7 @@ import io.stillframe.raft.Leadership;
 import io.stillframe.raft.RaftMessage;
 import io.stillframe.range.apply.Applier;
 import io.stillframe.range.apply.LogRoom;
+import io.stillframe.range.compare.Comparisons;
 import io.stillframe.range.copy.CopyReceiver;
 import io.stillframe.range.copy.CopySender;
 import io.stillframe.range.copy.Starvation;
@@ -47,6 +48,7 @@ final class Inbox {
     private final CopySender copySender;
     private final Lifecycle lifecycle;
     private final CopyReceiver copyReceiver;
+    private final Comparisons comparisons;
 
     Inbox(
             ReplicaServices services,
@@ -60,7 +62,8 @@ final class Inbox {
             AbsentRanges absentRanges,
             CopySender copySender,
             Lifecycle lifecycle,
-            CopyReceiver copyReceiver) {
+            CopyReceiver copyReceiver,
+            Comparisons comparisons) {
         this.replicas = replicas;
         this.wal = services.wal();
         this.scheduler = services.scheduler();
@@ -77,6 +80,7 @@ final class Inbox {
         this.copySender = copySender;
         this.lifecycle = lifecycle;
         this.copyReceiver = copyReceiver;
+        this.comparisons = comparisons;
     }
 
     void onFrame(PeerFrame frame) {
@@ -133,6 +137,7 @@ final class Inbox {
                     replica.probation.onLeaderConfirmed(grant.term());
                 }
             }
+            case PeerMessage.OfHash ofHash -> comparisons.onMessage(from, replica, ofHash);
             case PeerMessage.SealRequest request -> replica.seal(request.timestamp());
             case PeerMessage.FreezeRequest request -> merges.onFreezeRequest(from, replica, request);
             case PeerMessage.Frozen frozen -> merges.onFrozen(replica, frozen);

@@ -139,6 +139,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
         parts.services.liveness().tick();
         parts.timelines.tick();
         vouching.tick();
+        parts.comparisons.tick();
         parts.copySender.tick();
         parts.copyReceiver.tick();
         parts.leaseShedder.tick();
@@ -271,6 +272,20 @@ public final class RangeHost implements Ranges, AutoCloseable {
     @Override
     public void discardData(long rangeId) {
         withReplica(rangeId, parts.lifecycle::discard);
+    }
+
+    @Override
+    public CompletableFuture<Void> trust(long rangeId) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    Replica replica = replicas.get(rangeId);
+                    if (replica == null) {
+                        throw new StillframeException(
+                                ErrorCode.ERR, "node %d has no replica of range %d".formatted(node.id(), rangeId));
+                    }
+                    parts.comparisons.trust(replica);
+                },
+                node.loop());
     }
 
     private void withReplica(long rangeId, Consumer<Replica> action) {

@@ -8,10 +8,15 @@ import io.stillframe.range.peer.PeerMessage.CopyOffer;
 import io.stillframe.range.peer.PeerMessage.CopyPart;
 import io.stillframe.range.peer.PeerMessage.CopyReceipts;
 import io.stillframe.range.peer.PeerMessage.CopyReply;
+import io.stillframe.range.peer.PeerMessage.Finding;
 import io.stillframe.range.peer.PeerMessage.ForRaft;
 import io.stillframe.range.peer.PeerMessage.ForRange;
 import io.stillframe.range.peer.PeerMessage.FreezeRequest;
 import io.stillframe.range.peer.PeerMessage.Frozen;
+import io.stillframe.range.peer.PeerMessage.HashAnswer;
+import io.stillframe.range.peer.PeerMessage.HashQuestion;
+import io.stillframe.range.peer.PeerMessage.HashRequest;
+import io.stillframe.range.peer.PeerMessage.HashVerdict;
 import io.stillframe.range.peer.PeerMessage.Heartbeat;
 import io.stillframe.range.peer.PeerMessage.Obsolete;
 import io.stillframe.range.peer.PeerMessage.Promise;
@@ -27,6 +32,7 @@ import io.stillframe.storage.run.CopiedSlice;
 /** The binary form of {@link PeerFrame}. */
 public final class PeerCodec {
     private static final Verdict[] VERDICTS = Verdict.values();
+    private static final Finding[] FINDINGS = Finding.values();
 
     private PeerCodec() {}
 
@@ -97,6 +103,14 @@ public final class PeerCodec {
                 out.writeVarint(frozen.index()).writeLong(frozen.timestamp());
             }
             case Thawed thawed -> out.writeByte(6).writeVarint(thawed.rightId()).writeVarint(thawed.rightGeneration());
+            case HashRequest _ -> out.writeByte(30);
+            case HashQuestion question -> out.writeByte(31).writeVarint(question.index());
+            case HashAnswer answer ->
+                out.writeByte(32).writeVarint(answer.index()).writeLong(answer.hash());
+            case HashVerdict verdict -> {
+                out.writeByte(33).writeVarint(verdict.index()).writeLong(verdict.hash());
+                out.writeByte(verdict.finding().ordinal());
+            }
             case CopyOffer offer -> {
                 out.writeByte(7).writeLong(offer.copyId());
                 out.writeBytes(offer.state()).writeLong(offer.gcThreshold());
@@ -139,6 +153,10 @@ public final class PeerCodec {
             case 12 -> new CopyReceipts(id, in.readLong(), in.readVarint(), in.readBytes());
             case 20 -> new RejoinRequest(id, in.readLong());
             case 21 -> new RejoinGrant(id, in.readLong(), in.readVarint());
+            case 30 -> new HashRequest(id);
+            case 31 -> new HashQuestion(id, in.readVarint());
+            case 32 -> new HashAnswer(id, in.readVarint(), in.readLong());
+            case 33 -> new HashVerdict(id, in.readVarint(), in.readLong(), in.readEnum(FINDINGS));
             case 10 ->
                 new CopyFile(
                         id,

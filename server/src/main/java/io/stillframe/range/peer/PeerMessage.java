@@ -59,6 +59,37 @@ public sealed interface PeerMessage {
     /** Tells the left range that the right one is not frozen at this generation, and never will be. */
     record Thawed(long rangeId, long rightId, long rightGeneration) implements ForRange {}
 
+    /** Compares replicas' running hashes. It is sent only once every node runs 0.7.0 or later. */
+    sealed interface OfHash extends ForRange {}
+
+    /** Asks the leader for a round of questions. */
+    record HashRequest(long rangeId) implements OfHash {}
+
+    /** Asks for the hash at this index, once the receiver has applied it. */
+    record HashQuestion(long rangeId, long index) implements OfHash {}
+
+    /** Its index is a later one if the question came too late. */
+    record HashAnswer(long rangeId, long index, long hash) implements OfHash {
+        /** The index in the answer of a replica that has no data, or applies nothing. */
+        public static final long ABSTAINS = 0;
+
+        public static HashAnswer abstaining(long rangeId) {
+            return new HashAnswer(rangeId, ABSTAINS, 0);
+        }
+    }
+
+    record HashVerdict(long rangeId, long index, long hash, Finding finding) implements OfHash {}
+
+    /** The order is part of the protocol. */
+    enum Finding {
+        /** A majority of the voters has this hash, or an operator trusts it. */
+        AGREED,
+        /** Fewer have it, but no other voter can answer. */
+        UNOPPOSED,
+        /** Some differ, and no majority agrees so far. */
+        DISPUTED
+    }
+
     sealed interface OfCopy extends ForRange {}
 
     /** Offers a replica's encoded state; it is part 0 of the copy. */

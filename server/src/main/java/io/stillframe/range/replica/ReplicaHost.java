@@ -6,6 +6,7 @@ import io.stillframe.raft.Membership;
 import io.stillframe.raft.RaftHost;
 import io.stillframe.raft.RaftMessage;
 import io.stillframe.range.peer.PeerMessage;
+import io.stillframe.range.state.Trust;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a replica's Raft member the node's clocks, network and disk. */
@@ -57,7 +58,7 @@ record ReplicaHost(ReplicaServices services, Replica.Events events, Replica repl
 
     @Override
     public boolean wantsToLead() {
-        return !services.health().refusesLeases();
+        return !services.health().refusesLeases() && replica.trust() != Trust.DIFFERS;
     }
 
     @Override

@@ -87,6 +87,7 @@ public final class Lifecycle implements Applier.Listener {
         replicas.add(replica);
         replica.raft.members().all().forEach(replica::track);
         replica.wake();
+        events.onNewState(replica);
         events.onCommit(replica);
         return replica;
     }

@@ -20,6 +20,7 @@ import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.replica.Waiter;
 import io.stillframe.range.state.RangeShape;
+import io.stillframe.range.state.Trust;
 import io.stillframe.storage.Store;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -104,6 +105,10 @@ public final class SealedReplicas implements SealedData {
         return damage.<@Nullable Key>read(() -> store.middleKey(span));
     }
 
+    private static boolean mayExport(Replica replica) {
+        return replica.hasData() && replica.trust() == Trust.TRUSTED;
+    }
+
     private StillframeException notHere(Key key) {
         return new StillframeException(
                 ErrorCode.NOT_HERE, "node %d has no sealed replica for %s".formatted(node.id(), key));
@@ -123,7 +128,9 @@ public final class SealedReplicas implements SealedData {
 
         void begin() {
             Replica replica = replicas.floor(key);
-            if (replica == null || !replica.hasData() || !replica.shape().span().contains(key)) {
+            if (replica == null
+                    || !mayExport(replica)
+                    || !replica.shape().span().contains(key)) {
                 result.completeExceptionally(notHere(key));
             } else {
                 replica.await(this, node.durationOf(PATIENCE));
@@ -133,7 +140,7 @@ public final class SealedReplicas implements SealedData {
         @Override
         public boolean advance(Replica replica) {
             ReplicaView view = replica.view();
-            if (!replica.hasData() || !view.shape().span().contains(key)) {
+            if (!mayExport(replica) || !view.shape().span().contains(key)) {
                 begin();
                 return true;
             }

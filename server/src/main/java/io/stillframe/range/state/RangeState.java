@@ -24,8 +24,7 @@ public final class RangeState {
     /** The {@link RunningHash} of its entries since then, and 0 before. */
     long hash;
 
-    /** Whether a majority's hash has contradicted this one. */
-    boolean differs;
+    Trust trust = Trust.TRUSTED;
 
     private Sessions sessions;
 
@@ -168,6 +167,14 @@ public final class RangeState {
 
     public RangeShape shape() {
         return shape;
+    }
+
+    public long hash() {
+        return hash;
+    }
+
+    public Trust trust() {
+        return trust;
     }
 
     public LogPosition applied() {

@@ -158,6 +158,11 @@ public final class RangeStore {
         return result;
     }
 
+    public void saveTrust(RangeState state, Trust trust) {
+        state.trust = trust;
+        commit(batch -> journal.save(state, batch));
+    }
+
     /** Deletes the old state's keys, and puts a new state in its place, with no keys yet. */
     public void replace(@Nullable RangeState old, RangeState fresh) {
         commit(batch -> {

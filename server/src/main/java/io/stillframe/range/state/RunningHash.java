@@ -45,6 +45,9 @@ final class RunningHash {
 
     void addVersion(Version version) {
         add(VERSION + version.timestamp()).add(version.key().bytes()).add(version.value());
+        if (version.expires() != Version.NEVER) {
+            add(version.expires());
+        }
     }
 
     /** For a write that has just been evaluated. A message's words do not count. */

@@ -20,6 +20,9 @@ final class StoredNumbers<E extends Enum<E>> {
             StepResult.Status.NOT_AN_INTEGER,
             StepResult.Status.OVERFLOW));
 
+    static final StoredNumbers<Trust> TRUSTS =
+            new StoredNumbers<>(List.of(Trust.TRUSTED, Trust.DISPUTED, Trust.DIFFERS));
+
     static final StoredNumbers<ErrorCode> ERROR_CODES = new StoredNumbers<>(List.of(
             ErrorCode.ERR,
             ErrorCode.CROSSGROUP,

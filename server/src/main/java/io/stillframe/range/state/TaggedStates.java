@@ -1,6 +1,7 @@
 package io.stillframe.range.state;
 
 import static io.stillframe.protocol.ByteReader.malformed;
+import static io.stillframe.range.state.StoredNumbers.TRUSTS;
 
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
@@ -18,7 +19,7 @@ final class TaggedStates {
     private static final int FENCE = 3;
     private static final int PROGRESS = 4;
     private static final int SESSIONS = 5;
-    private static final int DIFFERS = 6;
+    private static final int TRUST = 6;
 
     // The fields of a descriptor or a fence.
     private static final int ID = 1;
@@ -63,7 +64,7 @@ final class TaggedStates {
             out.fixed(SINCE, fence.since()).fixed(UNTIL, fence.until()).end(start);
         }
         writeProgress(out, PROGRESS, state);
-        out.flag(DIFFERS, state.differs);
+        out.varint(TRUST, TRUSTS.numberOf(state.trust));
         start = out.begin(SESSIONS);
         TaggedReceipts.writeSessions(out, sessions);
         out.end(start);
@@ -75,7 +76,7 @@ final class TaggedStates {
         List<Fences.Fence> fences = new ArrayList<>(0);
         Progress progress = null;
         Sessions sessions = new Sessions();
-        boolean differs = false;
+        Trust trust = Trust.TRUSTED;
         while (in.next()) {
             switch (in.number()) {
                 case DESCRIPTOR -> descriptor = readDescriptor(in.fields());
@@ -83,7 +84,7 @@ final class TaggedStates {
                 case FENCE -> fences.add(readFence(in.fields()));
                 case PROGRESS -> progress = readProgress(in.fields());
                 case SESSIONS -> sessions = TaggedReceipts.readSessions(in.fields());
-                case DIFFERS -> differs = in.flag();
+                case TRUST -> trust = TRUSTS.constantOf(in.count());
                 default -> in.skip();
             }
         }
@@ -94,7 +95,7 @@ final class TaggedStates {
         RangeState state = new RangeState(shape, progress.applied(), sessions);
         state.form = LogForm.TAGGED;
         state.hash = progress.hash();
-        state.differs = differs;
+        state.trust = trust;
         return state;
     }
 

@@ -94,7 +94,7 @@ class RecordsTest {
                 in -> PositionalStates.readState(in, PositionalStates::readSessions));
         state.form = LogForm.TAGGED;
         state.hash = random.nextLong();
-        state.differs = random.nextBoolean();
+        state.trust = (Trust) any(Trust.class);
         assertSame(RangeState.decode(LogForm.TAGGED, state.encode()), state);
     }
 

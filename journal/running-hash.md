@@ -1,0 +1,53 @@
+# A running hash of what replicas apply
+
+**Problem.** A replica that applied an entry differently, through a bug or bad memory, served until [the audit](replica-audit.md) came
+by, which takes up to a month. That [had happened](bugs/restart-drops-a-receipt-and-a-retry-applies-twice.md): a lost receipt let one replica
+apply a retry twice.
+
+## What is hashed
+
+Effects and not entries: equal logs were never in doubt. Each version, each new write's outcome with the values that it returns, each
+cleared span, parcel and change of shape is folded into 64 bits. Bytes go through CRC32C, which the JVM does in hardware. The fold is
+one-to-one, so a difference stays, and it is enough to compare now and then. A split gives the hash to both halves, a merge folds the
+right one into the left, and a copy brings it along. The receipts that a replica keeps are left out, since replicas may keep different replies.
+
+It cannot see what no entry touches: a value that changes in the store or the cache after it was applied, until a write reads it.
+Only reading two replicas for every get would close that. The audit stays for it.
+
+## How hashes meet
+
+These were reasoned about, not measured.
+
+| Option | Why not, or why |
+|---|---|
+| The hash in each append's reply | A follower has applied less than its leader, so the leader needs a history of hashes for every range. The last entry of an idle range is applied after the last reply |
+| A log entry that carries the leader's hash | It doubles the entries of a range that is seldom written, and needs a history too |
+| The leader asks about its newest entry, which no member has applied yet | Chosen. Each member notes one hash as it passes that index. A round costs six small messages in frames that ranges share, at most twice a second for a range that is written, and nothing for an idle one |
+
+The leader tells all members what a majority has, and each judges itself. An accusation could arrive after its replica had been
+rebuilt. A fact about an index cannot go out of date.
+
+## Without a majority
+
+Two replicas differ, and the third is away or has a third hash.
+
+| Option | Why not, or why |
+|---|---|
+| Believe the leader | It is wrong half of the time, and its copy would then destroy the right data |
+| Warn and serve on, as the audit does | The answers are known to be in doubt |
+| Serve nothing until a majority forms | Chosen. If none can, `range trust` lets an operator choose |
+
+A dispute is also what every real difference begins as, for the milliseconds until the third answer. Requests wait that out.
+
+## Copies
+
+A leader that differs could be copied before it was noticed, and the two would outvote the replica that is right. So a copy is offered only
+once its index has been compared. There are two exceptions: no other voter can answer, or the range commits nothing without the copy.
+In both, a wrong leader means that two of three replicas are unusable.
+
+Three things went wrong on the way:
+
+- A copy that the range needed waited 2 s for a comparison, and a leader without a lease resigns after 1 s. The range never got its copy.
+  `MembershipTest` showed it. That wait is now 150 ms.
+- The leader waited for the answer of the very voter that needed the copy (6 of the first 61 seeds). A member that is being copied is no longer awaited.
+- `range trust` used the replica's last answer, and in a range that commits nothing it has none (2 of about 100 seeds). It now uses the present hash.

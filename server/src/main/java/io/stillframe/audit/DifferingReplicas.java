@@ -1,0 +1,89 @@
+package io.stillframe.audit;
+
+import io.stillframe.audit.Mismatches.Mismatch;
+import io.stillframe.meta.Cluster;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.range.DamageWatch;
+import io.stillframe.range.Ranges;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Tells operators what the running hashes have shown of this node's replicas, and takes their word in a dispute. */
+public final class DifferingReplicas {
+    private static final Duration PERIOD = Duration.ofSeconds(1);
+    private static final Duration REPORT_PAUSE = Duration.ofSeconds(5);
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final int RANGES_NAMED_MAX = 10;
+
+    /** Says that a node's replica is right, where no majority agrees. Those that differ from it are copied again. */
+    public record TrustReplica(long range, int node) implements Call<Call.Ok> {}
+
+    private final Cluster cluster;
+    private final Ranges ranges;
+    private final DamageWatch damage;
+    private final Exposure exposure;
+
+    private DifferingReplicas(Cluster cluster, Ranges ranges, Exposure exposure) {
+        this.cluster = cluster;
+        this.ranges = ranges;
+        this.damage = ranges.integrity().damage();
+        this.exposure = exposure;
+    }
+
+    static void start(Cluster cluster, Ranges ranges, Exposure exposure) {
+        DifferingReplicas replicas = new DifferingReplicas(cluster, ranges, exposure);
+        cluster.handle(TrustReplica.class, Role.ADMIN, replicas::trust);
+        cluster.reportWarnings(replicas::warnings);
+        cluster.loop().repeat(PERIOD, replicas::reportNew);
+    }
+
+    /** It needs no metadata leader, whose own range may be the one in dispute. */
+    private CompletableFuture<Call.Ok> trust(TrustReplica call) {
+        return call.node() == cluster.nodeId()
+                ? Futures.on(cluster.loop(), ranges.trust(call.range())).thenApply(_ -> new Call.Ok())
+                : cluster.call(call.node(), call, TIMEOUT);
+    }
+
+    private void reportNew() {
+        damage.takeDifferences().forEach(range -> report(range, ranges.now()));
+    }
+
+    private void report(RangeDescriptor range, long foundAt) {
+        CompletableFuture<List<String>> backups = range.holdsKeys()
+                ? exposure.backupsReadFrom(List.of(cluster.nodeId()), range.span())
+                : CompletableFuture.completedFuture(List.of());
+        backups.handle((names, _) -> new Mismatch(range.id(), cluster.nodeId(), foundAt, names))
+                .thenCompose(mismatch -> cluster.callLeader(new Mismatches.ReportMismatch(mismatch)))
+                .exceptionally(_ -> {
+                    cluster.loop().schedule(REPORT_PAUSE, () -> report(range, foundAt));
+                    return null;
+                });
+    }
+
+    private List<String> warnings() {
+        DamageWatch.Needs needs = damage.needs();
+        return Stream.concat(
+                        warning(
+                                needs.differing(),
+                                "has replicas that differ from the others, of ranges %s; each serves nothing, and is copied"
+                                        + " again once a majority of its range keeps up without it"),
+                        warning(
+                                needs.disputed(),
+                                "serves nothing of ranges %s, whose replicas differ with no majority; start their other nodes,"
+                                        + " or choose a replica with `stillframe range trust`"))
+                .toList();
+    }
+
+    private static Stream<String> warning(List<Long> ranges, String text) {
+        String more = ranges.size() > RANGES_NAMED_MAX ? " and " + (ranges.size() - RANGES_NAMED_MAX) + " more" : "";
+        return ranges.isEmpty()
+                ? Stream.empty()
+                : Stream.of(text.replace(
+                        "%s", ranges.stream().limit(RANGES_NAMED_MAX).toList() + more));
+    }
+}

@@ -1,0 +1,303 @@
+package io.stillframe.range.compare;
+
+import io.stillframe.environment.Knob;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.raft.Leadership;
+import io.stillframe.range.peer.Liveness;
+import io.stillframe.range.peer.PeerMessage;
+import io.stillframe.range.peer.PeerMessage.Finding;
+import io.stillframe.range.peer.PeerMessage.HashAnswer;
+import io.stillframe.range.peer.PeerMessage.HashQuestion;
+import io.stillframe.range.peer.PeerMessage.HashRequest;
+import io.stillframe.range.peer.PeerMessage.HashVerdict;
+import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.Messenger;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaServices;
+import io.stillframe.range.state.Applied;
+import io.stillframe.range.state.LogForm;
+import io.stillframe.range.state.Trust;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has each replica that has applied something compared with the others. Its leader asks all members for their hash at one
+ * index, and tells them what it found. A follower that hears nothing asks for such a round.
+ *
+ * <p>Only replicas with something left to compare are known here, and one tick of the node takes them in turn. See
+ * {@code journal/running-hash.md}.
+ */
+public final class Comparisons {
+    private static final Knob GAP = Knob.time("gap between comparisons of hashes", Duration.ofMillis(500));
+
+    /** Each tick takes this share of the replicas, so that thousands have their turn in a second, and not all at once. */
+    private static final int TICKS_PER_TURN = 20;
+
+    private static final int VISITS_PER_TICK_MIN = 64;
+
+    /**
+     * How long a copy waits while no majority logs entries without its target. A new leader needs a moment to find that one
+     * does, but must begin the copy before it gives up for want of a lease.
+     */
+    private static final Duration PATIENCE_OF_A_STUCK_RANGE = Duration.ofMillis(150);
+
+    /** Then it leaves its place among the copies to another, and is asked for again. */
+    private static final Duration PATIENCE_OF_A_COPY = Duration.ofSeconds(10);
+
+    private record CopyWish(long index, int target, long sinceNanos, Consumer<Boolean> then) {}
+
+    private final LocalNode node;
+    private final Messenger messenger;
+    private final Liveness liveness;
+    private final Quarantine quarantine;
+    private final SequencedMap<Replica, Comparison> unsettled = new LinkedHashMap<>();
+
+    public Comparisons(ReplicaServices services, Quarantine quarantine) {
+        this.node = services.node();
+        this.messenger = services.messenger();
+        this.liveness = services.liveness();
+        this.quarantine = quarantine;
+    }
+
+    /** After a start, a split or a copy. Nothing that was known of an earlier state holds for this one. */
+    public void onNewState(Replica replica) {
+        Comparison earlier = unsettled.remove(replica);
+        if (earlier != null) {
+            earlier.refuseCopies();
+        }
+        if (replica.trust() == Trust.DIFFERS) {
+            quarantine.report(replica);
+        } else if (replica.hasData()) {
+            unsettled.put(replica, new Comparison(replica, 0));
+        }
+    }
+
+    public void onApplied(Replica replica, Applied result) {
+        if (takesPart(replica)) {
+            Comparison comparison =
+                    of(replica, replica.appliedIndex() - result.outcomes().size());
+            comparison.witness.onApplied(result);
+            comparison.reviewCopies();
+        }
+    }
+
+    public void onMessage(int from, Replica replica, PeerMessage.OfHash message) {
+        if (!takesPart(replica)) {
+            if (message instanceof HashQuestion) {
+                messenger.send(from, HashAnswer.abstaining(replica.id));
+            }
+            return;
+        }
+        Comparison comparison = of(replica, replica.appliedIndex());
+        switch (message) {
+            case HashRequest _ -> comparison.requested |= replica.descriptor().hasMember(from);
+            case HashQuestion question -> {
+                comparison.lastNanos = node.loop().nanoTime();
+                comparison.witness.onQuestion(from, question.index());
+            }
+            case HashAnswer answer -> comparison.onAnswer(from, answer);
+            case HashVerdict verdict -> {
+                comparison.witness.onVerdict(from, verdict);
+                comparison.reviewCopies();
+            }
+        }
+    }
+
+    /** Says, now or later, whether this leader's state at an index that it has applied may be copied to the target. */
+    public void vouchForCopy(Replica replica, long index, int target, Consumer<Boolean> then) {
+        if (node.logForm() == LogForm.POSITIONAL) {
+            then.accept(true);
+        } else if (!takesPart(replica)) {
+            then.accept(false);
+        } else {
+            Comparison comparison = of(replica, replica.appliedIndex());
+            comparison.copies.add(new CopyWish(index, target, node.loop().nanoTime(), then));
+            comparison.reviewCopies();
+        }
+    }
+
+    /** Ends a dispute on an operator's word that this replica is right. */
+    public void trust(Replica replica) {
+        if (replica.trust() != Trust.DISPUTED) {
+            String reason = replica.trust() == Trust.DIFFERS
+                    ? "node %d's replica of range %d is known to differ, and waits to be copied again"
+                    : "node %d knows of no dispute about range %d; see `stillframe status`";
+            throw new StillframeException(ErrorCode.ERR, reason.formatted(node.id(), replica.id));
+        }
+        tellAll(replica, new HashVerdict(replica.id, replica.appliedIndex(), replica.appliedHash(), Finding.AGREED));
+    }
+
+    public void tick() {
+        int visits = Math.max(VISITS_PER_TICK_MIN, unsettled.size() / TICKS_PER_TURN);
+        for (int left = Math.min(visits, unsettled.size()); left > 0; left--) {
+            Comparison next = unsettled.firstEntry().getValue();
+            unsettled.putLast(next.replica, next);
+            next.visit();
+        }
+    }
+
+    private static boolean takesPart(Replica replica) {
+        return replica.hasData() && replica.trust() != Trust.DIFFERS;
+    }
+
+    /** A replica that is not known here has been compared up to the given index. */
+    private Comparison of(Replica replica, long settledIndex) {
+        Comparison comparison = unsettled.get(replica);
+        if (comparison == null) {
+            comparison = new Comparison(replica, settledIndex);
+            unsettled.put(replica, comparison);
+        }
+        return comparison;
+    }
+
+    private void tellAll(Replica replica, PeerMessage.OfHash message) {
+        replica.descriptor().members().forEach(member -> messenger.send(member, message));
+    }
+
+    private final class Comparison {
+        final Replica replica;
+        final Witness witness;
+        final List<CopyWish> copies = new ArrayList<>(0);
+        private @Nullable Round round;
+
+        /** Whether a follower has asked for a round. */
+        boolean requested;
+
+        /** When it last asked, or was asked. */
+        long lastNanos = node.loop().nanoTime();
+
+        Comparison(Replica replica, long comparedIndex) {
+            this.replica = replica;
+            this.witness = new Witness(replica, messenger, comparedIndex, quarantine);
+        }
+
+        void visit() {
+            boolean leads = replica.raft.leadership() != null;
+            if (!leads) {
+                round = null;
+                requested = false;
+            }
+            reviewCopies();
+            if (!takesPart(replica)) {
+                unsettled.remove(replica);
+            } else if (node.logForm() == LogForm.TAGGED
+                    && node.loop().nanoTime() - lastNanos >= (leads ? 1 : 2) * node.valueOf(GAP)) {
+                // Only now, since a node of 0.6.0 would refuse the whole frame that held one of these messages.
+                goOn(leads);
+            }
+        }
+
+        private void goOn(boolean leads) {
+            concludeRound();
+            if (witness.isSettled() && round == null && !requested) {
+                unsettled.remove(replica);
+            } else if (leads) {
+                ask();
+            } else if (replica.raft.leader() != RangeDescriptor.NO_NODE && !replica.isStalled()) {
+                lastNanos = node.loop().nanoTime();
+                messenger.send(replica.raft.leader(), new HashRequest(replica.id));
+            }
+        }
+
+        /** A round stays open for a voter that lags, which could never answer if each question replaced the last. */
+        private void ask() {
+            if (round == null || round.isOvertaken() || !awaitsAnswers(round)) {
+                round = new Round(replica.log.lastIndex());
+                requested = false;
+            }
+            lastNanos = node.loop().nanoTime();
+            tellAll(replica, new HashQuestion(replica.id, round.index));
+        }
+
+        void onAnswer(int from, HashAnswer answer) {
+            if (round != null) {
+                round.add(from, answer);
+                concludeRound();
+            }
+        }
+
+        private void concludeRound() {
+            Round open = round;
+            if (open == null) {
+                return;
+            }
+            List<Integer> voters = replica.descriptor().voters();
+            HashAnswer known = witness.agreed();
+            OptionalLong agreed = known != null && known.index() == open.index
+                    ? OptionalLong.of(known.hash())
+                    : open.majority(voters);
+            List<Long> hashes = open.distinctHashesOf(voters);
+            if (agreed.isPresent()) {
+                round = null;
+                tellAll(replica, new HashVerdict(replica.id, open.index, agreed.getAsLong(), Finding.AGREED));
+            } else if (hashes.size() > 1) {
+                tellAll(replica, new HashVerdict(replica.id, open.index, 0, Finding.DISPUTED));
+            } else if (hashes.size() == 1 && !awaitsAnswers(open) && hasLease()) {
+                round = null;
+                tellAll(replica, new HashVerdict(replica.id, open.index, hashes.getFirst(), Finding.UNOPPOSED));
+            }
+        }
+
+        private boolean awaitsAnswers(Round open) {
+            return replica.descriptor().voters().stream()
+                    .anyMatch(voter -> mayAnswer(voter) && !open.hasHeardFrom(voter));
+        }
+
+        private boolean mayAnswer(int member) {
+            Leadership leadership = replica.raft.leadership();
+            return member == node.id()
+                    || (liveness.seemsAlive(member) && leadership != null && !leadership.isCopyingTo(member));
+        }
+
+        /** Without it, the other voters' silence may only mean that this node is cut off. */
+        private boolean hasLease() {
+            Leadership leadership = replica.raft.leadership();
+            return leadership != null && leadership.lease().isValid();
+        }
+
+        void reviewCopies() {
+            if (copies.isEmpty()) {
+                return;
+            }
+            Leadership leadership = replica.raft.leadership();
+            if (leadership == null || !replica.hasData() || replica.trust() != Trust.TRUSTED) {
+                refuseCopies();
+                return;
+            }
+            for (CopyWish copy : List.copyOf(copies)) {
+                boolean compared = witness.comparedIndex() >= copy.index();
+                if (compared || isStuck(copy, leadership)) {
+                    answer(copy, compared || replica.raft.members().isVoter(copy.target()));
+                } else if (node.loop().nanoTime() - copy.sinceNanos() > PATIENCE_OF_A_COPY.toNanos()) {
+                    answer(copy, false);
+                }
+            }
+            if (!copies.isEmpty() && round == null && !witness.awaitsIndex()) {
+                ask();
+            }
+        }
+
+        private void answer(CopyWish copy, boolean mayGo) {
+            copies.remove(copy);
+            node.loop().execute(() -> copy.then().accept(mayGo));
+        }
+
+        /** A range that commits nothing may never get to the index in question. Only a voter's copy can help it. */
+        private boolean isStuck(CopyWish copy, Leadership leadership) {
+            return node.loop().nanoTime() - copy.sinceNanos() > PATIENCE_OF_A_STUCK_RANGE.toNanos()
+                    && !leadership.canSpare(copy.target());
+        }
+
+        void refuseCopies() {
+            List.copyOf(copies).forEach(copy -> answer(copy, false));
+        }
+    }
+}

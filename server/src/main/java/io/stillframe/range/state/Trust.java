@@ -1,0 +1,10 @@
+package io.stillframe.range.state;
+
+/** What the comparison of running hashes says of a replica. It is stored. Unless it is trusted, it only logs entries and votes. */
+public enum Trust {
+    TRUSTED,
+    /** The range's replicas differ, and no majority agrees yet. It goes on applying. */
+    DISPUTED,
+    /** A majority has contradicted it. That lasts until it has been copied again. */
+    DIFFERS
+}

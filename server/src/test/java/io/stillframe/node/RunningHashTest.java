@@ -1,0 +1,309 @@
+package io.stillframe.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.audit.DifferingReplicas.TrustReplica;
+import io.stillframe.audit.Mismatches;
+import io.stillframe.meta.Admin;
+import io.stillframe.meta.Release;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import io.stillframe.range.Ranges;
+import io.stillframe.storage.Store;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One node's memory goes wrong just before a write that reads it, so that its replica applies that write differently. */
+class RunningHashTest {
+    private static final Key KEY = Key.of("m/counter");
+    private static final Duration SOON = Duration.ofSeconds(2);
+
+    private TestCluster cluster;
+
+    /** By id, which a node does not tell while it starts. */
+    private final Map<Integer, TestNode> nodes = new TreeMap<>();
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aReplicaThatAppliesAWriteDifferentlyStopsServingAndIsRebuiltWhetherItLeadsOrFollows(int victim) {
+        start(3);
+
+        misapplyOn(victim);
+
+        within(SOON, () -> !serves(victim));
+        assertThat(cluster.get(KEY.toString())).isEqualTo("11");
+        requireRepairOf(victim, "11");
+    }
+
+    @Test
+    void aFollowerThatAlwaysLagsIsComparedToo() {
+        start(3);
+        misapplyOn(3);
+
+        for (int i = 0; i < 40 && serves(3); i++) {
+            cluster.withId(3).stall("writer", Duration.ofMillis(900));
+            IntStream.range(0, 9).forEach(_ -> {
+                cluster.put("m/other", "v");
+                cluster.runFor(Duration.ofMillis(100));
+            });
+            assertThat(i).as("seconds until it is noticed").isLessThan(5);
+        }
+
+        requireRepairOf(3, "11");
+    }
+
+    @Test
+    void aWrongReplyCountsThoughNothingWrongIsStored() {
+        start(3);
+        corrupt(2, "70");
+
+        write(new Step.Set(KEY, bytes("11"), Step.When.ALWAYS, null, true));
+
+        within(SOON, () -> !serves(2));
+        requireRepairOf(2, "11");
+    }
+
+    @Test
+    void aDifferenceThatArisesInTheReplayOfAnIdleRangeIsNoticed() {
+        start(3);
+        nodes.get(3).disk.store().flush();
+        write(new Step.Set(KEY, bytes("11"), Step.When.ALWAYS, null, true));
+        cluster.runFor(SOON);
+        assertThat(serves(3)).isTrue();
+
+        cluster.withId(3).kill();
+        cluster.withId(3).disk.onProcessEnded(false, cluster.simulator.random());
+        nodes.get(3).start();
+        cluster.simulator.await("its store", SOON, () -> nodes.get(3).disk.store() != null);
+        corrupt(3, "70");
+
+        requireRepairOf(3, "11");
+    }
+
+    @Test
+    void aReplicaThatCannotBeSparedServesNothingAlsoAfterARestartWhileTheRangeGoesOn() {
+        start(3);
+        misapplyOn(2);
+        within(SOON, () -> !serves(2));
+        cluster.withId(3).kill();
+        cluster.runFor(SOON);
+
+        cluster.withId(2).cutPower();
+        nodes.get(2).start();
+
+        for (int i = 0; i < 100; i++) {
+            cluster.runFor(Duration.ofMillis(50));
+            assertThat(serves(2)).isFalse();
+        }
+        nodes.get(3).start();
+        requireRepairOf(2, "11");
+    }
+
+    @Test
+    void aSplitPassesTheDifferenceOn() {
+        start(3);
+
+        misapplyOn(3);
+        cluster.call(new Admin.SplitRanges(List.of(KEY)));
+
+        within(SOON, () -> !serves(3));
+        requireRepairOf(3, "11");
+    }
+
+    @Test
+    void aMergePassesTheDifferenceOn() {
+        start(3);
+        cluster.call(new Admin.SplitRanges(List.of(KEY)));
+        cluster.runFor(Duration.ofSeconds(5));
+
+        misapplyOn(3);
+        cluster.call(new Admin.MergeRanges(KEY));
+
+        within(SOON, () -> !serves(3));
+        requireRepairOf(3, "11");
+    }
+
+    /** Otherwise the copy and the leader would outvote the one replica that is right. */
+    @Test
+    void aLeaderThatDiffersIsNotCopiedEvenBeforeItIsNoticed() {
+        start(5);
+        cluster.place(KEY, List.of(3, 2, 1));
+        cluster.runFor(Duration.ofSeconds(5));
+        List.of(2, 3).forEach(node -> cluster.withId(node).stall("writer", Duration.ofMillis(1500)));
+
+        misapplyOn(1);
+        cluster.send(cluster.withId(1), new Admin.MoveLease(KEY, 4));
+
+        for (int i = 0; i < 1_000; i++) {
+            cluster.runFor(Duration.ofMillis(10));
+            assertThat(valueOn(4)).isNotEqualTo("71");
+        }
+        assertThat(valueOn(4)).isEqualTo("11");
+        assertThat(accused()).containsExactly(1);
+    }
+
+    @Test
+    void withoutAMajorityTheRangeServesNothingUntilTheThirdReplicaIsBack() {
+        start(3);
+        cluster.withId(3).kill();
+        cluster.runFor(SOON);
+
+        misapplyOn(1);
+
+        within(SOON, () -> !serves(1) && !serves(2));
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("differ with no majority"));
+        assertThat(cluster.status().unavailableRanges()).isEqualTo(1);
+        assertThat(List.of(valueOn(1), valueOn(2))).containsExactly("71", "11");
+        CompletableFuture<Version> read = cluster.client().get(KEY);
+        cluster.withId(1).cutPower();
+        nodes.get(1).start();
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(read).isNotCompleted();
+
+        nodes.get(3).start();
+
+        assertThat(cluster.result(read).value()).isEqualTo(bytes("11"));
+        requireRepairOf(1, "11");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void whereAllDifferAnOperatorChoosesOne(int right) {
+        start(3);
+        long range = ranges(1).route(KEY).range().id();
+        assertThatThrownBy(() -> cluster.call(new TrustReplica(range, right))).hasMessageContaining("no dispute");
+        corrupt(3, "500");
+        misapplyOn(3 - right);
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(List.of(1, 2, 3)).noneMatch(this::serves);
+        assertThat(List.of(valueOn(1), valueOn(2), valueOn(3))).containsExactlyInAnyOrder("11", "71", "501");
+
+        cluster.call(new TrustReplica(range, right));
+
+        assertThat(cluster.get(KEY.toString())).isEqualTo("11");
+        cluster.eventually("both repairs", () -> List.of(1, 2, 3).stream().allMatch(node -> isSound(node, "11")));
+        assertThat(accused()).contains(3 - right, 3).doesNotContain(right);
+    }
+
+    @Test
+    void comparingBeginsOnceTheLastNodeIsUpgraded() {
+        cluster = new TestCluster();
+        List.of("", "", "").forEach(cluster::add);
+        TestNode last = cluster.nodes.getLast();
+        last.release = Release.PREVIOUS;
+        cluster.nodes.forEach(TestNode::start);
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.send(cluster.nodes.getFirst(), new Admin.Init());
+        cluster.awaitServing();
+        prepare();
+        assertThat(cluster.result(ranges(1).replicas())).allMatch(replica -> replica.appliedHash() == 0);
+
+        last.kill();
+        last.release = Release.CURRENT;
+        last.start();
+        for (int i = 0; i < 100; i++) {
+            cluster.put("m/other", "during the upgrade");
+            cluster.runFor(Duration.ofMillis(100));
+        }
+        assertThat(accused()).isEmpty();
+        misapplyOn(2);
+
+        within(SOON, () -> !serves(2));
+        requireRepairOf(2, "11");
+    }
+
+    private void start(int nodes) {
+        cluster = TestCluster.of(nodes);
+        prepare();
+    }
+
+    private void prepare() {
+        cluster.nodes.forEach(node -> nodes.put(node.id(), node));
+        cluster.set("placement.balance", "off");
+        cluster.put(KEY.toString(), "10");
+        cluster.call(new Admin.MoveLease(KEY, 1));
+        cluster.runFor(Duration.ofSeconds(5));
+    }
+
+    /** The increment gives 71 there, and 11 elsewhere. */
+    private void misapplyOn(int node) {
+        corrupt(node, "70");
+        write(new Step.Increment(KEY, 1));
+    }
+
+    private void corrupt(int node, String value) {
+        Store.Batch batch = nodes.get(node).disk.store().batch();
+        batch.put(new Version(KEY, batch.latest(KEY).timestamp() + 1, bytes(value)));
+        batch.commit();
+    }
+
+    private void write(Step step) {
+        cluster.result(cluster.client().write(new Write(List.of(), List.of(step), false)));
+    }
+
+    private void within(Duration time, BooleanSupplier condition) {
+        long deadlineNanos = cluster.simulator.nowNanos() + time.toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(cluster.simulator.nowNanos()).as("the time").isLessThan(deadlineNanos);
+            cluster.runFor(Duration.ofMillis(10));
+        }
+    }
+
+    /** Whether it holds the key's lease, or would export it. */
+    private boolean serves(int node) {
+        Ranges ranges = ranges(node);
+        if (ranges == null) {
+            return false;
+        }
+        CompletableFuture<?> sealed = ranges.sealedData().awaitSealed(KEY, 1);
+        cluster.runFor(Duration.ofMillis(5));
+        return (sealed.isDone() && !sealed.isCompletedExceptionally())
+                || ranges.leaseTime().spans().stream().anyMatch(span -> span.contains(KEY));
+    }
+
+    private void requireRepairOf(int node, String value) {
+        cluster.eventually("the report", () -> !accused().isEmpty());
+        cluster.eventually("the repair", () -> List.of(1, 2, 3).stream().allMatch(each -> isSound(each, value)));
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(accused()).containsOnly(node);
+        assertThat(cluster.status().warnings())
+                .isNotEmpty()
+                .allMatch(warning -> warning.contains("node " + node + "'s replica"));
+    }
+
+    private boolean isSound(int node, String value) {
+        return serves(node) && valueOn(node).equals(value);
+    }
+
+    private List<Integer> accused() {
+        return cluster.call(new Mismatches.ListMismatches()).mismatches().stream()
+                .map(Mismatches.Mismatch::node)
+                .toList();
+    }
+
+    private Ranges ranges(int node) {
+        return nodes.get(node).node.ranges();
+    }
+
+    private String valueOn(int node) {
+        Version version = nodes.get(node).disk.store().latest(KEY);
+        return version.isLive() ? new String(version.value(), UTF_8) : "";
+    }
+
+    private static byte[] bytes(String text) {
+        return text.getBytes(UTF_8);
+    }
+}
