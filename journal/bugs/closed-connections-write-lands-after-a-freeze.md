@@ -16,9 +16,9 @@ sent 900 KB. The frozen node's socket took only a part, so the close waited in t
 
 **Tests.** `ClosingTest.theTimeoutRunsFromACloseThatAFrozenNodeNoticesLate` and `soItDoesIfTheFrozenNodesSocketTookOnlyAPartOfTheWrite`, `andIfTheWriteStartsLongAfterTheThawButBeforeAnyReply`, `PresenceTest` and `LoopStallsTest`.
 
-**Still open: no fix is possible.** The network or a proxy may hold the command and the close. A client whose frozen machine took nothing at all may send them again a minute after the thaw. A Redis
+**No fix is possible for a plain command.** The network or a proxy may hold the command and the close. A client whose frozen machine took nothing at all may send them again a minute after the thaw. A Redis
 command carries no time. So the node gets the very bytes that a client would send now, and that client's write must be applied. Closing
 connections that miss keep-alive probes for 10 s would cover a cut, but no proxy. It would also break every idle connection in a short
-outage, which makes [some libraries repeat commands](graceful-stop-leaves-applied-commands-unanswered.md). `ClosingTest` has this as a known issue.
+outage, which makes [some libraries repeat commands](graceful-stop-leaves-applied-commands-unanswered.md). Since 0.7.0 a write can carry [a deadline](../write-deadlines.md), which `PaymentTest` tries against a held-up command, and the guarantees list the rest as an assumption.
 
 **Cost.** After a freeze of about 20 s or more, a node refuses its Redis clients' writes with `UNAVAILABLE` for about two seconds, also those of clients that still wait. [New TLS connections are spared](thawed-node-refuses-new-redis-writes.md).

@@ -24,4 +24,6 @@ these libraries, would break programs that are right, and the new connection may
 
 **What was done.** [The manual](../../docs/redis-protocol.md#clients-that-resend) gives a setting for each library. Each was tried, and gave an error and the right values.
 
-**Tests.** `LettuceReconnectTest`: two that are expected to fail, and one with the setting.
+Since 0.7.0 it also shows [a payment that is safe](../write-deadlines.md) with any library, and the guarantees list this as an assumption.
+
+**Tests.** `LettuceReconnectTest` shows both effects, and that the setting ends them. `PaymentTest` sends the payment with Lettuce's defaults.

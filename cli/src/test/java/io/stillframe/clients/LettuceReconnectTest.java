@@ -12,7 +12,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ReferenceCountUtil;
-import io.stillframe.KnownIssue;
 import io.stillframe.cli.ProcessCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,22 +53,19 @@ class LettuceReconnectTest {
         resources.shutdown();
     }
 
+    /** A node cannot tell the second command from a new one. {@link PaymentTest} has the way to write for such a library. */
     @Test
-    void byDefaultAnIncrementCountsOnce() {
-        String count = countAfterABrokenIncrement("default/count");
-
-        KnownIssue.expectedToFail("but was: \"2\"", () -> assertThat(count).isEqualTo("1"));
+    void byDefaultLettuceSendsAnIncrementTwice() {
+        assertThat(countAfterABrokenIncrement("default/count")).isEqualTo("2");
     }
 
     @Test
-    void byDefaultAWatchGuardsItsTransaction() {
-        String balance = balanceAfterABrokenWatch("default/balance");
-
-        KnownIssue.expectedToFail("but was: \"90\"", () -> assertThat(balance).isEqualTo("150"));
+    void byDefaultLettuceSendsATransactionWithoutItsWatch() {
+        assertThat(balanceAfterABrokenWatch("default/balance")).isEqualTo("90");
     }
 
     @Test
-    void bothHoldWithTheSettingThatTheManualGives() {
+    void neitherHappensWithTheSettingThatTheManualGives() {
         client.setOptions(ClientOptions.builder().autoReconnect(false).build());
 
         assertThat(countAfterABrokenIncrement("manual/count")).isEqualTo("1");

@@ -76,7 +76,7 @@ record Attachment(
                         ? new Condition.HasVersion(since.key(), since.timestamp())
                         : condition)
                 .toList();
-        return new Write(conditions, write.steps(), write.continueOnError());
+        return write.withConditions(conditions);
     }
 
     /** The highest timestamp that this cluster or a former one can have given, to any client. Only for use on the loop. */

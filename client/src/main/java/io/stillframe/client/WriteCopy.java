@@ -20,7 +20,7 @@ final class WriteCopy {
         write.conditions().forEach(condition -> conditions.add(of(condition)));
         List<Step> steps = new ArrayList<>(write.steps().size());
         write.steps().forEach(step -> steps.add(of(step)));
-        return new Write(conditions, steps, write.continueOnError());
+        return new Write(conditions, steps, write.continueOnError(), write.deadline());
     }
 
     private static Condition of(Condition condition) {

@@ -2,6 +2,7 @@ package io.stillframe.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
@@ -76,6 +77,10 @@ final class WriteOperation<T> extends Operation<T> {
     /** By an old reading a new write would expire too early to ride out a failover, and a retry would not be sent. */
     @Override
     boolean prepareFor(RpcConnection connection) {
+        if (write.hasDeadline() && !connection.knowsDeadlines()) {
+            onRefused(Response.Failure.DEADLINE_NEEDS_UPGRADE);
+            return false;
+        }
         boolean asked = connection == askedForTime;
         long doubtNanos = connection.clockDoubtNanos();
         if (issuedAt == NOT_ISSUED) {
@@ -187,7 +192,7 @@ final class WriteOperation<T> extends Operation<T> {
                     fail(failure.code(), failure.message());
                 }
             }
-            case EXPIRED -> {
+            case ISSUED_TOO_LONG_AGO -> {
                 if (isUnsettled()) {
                     giveUp("its outcome is no longer on record");
                 } else {
@@ -201,8 +206,16 @@ final class WriteOperation<T> extends Operation<T> {
                     giveUp("the write was refused");
                 }
             }
+            case NOT_UPGRADED -> {
+                // Another leader may have heard of the upgrade first, and applied an earlier attempt.
+                if (isUnsettled()) {
+                    retry();
+                } else {
+                    fail(ErrorCode.ERR, failure.message());
+                }
+            }
             // These depend only on the write, or are its recorded outcome, so they hold for every attempt.
-            case ERR, CROSSGROUP, NOPERM -> fail(failure.code(), failure.message());
+            case ERR, CROSSGROUP, NOPERM, EXPIRED -> fail(failure.code(), failure.message());
             default -> {
                 if (isUnsettled() && !failure.equals(Response.Failure.WRITE_RETURNS_TOO_MUCH)) {
                     retry();

@@ -25,9 +25,13 @@ public enum ErrorCode {
     /** Internal: this node does not lead, or does not hold, the range. Ask another. */
     NOT_HERE,
     /** Internal: the write was issued more than the retry window ago. This attempt wrote nothing. */
-    EXPIRED,
+    ISSUED_TOO_LONG_AGO,
     /** Internal: a write that this one follows has not been applied. This attempt wrote nothing. */
     OUT_OF_ORDER,
     /** Internal: too many of the range's nodes have full disks for a retry to be worth it. Callers see UNAVAILABLE. */
-    DISK_FULL
+    DISK_FULL,
+    /** The write's own deadline has passed. It was not applied, and never will be. */
+    EXPIRED,
+    /** Internal: the request needs a release that some node does not run yet. This attempt wrote nothing. Callers see ERR. */
+    NOT_UPGRADED
 }

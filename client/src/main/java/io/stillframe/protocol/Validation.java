@@ -31,6 +31,7 @@ public final class Validation {
 
     public static int check(Write write) {
         require(!write.steps().isEmpty() || !write.conditions().isEmpty(), "a write must name at least one key");
+        require(write.deadline() > 0, "a deadline is a timestamp, which is a positive integer");
         Key first = write.routingKey();
         long bytes = 0;
         for (Condition condition : write.conditions()) {

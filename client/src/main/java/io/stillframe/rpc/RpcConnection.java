@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class RpcConnection {
     public static final long NOT_SENT = 0;
 
+    private static final int FORMAT_WITH_DEADLINES = 3;
+
     private static final int SILENT_TICKS = 5;
     private static final int DEAD_TICKS = 50;
     private static final int HELLO_TICKS = 100;
@@ -67,6 +69,7 @@ public final class RpcConnection {
     private final Silence silence = new Silence();
     private State state = State.CONNECTING;
     private boolean greeted;
+    private int nodeFormat;
     private int nodeId = RangeDescriptor.NO_NODE;
     private boolean ticking;
     private long lastId;
@@ -94,6 +97,11 @@ public final class RpcConnection {
         connection = network.connect(address, loop, new Inbound());
         connection.send(Hello.of(self, RangeDescriptor.NO_NODE).toFrame());
         startTicking();
+    }
+
+    /** A node of 0.6.0 closes a connection on which a write with a deadline comes. It must have said hello. */
+    public boolean knowsDeadlines() {
+        return nodeFormat >= FORMAT_WITH_DEADLINES;
     }
 
     public State state() {
@@ -245,6 +253,7 @@ public final class RpcConnection {
         }
         hear(node.clock());
         nodeId = node.nodeId();
+        nodeFormat = node.format().version();
         greeted = true;
     }
 

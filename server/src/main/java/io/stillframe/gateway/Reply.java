@@ -84,11 +84,11 @@ sealed interface Reply {
 
     private static ErrorCode prefix(ErrorCode code) {
         return switch (code) {
-            case ERR, CROSSGROUP, TOOLARGE, TOOOLD, UNAVAILABLE, OVERLOADED, UNKNOWN, NOPERM -> code;
-            case FUTURE -> ErrorCode.ERR;
+            case ERR, CROSSGROUP, TOOLARGE, TOOOLD, UNAVAILABLE, OVERLOADED, UNKNOWN, NOPERM, EXPIRED -> code;
+            case FUTURE, NOT_UPGRADED -> ErrorCode.ERR;
             case RESTORING, NOT_HERE, DISK_FULL -> ErrorCode.UNAVAILABLE;
             // These speak of the last attempt only. An earlier one may have been applied.
-            case EXPIRED, OUT_OF_ORDER -> ErrorCode.UNKNOWN;
+            case ISSUED_TOO_LONG_AGO, OUT_OF_ORDER -> ErrorCode.UNKNOWN;
         };
     }
 }

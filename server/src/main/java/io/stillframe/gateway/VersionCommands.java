@@ -11,6 +11,7 @@ import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** The {@code SF.} commands, which take and return timestamps. */
 final class VersionCommands {
@@ -32,8 +33,16 @@ final class VersionCommands {
     static RedisOperation txn(Arguments arguments) {
         List<Condition> conditions = new ArrayList<>();
         List<Step> steps = new ArrayList<>();
+        OptionalLong deadline = OptionalLong.empty();
         while (arguments.hasMore()) {
             switch (arguments.keyword()) {
+                case "DEADLINE" -> {
+                    if (deadline.isPresent() || !steps.isEmpty()) {
+                        throw new Refusal("ERR DEADLINE may come once, before the first PUT, DEL or INCRBY");
+                    }
+                    deadline = OptionalLong.of(arguments.integerAtLeast(
+                            1, "DEADLINE takes a timestamp, such as SF.NOW plus some nanoseconds"));
+                }
                 case "IFVERSION" -> {
                     if (!steps.isEmpty()) {
                         throw new Refusal("ERR every IFVERSION must come before the first PUT, DEL or INCRBY");
@@ -49,7 +58,8 @@ final class VersionCommands {
         if (steps.isEmpty()) {
             throw new Refusal("ERR SF.TXN needs at least one PUT, DEL or INCRBY");
         }
-        return new RedisOperation.Commit(new Write(conditions, steps, false), written -> txnReply(steps, written));
+        Write write = new Write(conditions, steps, false, deadline.orElse(Write.NO_DEADLINE));
+        return new RedisOperation.Commit(write, written -> txnReply(steps, written));
     }
 
     static RedisOperation get(Arguments arguments) {

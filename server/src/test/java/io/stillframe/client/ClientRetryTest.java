@@ -122,7 +122,8 @@ class ClientRetryTest extends ModelTestBase {
                 ErrorCode.UNAVAILABLE,
                 ErrorCode.OVERLOADED,
                 ErrorCode.RESTORING,
-                ErrorCode.EXPIRED)) {
+                ErrorCode.NOT_UPGRADED,
+                ErrorCode.ISSUED_TOO_LONG_AGO)) {
             start(1);
             cluster.interceptor = (node, request, reply) -> reply.accept(
                     request instanceof Request.Attempt
@@ -131,6 +132,21 @@ class ClientRetryTest extends ModelTestBase {
 
             assertThat(refusalOf(client.put(KEY, bytes("v")))).as("%s", later).isEqualTo(ErrorCode.UNKNOWN);
         }
+    }
+
+    @Test
+    void aRangesWordThatAWriteHasExpiredSettlesAnUnansweredAttempt() {
+        cluster.interceptor = (node, request, reply) -> reply.accept(
+                request instanceof Request.Attempt
+                        ? failure(cluster.count(Request.Attempt.class) == 1 ? ErrorCode.UNKNOWN : ErrorCode.EXPIRED)
+                        : cluster.answer(node, request));
+        Write write = new Write(List.of(), List.of(Step.delete(KEY)), false, 5);
+
+        assertThat(refusalOf(client.write(write))).isEqualTo(ErrorCode.EXPIRED);
+        assertThat(cluster.received.getLast())
+                .isInstanceOfSatisfying(
+                        Request.Attempt.class,
+                        attempt -> assertThat(attempt.write().deadline()).isEqualTo(5));
     }
 
     @Test

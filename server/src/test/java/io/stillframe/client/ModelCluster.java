@@ -164,7 +164,7 @@ final class ModelCluster {
 
     private Response attempt(Request.Attempt attempt) {
         if (attempt.issuedAt() < now() - Limits.RETRY_WINDOW_NANOS) {
-            return new Response.Failure(ErrorCode.EXPIRED, "too old");
+            return new Response.Failure(ErrorCode.ISSUED_TOO_LONG_AGO, "too old");
         }
         if (attempt.issuedAt() > now() + Limits.CLOCK_ALLOWANCE_NANOS) {
             return new Response.Failure(ErrorCode.FUTURE, "in the future");

@@ -1,10 +1,8 @@
 package io.stillframe.gateway;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.util.internal.ThreadExecutorMap;
-import io.stillframe.KnownIssue;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.environment.NodeMemory.Share;
 import io.stillframe.protocol.Key;
@@ -12,9 +10,6 @@ import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -196,26 +191,6 @@ class ClosingTest {
             Thread.sleep(DELAY);
 
             GatewayTest.await(() -> goneNanos.getAsLong() == 0);
-        }
-    }
-
-    @Test
-    void theTimeoutRunsFromACloseThatTheNetworkHeldUp() throws Exception {
-        FreezingBackend watched = new FreezingBackend();
-        try (TestGateway server = new TestGateway(watched, limits, null);
-                ServerSocket relay = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-                RawClient onward = server.connect()) {
-            try (RawClient client = new RawClient(relay.getLocalPort())) {
-                client.send("SET a 1\r\n");
-            }
-            try (Socket held = relay.accept()) {
-                Thread.sleep(DELAY);
-                onward.send(new String(held.getInputStream().readAllBytes(), ISO_8859_1));
-            }
-            Duration gone = watched.goneAtWrite.join();
-
-            String reason = "how long the node takes the client to be gone";
-            KnownIssue.expectedToFail(reason, () -> assertThat(gone).as(reason).isGreaterThan(DELAY.dividedBy(2)));
         }
     }
 

@@ -1,12 +1,18 @@
 package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Release;
 import io.stillframe.node.NodeDisk.Item;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Write;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +76,31 @@ class UpgradeGateTest {
         cluster.runFor(Duration.ofSeconds(20));
 
         assertThat(cluster.status().nodes()).hasSize(3);
+    }
+
+    @Test
+    void aDeadlineIsRefusedUntilTheGateOpens() {
+        found(Release.PREVIOUS);
+        cluster.awaitServing();
+        Write write = new Write(List.of(), List.of(new Step.Increment(Key.of("n"), 1)), false, Long.MAX_VALUE - 1);
+
+        assertThatThrownBy(() -> cluster.result(cluster.client().write(write)))
+                .isInstanceOfSatisfying(
+                        StillframeException.class,
+                        refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.ERR))
+                .hasMessageContaining("once every node runs 0.7.0");
+
+        TestNode last = cluster.nodes.getLast();
+        last.kill();
+        last.release = Release.CURRENT;
+        last.start();
+        cluster.runFor(Duration.ofSeconds(10));
+        cluster.result(cluster.client().write(write));
+        assertThat(cluster.get("n")).isEqualTo("1");
+        assertThatThrownBy(() -> cluster.result(cluster.client().write(write.withDeadline(1))))
+                .isInstanceOfSatisfying(
+                        StillframeException.class,
+                        refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.EXPIRED));
     }
 
     private void found(int releaseOfTheThird) {

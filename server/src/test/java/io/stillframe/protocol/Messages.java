@@ -61,7 +61,8 @@ public final class Messages {
                         .as(Step.Set::new),
                 combine(KEYS, LONGS).as(Step.Increment::new),
                 KEYS.map(Step.Read::new)));
-        return combine(few(conditions), few(steps), FLAGS).as(Write::new);
+        Arbitrary<Long> deadlines = oneOf(List.of(LONGS, Arbitraries.just(Write.NO_DEADLINE)));
+        return combine(few(conditions), few(steps), FLAGS, deadlines).as(Write::new);
     }
 
     private static <T> Arbitrary<List<T>> few(Arbitrary<T> items) {

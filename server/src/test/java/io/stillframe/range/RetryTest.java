@@ -77,7 +77,7 @@ class RetryTest {
         cluster.ask(increment);
         cluster.run(31_000);
 
-        assertThat(((Response.Failure) cluster.ask(increment)).code()).isEqualTo(ErrorCode.EXPIRED);
+        assertThat(((Response.Failure) cluster.ask(increment)).code()).isEqualTo(ErrorCode.ISSUED_TOO_LONG_AGO);
         assertThat(cluster.get("z")).isEqualTo("5");
     }
 

@@ -21,7 +21,8 @@ final class LostReplies {
     private static final Response MOVED =
             new Response.Failure(ErrorCode.UNKNOWN, "the write was applied, but its range has changed since");
     private static final Response COLLECTED = new Response.Failure(
-            ErrorCode.EXPIRED, "an earlier attempt was applied, but the values that it returned are no longer kept");
+            ErrorCode.ISSUED_TOO_LONG_AGO,
+            "an earlier attempt was applied, but the values that it returned are no longer kept");
 
     private final LocalNode node;
     private final ReplicaTable replicas;

@@ -194,7 +194,7 @@ final class Watches {
                 attempt.issuedAt(),
                 attempt.after(),
                 attempt.follows(),
-                new Write(conditions, write.steps(), write.continueOnError()));
+                write.withConditions(conditions));
         return new Resolved(resolved, changed, absent);
     }
 

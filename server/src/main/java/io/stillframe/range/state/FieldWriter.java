@@ -39,7 +39,7 @@ final class FieldWriter {
         return this;
     }
 
-    /** One of a list of numbers, so it is written even if it is 0. */
+    /** A varint that is written even if it is 0: one of a list, or one whose absence means something else. */
     FieldWriter item(int number, long value) {
         header(number, VARINT).writeVarint(value);
         return this;

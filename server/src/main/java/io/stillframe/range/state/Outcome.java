@@ -4,6 +4,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StepResult;
+import io.stillframe.protocol.Timestamps;
 import java.util.List;
 
 /** What came of a write, as its receipt keeps it. */
@@ -11,6 +12,9 @@ sealed interface Outcome {
     record Written(long timestamp, List<StepResult> results) implements Outcome {}
 
     record ConditionFailed(long timestamp) implements Outcome {}
+
+    /** Its conditions held, but its entry was stamped too late. */
+    record PastDeadline(long timestamp, long deadline) implements Outcome {}
 
     /** It was written, but its results were too large to keep. The leader works them out again for a retry. */
     record ResultsDropped(long timestamp) implements Outcome {}
@@ -25,6 +29,11 @@ sealed interface Outcome {
         return switch (this) {
             case Written(long timestamp, List<StepResult> results) -> new Response.Written(timestamp, true, results);
             case ConditionFailed(long timestamp) -> new Response.Written(timestamp, false, List.of());
+            case PastDeadline(long timestamp, long deadline) ->
+                new Response.Failure(
+                        ErrorCode.EXPIRED,
+                        "the write was not applied: its deadline was %s, and the cluster's time was %s"
+                                .formatted(Timestamps.format(deadline), Timestamps.format(timestamp)));
             case ResultsDropped(long timestamp) -> new Response.Done(timestamp, Span.ALL);
             case Failed(ErrorCode code, String message) -> new Response.Failure(code, message);
             case Untold() -> new Response.Redirect(null);

@@ -2,6 +2,7 @@ package io.stillframe.range.state;
 
 import static io.stillframe.protocol.ByteReader.malformed;
 import static io.stillframe.range.state.StoredNumbers.WHENS;
+import static io.stillframe.runtime.Invariants.check;
 
 import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
@@ -139,7 +140,10 @@ final class PositionalEntries {
         for (long sequence : attempt.follows()) {
             out.writeVarint(sequence);
         }
-        if (attempt.write() instanceof Write(List<Condition> conditions, List<Step> steps, boolean continueOnError)) {
+        if (attempt.write()
+                instanceof
+                Write(List<Condition> conditions, List<Step> steps, boolean continueOnError, long deadline)) {
+            check(deadline == Write.NO_DEADLINE, "only a tagged entry has a deadline");
             out.writeList(conditions, PositionalEntries::writeCondition)
                     .writeList(steps, PositionalEntries::writeStep)
                     .writeBoolean(continueOnError);

@@ -138,6 +138,7 @@ final class PositionalStates {
                 out.writeByte(WRITTEN).writeLong(timestamp).writeBoolean(false).writeVarint(0);
             case Outcome.ResultsDropped(long timestamp) ->
                 out.writeByte(RESULTS_DROPPED).writeLong(timestamp).writeSpan(Span.ALL);
+            case Outcome.PastDeadline _ -> throw new IllegalStateException("only a tagged entry has a deadline");
             case Outcome.Untold() -> out.writeByte(UNTOLD).writeBoolean(false);
             case Outcome.Failed(ErrorCode code, String message) ->
                 out.writeByte(FAILED).writeByte(ERROR_CODES.numberOf(code)).writeString(message);

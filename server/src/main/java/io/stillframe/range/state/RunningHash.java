@@ -31,6 +31,7 @@ final class RunningHash {
     private static final int INGESTED = 6;
     private static final int RESHAPED = 7;
     private static final int MERGED = 8;
+    private static final int PAST_DEADLINE = 9;
 
     private final CRC32C checksum = new CRC32C();
     private long value;
@@ -64,6 +65,8 @@ final class RunningHash {
             }
             case Outcome.ConditionFailed(long timestamp) ->
                 add(CONDITION_FAILED).add(timestamp);
+            case Outcome.PastDeadline(long timestamp, long _) ->
+                add(PAST_DEADLINE).add(timestamp);
             case Outcome.Failed(ErrorCode code, String _) -> add(FAILED).add(ERROR_CODES.numberOf(code));
             case Outcome.ResultsDropped _, Outcome.Untold _ ->
                 throw new IllegalArgumentException("only a receipt has this outcome");

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * agree on which replies they keep. See {@code journal/at-most-once-writes.md}.
  */
 final class Sessions {
-    private static final Response EXPIRED =
-            new Response.Failure(ErrorCode.EXPIRED, "the write was issued too long ago");
+    private static final Response FORGOTTEN =
+            new Response.Failure(ErrorCode.ISSUED_TOO_LONG_AGO, "the write was issued too long ago");
     private static final Response OUT_OF_ORDER =
             new Response.Failure(ErrorCode.OUT_OF_ORDER, "an earlier write to this key has not arrived");
 
@@ -37,12 +37,12 @@ final class Sessions {
     @Nullable
     Response screen(LogCommand.Attempt attempt, long timestamp) {
         if (isExpired(attempt.issuedAt(), timestamp)) {
-            return EXPIRED;
+            return FORGOTTEN;
         }
         Session session = live(attempt.session(), timestamp);
         if (session != null && session.hasSettledOrApplied(attempt.sequence())) {
             Receipt receipt = session.receipt(attempt.sequence());
-            return receipt == null ? EXPIRED : receipt.outcome().toResponse();
+            return receipt == null ? FORGOTTEN : receipt.outcome().toResponse();
         }
         for (long earlier : attempt.follows()) {
             if (earlier >= attempt.settledBelow() && (session == null || !session.hasSettledOrApplied(earlier))) {

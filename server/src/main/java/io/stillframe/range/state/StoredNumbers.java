@@ -35,7 +35,7 @@ final class StoredNumbers<E extends Enum<E>> {
             ErrorCode.FUTURE,
             ErrorCode.RESTORING,
             ErrorCode.NOT_HERE,
-            ErrorCode.EXPIRED));
+            ErrorCode.ISSUED_TOO_LONG_AGO));
 
     private final List<E> constants;
     private final int[] byOrdinal;

@@ -30,6 +30,7 @@ final class TaggedAttempts {
     private static final int SET = 9;
     private static final int INCREMENT = 10;
     private static final int READ = 11;
+    private static final int DEADLINE = 12;
 
     // The fields of a condition or a step.
     private static final int KEY = 1;
@@ -58,7 +59,12 @@ final class TaggedAttempts {
         for (long sequence : attempt.follows()) {
             out.item(FOLLOWS, sequence);
         }
-        if (write instanceof Write(List<Condition> conditions, List<Step> steps, boolean continueOnError)) {
+        if (write
+                instanceof
+                Write(List<Condition> conditions, List<Step> steps, boolean continueOnError, long deadline)) {
+            if (write.hasDeadline()) {
+                out.item(DEADLINE, deadline);
+            }
             out.flag(CONTINUE_ON_ERROR, continueOnError);
             for (Condition condition : conditions) {
                 writeCondition(out, condition);
@@ -80,6 +86,7 @@ final class TaggedAttempts {
         long settledBelow = 0;
         long issuedAt = 0;
         boolean continueOnError = false;
+        long deadline = Write.NO_DEADLINE;
         List<Long> follows = List.of();
         List<Condition> conditions = List.of();
         List<Step> steps = List.of();
@@ -91,6 +98,7 @@ final class TaggedAttempts {
                 case ISSUED_AT -> issuedAt = in.fixed();
                 case FOLLOWS -> follows = plus(follows, in.varint());
                 case CONTINUE_ON_ERROR -> continueOnError = in.flag();
+                case DEADLINE -> deadline = in.varint();
                 case HAS_VERSION -> conditions = plus(conditions, readHasVersion(in.fields()));
                 case SET -> steps = plus(steps, readSet(in.fields()));
                 case INCREMENT -> steps = plus(steps, readIncrement(in.fields()));
@@ -98,7 +106,7 @@ final class TaggedAttempts {
                 default -> in.skip();
             }
         }
-        Write write = new Write(conditions, steps, continueOnError);
+        Write write = new Write(conditions, steps, continueOnError, deadline);
         return new LogCommand.Attempt(
                 session, sequence, settledBelow, issuedAt, LogCommand.Attempt.sequences(follows), write);
     }

@@ -37,6 +37,7 @@ final class TaggedReceipts {
 
     private static final int CODE = 5;
     private static final int MESSAGE = 6;
+    private static final int DEADLINE = 7;
     private static final int STATUS = 1;
     private static final int VALUE = 2;
 
@@ -45,6 +46,7 @@ final class TaggedReceipts {
     private static final int RESULTS_DROPPED = 2;
     private static final int FAILED = 3;
     private static final int UNTOLD = 4;
+    private static final int PAST_DEADLINE = 5;
 
     private TaggedReceipts() {}
 
@@ -141,6 +143,8 @@ final class TaggedReceipts {
                 out.varint(KIND, FAILED)
                         .varint(CODE, ERROR_CODES.numberOf(code))
                         .bytes(MESSAGE, message.getBytes(UTF_8));
+            case Outcome.PastDeadline(long timestamp, long deadline) ->
+                out.varint(KIND, PAST_DEADLINE).fixed(TIMESTAMP, timestamp).fixed(DEADLINE, deadline);
             case Outcome.Untold() -> out.varint(KIND, UNTOLD);
         }
         out.end(start);
@@ -173,6 +177,7 @@ final class TaggedReceipts {
         long timestamp = 0;
         List<StepResult> results = new ArrayList<>(0);
         int allDone = 0;
+        long deadline = 0;
         int code = 0;
         String message = "";
         while (in.next()) {
@@ -181,6 +186,7 @@ final class TaggedReceipts {
                 case TIMESTAMP -> timestamp = in.fixed();
                 case RESULT -> results.add(readResult(in.fields()));
                 case ALL_DONE -> allDone = in.count();
+                case DEADLINE -> deadline = in.fixed();
                 case CODE -> code = in.count();
                 case MESSAGE -> message = new String(in.bytes(), UTF_8);
                 default -> in.skip();
@@ -196,6 +202,7 @@ final class TaggedReceipts {
             case CONDITION_FAILED -> new Outcome.ConditionFailed(timestamp);
             case RESULTS_DROPPED -> new Outcome.ResultsDropped(timestamp);
             case FAILED -> new Outcome.Failed(ERROR_CODES.constantOf(code), message);
+            case PAST_DEADLINE -> new Outcome.PastDeadline(timestamp, deadline);
             case UNTOLD -> new Outcome.Untold();
             default -> throw malformed("unknown kind of outcome");
         };

@@ -48,7 +48,7 @@ public final class WriteEvaluator {
     }
 
     static Outcome apply(Write write, long timestamp, Function<Key, Version> latest, Consumer<Version> put) {
-        boolean single = write.conditions().isEmpty() && write.steps().size() == 1;
+        boolean single = write.conditions().isEmpty() && write.steps().size() == 1 && !write.hasDeadline();
         if (single && write.steps().getFirst() instanceof Step.Set set && isBlind(set)) {
             put.accept(new Version(set.key(), timestamp, set.value()));
             return new Outcome.Written(timestamp, ONE_STEP_DONE);
@@ -60,7 +60,10 @@ public final class WriteEvaluator {
                 return new Outcome.ConditionFailed(timestamp);
             }
         }
-        return evaluator.applySteps(write);
+        // After the conditions, since a false one may show that an earlier copy of this write was applied.
+        return timestamp > write.deadline()
+                ? new Outcome.PastDeadline(timestamp, write.deadline())
+                : evaluator.applySteps(write);
     }
 
     /** The reply of a write that was applied at this timestamp, worked out again from the versions just before it. */

@@ -11,6 +11,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
 import io.stillframe.range.peer.PeerCodec;
 import io.stillframe.range.peer.PeerFrame;
 import io.stillframe.range.peer.PeerMessage;
@@ -38,6 +39,9 @@ class RecordsTest {
 
     private final Random random = new Random(0);
 
+    /** Whether to make only what the positional form can hold. */
+    private boolean positional;
+
     @RepeatedTest(ROUNDS)
     void everyPeerMessageLeavesTheNextOneUnread(RepetitionInfo round) {
         random.setSeed(round.getCurrentRepetition());
@@ -54,6 +58,7 @@ class RecordsTest {
     @RepeatedTest(ROUNDS)
     void everyPositionalCommandIgnoresTheBytesBehindIt(RepetitionInfo round) {
         random.setSeed(round.getCurrentRepetition());
+        positional = true;
         oneOfEach(LogCommand.class).forEach(command -> {
             byte[] encoded = command.encode(LogForm.POSITIONAL);
             byte[] followed = Arrays.copyOf(encoded, encoded.length + 9);
@@ -78,12 +83,14 @@ class RecordsTest {
         Sessions sessions = new Sessions();
         oneOfEach(Outcome.class).forEach(outcome -> {
             Receipt receipt = new Receipt(random.nextInt(3), random.nextInt(1000), 0, 1, outcome, null);
-            requireRoundTrip(receipt, PositionalStates::writeReceipt, PositionalStates::readReceipt);
             requireRoundTrip(
                     new Receipt.Replayed(receipt, 5),
                     (out, replayed) -> TaggedReceipts.writeReceipt(new FieldWriter(out), 1, receipt, 5),
                     in -> TaggedReceipts.readReceipt(FieldReader.ofOne(in).fields()));
-            sessions.add(receipt, 1);
+            if (!(outcome instanceof Outcome.PastDeadline)) {
+                requireRoundTrip(receipt, PositionalStates::writeReceipt, PositionalStates::readReceipt);
+                sessions.add(receipt, 1);
+            }
         });
         RangeState state = new RangeState(
                 (RangeShape) any(RangeShape.class), (LogPosition) any(LogPosition.class), sessions.half(Span.ALL, 1));
@@ -163,6 +170,7 @@ class RecordsTest {
             case "Key" -> Key.of(bytes);
             case "Version" -> new Version(Key.of(bytes), 0, random.nextBoolean() ? bytes : null);
             case "UnchangedSince" -> construct(Condition.HasVersion.class);
+            case "Write" -> ((Write) construct(kind)).withDeadline(positional ? Write.NO_DEADLINE : random.nextLong());
             case "Failed" -> new Outcome.Failed(ErrorCode.TOOLARGE, "text");
             default -> construct(kind);
         };

@@ -91,6 +91,11 @@ class StoredBytesTest {
         }
         noteReceipt(new Outcome.ResultsDropped(START));
         noteReceipt(new Outcome.Untold());
+        if (form == LogForm.TAGGED) {
+            Write late = new Write(List.of(), List.of(Step.delete(A)), false, START);
+            apply(left, new LogCommand.Attempt(SESSION, 5, 5, START, new long[0], late));
+            note("state", left.encode());
+        }
 
         assertThat(String.join("", lines)).isEqualTo(pinned());
         assertThat(new RangeStore(store).recover().states().getFirst().encode()).isEqualTo(left.encode());
