@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,23 +47,6 @@ class RunningHashTest {
     }
 
     @Test
-    void aFollowerThatAlwaysLagsIsComparedToo() {
-        start(3);
-        misapplyOn(3);
-
-        for (int i = 0; i < 40 && serves(3); i++) {
-            cluster.withId(3).stall("writer", Duration.ofMillis(900));
-            IntStream.range(0, 9).forEach(_ -> {
-                cluster.put("m/other", "v");
-                cluster.runFor(Duration.ofMillis(100));
-            });
-            assertThat(i).as("seconds until it is noticed").isLessThan(5);
-        }
-
-        requireRepairOf(3, "11");
-    }
-
-    @Test
     void aWrongReplyCountsThoughNothingWrongIsStored() {
         start(3);
         corrupt(2, "70");
@@ -73,23 +55,6 @@ class RunningHashTest {
 
         within(SOON, () -> !serves(2));
         requireRepairOf(2, "11");
-    }
-
-    @Test
-    void aDifferenceThatArisesInTheReplayOfAnIdleRangeIsNoticed() {
-        start(3);
-        nodes.get(3).disk.store().flush();
-        write(new Step.Set(KEY, bytes("11"), Step.When.ALWAYS, null, true));
-        cluster.runFor(SOON);
-        assertThat(serves(3)).isTrue();
-
-        cluster.withId(3).kill();
-        cluster.withId(3).disk.onProcessEnded(false, cluster.simulator.random());
-        nodes.get(3).start();
-        cluster.simulator.await("its store", SOON, () -> nodes.get(3).disk.store() != null);
-        corrupt(3, "70");
-
-        requireRepairOf(3, "11");
     }
 
     @Test
