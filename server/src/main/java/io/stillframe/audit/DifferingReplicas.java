@@ -4,6 +4,7 @@ import io.stillframe.audit.Mismatches.Mismatch;
 import io.stillframe.meta.Cluster;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.range.DamageWatch;
 import io.stillframe.range.Ranges;
@@ -23,6 +24,8 @@ public final class DifferingReplicas {
     /** Says that a node's replica is right, where no majority agrees. Those that differ from it are copied again. */
     public record TrustReplica(long range, int node) implements Call<Call.Ok> {}
 
+    record TrustOwnReplica(long range, int node) implements Call<Call.Ok> {}
+
     private final Cluster cluster;
     private final Ranges ranges;
     private final DamageWatch damage;
@@ -37,16 +40,22 @@ public final class DifferingReplicas {
 
     static void start(Cluster cluster, Ranges ranges, Exposure exposure) {
         DifferingReplicas replicas = new DifferingReplicas(cluster, ranges, exposure);
-        cluster.handle(TrustReplica.class, Role.ADMIN, replicas::trust);
+        // It needs no metadata leader, whose own range may be the one in dispute.
+        cluster.handle(
+                TrustReplica.class,
+                Role.ADMIN,
+                call -> cluster.call(call.node(), new TrustOwnReplica(call.range(), call.node()), TIMEOUT));
+        cluster.handle(TrustOwnReplica.class, Role.NODE, replicas::trust);
         cluster.reportWarnings(replicas::warnings);
         cluster.loop().repeat(PERIOD, replicas::reportNew);
     }
 
-    /** It needs no metadata leader, whose own range may be the one in dispute. */
-    private CompletableFuture<Call.Ok> trust(TrustReplica call) {
+    /** The call may have been meant for the node that had this address before. */
+    private CompletableFuture<Call.Ok> trust(TrustOwnReplica call) {
         return call.node() == cluster.nodeId()
                 ? Futures.on(cluster.loop(), ranges.trust(call.range())).thenApply(_ -> new Call.Ok())
-                : cluster.call(call.node(), call, TIMEOUT);
+                : Futures.failed(
+                        ErrorCode.ERR, "node %d has been replaced by node %d".formatted(call.node(), cluster.nodeId()));
     }
 
     private void reportNew() {
