@@ -80,3 +80,7 @@ the fault, since an incremental fills the gap within milliseconds.
 The first left `bench/bugs` when [rounds began to run beside replacements](standby.md). With nothing planted, 3 of 460
 seeds failed. Two were the check's mistake: it took a full that was ahead of the newest round for a gap. One was real:
 encryption that began just after a full left a gap, since the first encrypted full reached back only to an incremental.
+
+## Since 0.7.0
+
+[A log](collection-log.md) has replaced the intents, the tombstones and the taking back of a manifest. The reading back is as above.

@@ -153,7 +153,7 @@ function earlierKey(wanted) {
 
 function readManifest() {
   const { fields: manifest, json, signature } = readChecked("manifests", `${id}.manifest`);
-  check([1, 2].includes(manifest.format) && manifest.id === id, "the manifest has an unknown format or another id");
+  check([1, 2, 3].includes(manifest.format) && manifest.id === id, "the manifest has an unknown format or another id");
   if (secret && manifest.key_id !== keyId()) secret = earlierKey(manifest.key_id);
   check(manifest.key_id === keyId(), "the key is wrong or missing");
   check(!secret || derive("manifest", json).toString("hex") === signature, "the manifest was changed");

@@ -18,4 +18,6 @@ The third tester of the fixes to backups saw a promotion still wait after 173 s.
 Two runs of the fifth tester of the fixes to backups ended likewise, and `status` once showed a raw `RejectedExecutionException`, which was not traced.
 A run with a longer limit was promoted after 143 s, with the right data.
 
+**Since 0.7.0** it chooses by [the log](../collection-log.md), and reads only the manifests since the full before its own time.
+
 **Cost.** `status` does not warn of a reading that is slow but goes on. The standby's lag shows it.

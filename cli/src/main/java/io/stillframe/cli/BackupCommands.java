@@ -8,7 +8,7 @@ import io.stillframe.archive.Ownership;
 import io.stillframe.archive.Period;
 import io.stillframe.archive.Proof;
 import io.stillframe.archive.Verification;
-import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobCalls.CreateBackup;
 import io.stillframe.backup.api.JobInfo;
@@ -51,6 +51,7 @@ import picocli.CommandLine.Parameters;
             BackupCommands.Dump.class,
             BackupCommands.Delete.class,
             BackupCommands.NewKey.class,
+            BackupCommands.Reindex.class,
             BackupCommands.ChangeKey.class
         })
 final class BackupCommands extends Helpful {
@@ -162,36 +163,36 @@ final class BackupCommands extends Helpful {
                 boolean mayLackKeys,
                 boolean precedesRecovery,
                 String clusterId) {
-            Backup(Manifest manifest, boolean mayLackKeys, boolean precedesRecovery) {
+            Backup(BackupSummary backup, boolean mayLackKeys, boolean precedesRecovery) {
                 this(
-                        manifest.id(),
-                        manifest.kind().name().toLowerCase(Locale.ROOT),
-                        manifest.from(),
-                        manifest.asOf(),
-                        manifest.versions(),
-                        manifest.storedBytes(),
-                        manifest.keyId() != null,
-                        manifest.leavesOutRestore(),
+                        backup.id(),
+                        backup.kind().name().toLowerCase(Locale.ROOT),
+                        backup.from(),
+                        backup.asOf(),
+                        backup.versions(),
+                        backup.storedBytes(),
+                        backup.keyId() != null,
+                        backup.leavesOutRestore(),
                         mayLackKeys,
                         precedesRecovery,
-                        manifest.clusterId());
+                        backup.clusterId());
             }
         }
 
         @Override
         void run(Archive archive) {
             Contents contents = archive.contents();
-            Set<Manifest> beforeRecovery = Set.copyOf(contents.beforeRecovery());
-            IncompleteBackups incomplete = archive.incomplete(contents);
+            Set<BackupSummary> beforeRecovery = Set.copyOf(contents.beforeRecovery());
+            IncompleteBackups incomplete = contents.incomplete();
             Listed listed = new Listed(
                     contents.backups().stream()
                             .map(backup ->
                                     new Backup(backup, incomplete.mayLackKeys(backup), beforeRecovery.contains(backup)))
                             .toList(),
-                    archive.restorable(contents),
-                    archive.unproven(contents),
+                    contents.restorable(),
+                    contents.unproven(),
                     List.copyOf(contents.damaged().keySet()));
-            contents.damaged().values().forEach(damage -> note("Warning: " + damage + "."));
+            contents.warnings().forEach(damage -> note("Warning: " + damage + "."));
             answer(
                     listed,
                     () -> table(listed.backups()) + "\n\n" + periods("RESTORABLE FROM", listed.restorable())
@@ -302,14 +303,30 @@ final class BackupCommands extends Helpful {
         void run(Archive archive) {
             Set<String> named = ids.stream().map(String::strip).collect(Collectors.toCollection(TreeSet::new));
             if (!withoutManifest) {
-                named.retainAll(archive.delete(named, Moment.nanosOf(Instant.now()), ReadThreads.POOL));
+                archive.delete(named, Moment.nanosOf(Instant.now()), ReadThreads.POOL);
             } else if (archive.unfinished().containsAll(named)) {
-                named.forEach(id -> archive.deleteUnfinished(id, Moment.nanosOf(Instant.now())));
+                named.forEach(archive::deleteUnfinished);
             } else {
                 throw new Failure(
                         "not all of those ids have data without a manifest. 'backup verify' lists the ones that do.");
             }
             answer(Map.of("deleted", named), () -> "Deleted " + String.join(", ", named) + ".");
+        }
+    }
+
+    @Command(
+            name = "reindex",
+            description =
+                    "Make a collection's log anew from its manifests. Releases before 0.7.0 then no longer open it."
+                            + " Needs no cluster.")
+    static final class Reindex extends OnCollection {
+        @Override
+        void run(Archive archive) {
+            archive.reindex();
+            Contents contents = archive.contents();
+            contents.warnings().forEach(damage -> note("Warning: " + damage + "."));
+            int count = contents.backups().size();
+            answer(Map.of("backups", count), () -> "Backups in the new log: " + Text.count(count) + ".");
         }
     }
 

@@ -73,15 +73,22 @@ class CollectionCommandsTest {
     }
 
     @Test
-    void dataThatLostItsManifestIsNamedAndDeletedOnlyOnRequest() throws IOException {
+    void aLostManifestAndDataWithoutOneAreNamedAndDeletedOnlyOnRequest() throws IOException {
         String lost = backUp("orphan");
         backUp("orphan");
         Files.delete(dir.resolve("orphan/manifests/" + lost + ".manifest"));
+        Files.createFile(Files.createDirectory(dir.resolve("orphan/data/dead")).resolve("started"));
 
-        assertThat(cli.run("backup", "verify", "orphan").output()).contains(lost);
-        assertRefused(cli.run("backup", "delete", "orphan", "--id", lost), "no complete backup");
-        cli.json("backup", "delete", "orphan", "--id", lost, "--without-manifest");
+        assertRefused(cli.run("backup", "verify", "orphan"), lost + ".manifest is missing");
+        assertThat(cli.json("backup", "reindex", "orphan").get("backups").intValue())
+                .isOne();
+        cli.json("backup", "delete", "orphan", "--id", lost);
+        assertThat(cli.run("backup", "verify", "orphan").output()).contains("dead");
+        assertRefused(cli.run("backup", "delete", "orphan", "--id", "dead"), "no complete backup");
+        cli.json("backup", "delete", "orphan", "--id", "dead", "--without-manifest");
+
         assertThat(dir.resolve("orphan/data").resolve(lost)).doesNotExist();
+        assertThat(dir.resolve("orphan/data/dead")).doesNotExist();
     }
 
     @Test

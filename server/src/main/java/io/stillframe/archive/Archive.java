@@ -10,6 +10,7 @@ import io.stillframe.archive.destination.UploadLimits;
 import io.stillframe.archive.format.BackupReader;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.DataFileWriter;
 import io.stillframe.archive.format.DataFiles;
@@ -30,6 +31,7 @@ import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.Section;
 import io.stillframe.archive.format.SectionsAhead;
 import io.stillframe.archive.format.VersionSource;
+import io.stillframe.archive.log.CollectionLog;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import java.nio.file.Path;
@@ -38,12 +40,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -58,26 +60,43 @@ import org.jspecify.annotations.Nullable;
  * it fails, open another.
  */
 public final class Archive implements AutoCloseable {
+    /** How far a schedule looks back beyond its retained history or its last fold, for gaps and for rounds. */
+    private static final long RECENT_NANOS = Duration.ofDays(2).toNanos();
+
     private final Destination destination;
-    private final Identities identities;
     private final Keyring keys;
     private final Manifests manifests;
     private final DataFiles files;
     private final Holds holds;
-    private final Intents intents;
-    private final CatalogNames catalogNames;
+    private final Inventory inventory;
+    private final Chooser chooser;
+    private final Eraser eraser;
+    private final Ownership ownership;
     private final SharedReads sharedReads = new SharedReads();
+
+    /** The time up to which the last complete pass has folded, or 0. */
+    private volatile long foldedBy;
 
     /** With a key, new backups are encrypted. Listing needs none. */
     public Archive(Destination destination, @Nullable EncryptionKey key) {
+        this(destination, key, () -> true);
+    }
+
+    /**
+     * For a cluster. Until all its nodes are upgraded, it gives no collection a log, and so only adds backups to it.
+     */
+    public Archive(Destination destination, @Nullable EncryptionKey key, BooleanSupplier upgraded) {
         this.destination = destination;
-        identities = new Identities(destination);
-        keys = new Keyring(key, identities);
+        Identities identities = new Identities(destination);
+        CollectionLog log = new CollectionLog(destination);
+        keys = new Keyring(key, log);
         manifests = new Manifests(destination, keys);
         files = new DataFiles(destination, keys);
         holds = new Holds(destination);
-        intents = new Intents(destination);
-        this.catalogNames = new CatalogNames(destination);
+        inventory = new Inventory(log, manifests, new Importer(destination, log, identities, manifests, keys));
+        chooser = new Chooser(inventory, manifests, keys, new CatalogNames(destination));
+        eraser = new Eraser(destination, inventory, manifests, files);
+        ownership = new Ownership(identities, keys, inventory, eraser, upgraded);
     }
 
     public static Archive open(String uri, @Nullable Path keyFile) {
@@ -92,13 +111,13 @@ public final class Archive implements AutoCloseable {
     }
 
     public Ownership ownership() {
-        return new Ownership(identities, keys, manifests);
+        return ownership;
     }
 
     /** False where no backup or schedule has ever been started, as under the mount point of a share that is not mounted. */
     public boolean exists() {
-        return Stream.of(Layout.IDENTITY, Layout.MANIFESTS, Layout.DATA)
-                .anyMatch(folder -> !destination.list(folder).isEmpty());
+        return Stream.of(Layout.IDENTITY, Layout.LOG, Layout.MANIFESTS, Layout.DATA)
+                .anyMatch(folder -> !destination.listFirst(folder).isEmpty());
     }
 
     public void requireExists() {
@@ -140,8 +159,8 @@ public final class Archive implements AutoCloseable {
      */
     public @Nullable String whyFilesMayBeLost(Contents contents, long keepNanos, long now) {
         List<Long> fulls = contents.backups().stream()
-                .filter(Manifest::startsChain)
-                .map(Manifest::asOf)
+                .filter(BackupSummary::startsChain)
+                .map(BackupSummary::asOf)
                 .toList();
         long oldestNeeded = fulls.isEmpty() ? now : keepNanos > 0 ? fulls.getFirst() : fulls.getLast();
         return destination.whyFilesMayBeLost(Duration.ofNanos(Math.max(keepNanos, now - oldestNeeded)));
@@ -162,23 +181,15 @@ public final class Archive implements AutoCloseable {
         return destination.read(Layout.markOf(backupId), 0, 1) != null;
     }
 
-    /** Keeps a former owner's backup from completing, even if its manifest is on its way. Its files stay. */
-    public void shutOut(String backupId) {
-        if (hasStarted(backupId)) {
-            manifests.shutOut(backupId);
-        }
-    }
-
     /** The backup that an incremental made by hand follows: the cluster's one with the highest {@code asOf}. */
-    public Manifest parentForIncremental(String clusterId) {
-        Set<String> going = intents.beingDeleted();
-        Contents contents = contents();
-        List<Manifest> own = new RestorableTimes(contents.backups()).backupsOf(clusterId);
-        if (!own.isEmpty() && own.stream().map(Manifest::id).allMatch(going::contains)) {
+    public BackupSummary parentForIncremental(String clusterId) {
+        View view = freshView(chainsFrom(clusterId, Long.MAX_VALUE));
+        List<BackupSummary> own = new RestorableTimes(view.contents().backups()).backupsOf(clusterId);
+        if (!own.isEmpty() && own.stream().map(BackupSummary::id).allMatch(view.leaving()::contains)) {
             throw ArchiveException.refused("the cluster's backups in this collection are being deleted, so take a full"
                     + " backup first. If `backup delete` was interrupted, repeat it to finish");
         }
-        return parents(contents, going, 0).newest(clusterId);
+        return new Parents(view.dependable(), keys, 0).newest(clusterId);
     }
 
     /**
@@ -187,7 +198,7 @@ public final class Archive implements AutoCloseable {
      * @param heldFrom where the schedule believes its backups to end, or 0. It counts while a manifest is unreadable
      */
     public long startForSchedule(String clusterId, long oldestRetained, long heldFrom) {
-        return parents(heldFrom).startOfFirstGap(clusterId, oldestRetained);
+        return parents(clusterId, oldestRetained, heldFrom).startOfFirstGap(clusterId, oldestRetained);
     }
 
     public Cover cover(String clusterId, long oldestRetained) {
@@ -196,7 +207,7 @@ public final class Archive implements AutoCloseable {
 
     /** What is left for the cluster's schedule to save with this key. The times are as in {@link #startForSchedule}. */
     public Cover cover(String clusterId, long oldestRetained, long heldFrom) {
-        return parents(heldFrom).cover(clusterId, oldestRetained);
+        return parents(clusterId, oldestRetained, heldFrom).cover(clusterId, oldestRetained);
     }
 
     public DataFileWriter newFile(String backupId, RandomGenerator random) {
@@ -219,7 +230,7 @@ public final class Archive implements AutoCloseable {
      * @throws BackupRejected if a file is not there as it was written, or the cluster may no longer write here
      */
     public Manifest publish(BackupSpec spec, List<Section> lists, List<Piece> unlisted, RandomGenerator random) {
-        return publisher().publish(spec, lists, unlisted, random);
+        return publisher(spec, false).publish(lists, unlisted, random);
     }
 
     /**
@@ -228,15 +239,21 @@ public final class Archive implements AutoCloseable {
      * @throws ChainBroken if it is an incremental with nothing to follow any more
      */
     public Manifest publishInChain(BackupSpec spec, List<Section> lists, List<Piece> unlisted, RandomGenerator random) {
-        return publisher().publishInChain(spec, lists, unlisted, random);
+        return publisher(spec, true).publish(lists, unlisted, random);
     }
 
+    /** Every backup. Of their manifests it reads only {@linkplain Inventory#CHECKED_MAX the newest}. */
     public Contents contents() {
-        return manifests.readAllButLost();
+        return freshView(Scope.ALL).contents();
     }
 
-    /** The complete backups whose manifests can be read, by rising {@code asOf}. */
-    public List<Manifest> list() {
+    /** The same for at least the last days before the time, at a cost that does not grow with the collection. */
+    public Contents recentContents(String clusterId, long time) {
+        return freshView(chainsFrom(clusterId, time - RECENT_NANOS)).contents();
+    }
+
+    /** The complete backups, without those that are known to be damaged, by rising {@code asOf}. */
+    public List<BackupSummary> list() {
         return contents().backups();
     }
 
@@ -250,14 +267,14 @@ public final class Archive implements AutoCloseable {
     }
 
     public Iterator<Version> dump(String id, Executor executor) {
-        Manifest backup = manifests.get(id);
+        Manifest backup = manifests.open(listed(id));
         return new BackupReader(new SectionsAhead(files.of(backup), new PieceIndex(files, backup, Span.ALL), executor));
     }
 
     /** Reads all of one backup and those it builds on or, given no id, all of every backup. */
     public Verification verify(@Nullable String id, Executor executor) {
         if (id != null) {
-            return verifier(executor).verifyOne(manifests.get(id));
+            return verifier(executor).verifyOne(listed(id));
         }
         Set<String> plain = plainBeforeKey();
         Verification rest = verifier(executor).verifyAll(backup -> !plain.contains(backup.id()), this::unfinished);
@@ -272,7 +289,8 @@ public final class Archive implements AutoCloseable {
 
     /** Keeps the cluster's fingerprint with its backups of that time, for {@link #verify} to compare them with. */
     public void recordFingerprint(String clusterId, long asOf, Fingerprint fingerprint) {
-        List<Manifest> backups = new RestorableTimes(list())
+        List<BackupSummary> backups = new RestorableTimes(
+                        freshView(Scope.since(asOf)).contents().backups())
                 .backupsOf(clusterId).stream()
                         .filter(backup -> backup.asOf() == asOf)
                         .toList();
@@ -280,7 +298,7 @@ public final class Archive implements AutoCloseable {
             requireMounted();
             throw ArchiveException.refused("the backup was deleted before its fingerprint could be recorded");
         }
-        backups.forEach(backup -> new RecordedFingerprints(destination, keys).put(backup, fingerprint));
+        backups.forEach(backup -> new RecordedFingerprints(destination, keys).put(manifests.open(backup), fingerprint));
     }
 
     public Chain chain(@Nullable Long asOf) {
@@ -292,7 +310,8 @@ public final class Archive implements AutoCloseable {
      * could, one must be named.
      */
     public Chain chain(@Nullable Long asOf, @Nullable String clusterId) {
-        return readable(contents().chain(asOf, clusterId, keys, catalogNames::timeOf));
+        manifests.forget();
+        return chooser.at(Scope.ALL, asOf, clusterId, false).chain();
     }
 
     /** A state that may be given to a user. {@code mayLackKeys} only if that was accepted. */
@@ -300,67 +319,73 @@ public final class Archive implements AutoCloseable {
 
     /** As {@link #chain(Long, String)}, but it refuses a state that earlier releases may have saved wrongly. */
     public State state(@Nullable Long asOf, @Nullable String clusterId, boolean acceptsIncomplete) {
-        Contents contents = contents();
-        Chain chain = readable(contents.chain(asOf, clusterId, keys, catalogNames::timeOf));
-        RestorableTimes timeline = new RestorableTimes(contents.backups());
-        IncompleteBackups incomplete = new IncompleteBackups(timeline, keys);
+        manifests.forget();
+        Chooser.Chosen chosen = chooser.at(Scope.ALL, asOf, clusterId, false);
+        Chain chain = chosen.chain();
+        RestorableTimes timeline = new RestorableTimes(chosen.contents().backups());
+        IncompleteBackups incomplete = new IncompleteBackups(timeline);
         if (!acceptsIncomplete) {
             incomplete.requireNoneIn(chain);
         }
-        if (timeline.isUnproven(chain, keys) && !liveKeys(chain, Span.ALL).hasNext()) {
-            throw ProvenPast.refusalOfEmpty(chain);
+        if (timeline.isUnproven(chain.route()) && !liveKeys(chain, Span.ALL).hasNext()) {
+            throw ProvenPast.refusalOfEmpty(chain.route());
         }
         return new State(chain, incomplete.firstIn(chain).isPresent());
     }
 
-    /** The cluster's newest state, with no more care than {@link #quickDoubtAboutNewest} takes. */
-    public Chain quickNewestChain(String clusterId) {
-        return readable(contents().chain(null, clusterId, keys, _ -> 0));
+    /**
+     * What a follower of the cluster needs to know that has its state at a time. It may ask every second, since only new
+     * manifests are read.
+     *
+     * @param doubt see {@link Contents#doubtAboutNewest}
+     */
+    public record Latest(Contents contents, Optional<String> doubt) {}
+
+    /** If quick, it lists no backup's files, and so may miss a damaged one whose job was overtaken before there was a log. */
+    public Latest latest(String clusterId, long reached, boolean quick) {
+        View view = inventory.view(chainsFrom(clusterId, reached));
+        return new Latest(
+                view.contents(), view.contents().doubtAboutNewest(clusterId, reached, chooser.mayBeLater(view, quick)));
     }
 
-    /** See {@link Contents#doubtAboutNewest}. */
-    public Optional<String> doubtAboutNewest(Contents contents, String clusterId, long reached) {
-        return contents.doubtAboutNewest(clusterId, reached, catalogNames::timeOf);
-    }
-
-    /** The same without listing any backup's files, and so without noticing a damaged one whose job was overtaken. */
-    public Optional<String> quickDoubtAboutNewest(Contents contents, String clusterId, long reached) {
-        return contents.doubtAboutNewest(clusterId, reached, _ -> 0);
+    /** The cluster's newest state, with as much care as {@link #latest} takes. */
+    public Chain newestChain(String clusterId, boolean quick) {
+        return chooser.at(chainsFrom(clusterId, Long.MAX_VALUE), null, clusterId, quick)
+                .chain();
     }
 
     /**
-     * The incrementals that lead on from a time as far as they can, of those that this key opens. The first may start
-     * before it. Null if none does.
+     * The incrementals that lead on from a time, of those that this key opens: the first few, and as many more as it takes
+     * to reach another time. The first may start before it. Null if none does.
      */
-    public @Nullable Chain following(String clusterId, long reached) {
-        return new RestorableTimes(
-                        latestContents().backups().stream().filter(keys::opens).toList())
-                .following(clusterId, reached);
-    }
-
-    /** Like {@link #contents}, for a caller who asks every second: as in {@link #following}, only new manifests are read. */
-    public Contents latestContents() {
-        return manifests.readNewButLost();
+    public @Nullable Chain following(String clusterId, long reached, int count, long leastAsOf) {
+        Chooser.Chosen chosen = chooser.choose(Scope.since(reached), view -> {
+            Route all = new RestorableTimes(view.contents().backups())
+                    .only(keys::opens)
+                    .following(clusterId, reached);
+            return all == null ? null : all.start(count, leastAsOf);
+        });
+        return chosen == null ? null : chosen.chain();
     }
 
     /** Opens a chain that was chosen earlier, whatever has been added to the collection since. */
     public Chain chain(List<String> ids, long asOf) {
-        return readable(new RestorableTimes(manifests.reopen(ids)).at(asOf, keys));
+        return chooser.reopen(ids, backups -> new RestorableTimes(backups).at(asOf, keys));
     }
 
     /** Opens incrementals that {@link #following} chose earlier. */
     public Chain incrementals(List<String> ids) {
-        List<Manifest> backups = manifests.reopen(ids);
         RoundId last = RoundId.parse(ids.getLast());
         // Not the time of the newest of them, which may have replaced a round and reach further.
-        Chain chain = new Chain(backups, last == null ? timeOf(ids.getLast(), backups) : last.asOf());
+        Chain chain = chooser.reopen(
+                ids, backups -> new Route(backups, last == null ? timeOf(ids.getLast(), backups) : last.asOf()));
         // Unlike the round that it replaced, a wider backup has the half-loaded keys of a restore at the round's end.
-        if (backups.stream()
+        if (chain.backups().stream()
                 .anyMatch(backup -> backup.asOf() > chain.asOf()
                         && backup.restoresAt(chain.asOf()).findAny().isPresent())) {
             throw ArchiveException.refused("backup " + ids.getLast() + " has been folded into a wider one");
         }
-        return readable(chain);
+        return chain;
     }
 
     /**
@@ -394,21 +419,6 @@ public final class Archive implements AutoCloseable {
                 .findFirst()
                 .map(Configuration::withoutRanges)
                 .orElse(null);
-    }
-
-    /** Tells which of the backups version 0.4.0 may have written. */
-    public IncompleteBackups incomplete(Contents contents) {
-        return new IncompleteBackups(new RestorableTimes(contents.backups()), keys);
-    }
-
-    /** The periods, with both ends, in which every moment can be restored. */
-    public List<Period> restorable(Contents contents) {
-        return new RestorableTimes(contents.backups()).restorable(keys);
-    }
-
-    /** The periods, with both ends, of which only those moments can be restored that have keys. See {@link ProvenPast}. */
-    public List<Period> unproven(Contents contents) {
-        return new RestorableTimes(contents.backups()).unproven(keys);
     }
 
     /** As they were at the chain's full backup. */
@@ -471,27 +481,33 @@ public final class Archive implements AutoCloseable {
 
     /** Deletes the cluster's backups that nothing needs, and returns their ids. The newest state always stays. */
     public List<String> prune(Retention retention, Evidence evidence) {
-        return new Pruner(manifests, keys, ownership(), holds, intents, eraser()).prune(retention, evidence);
+        return new Pruner(holds, eraser).prune(retention, evidence);
     }
 
-    /**
-     * Deletes backups, unless another needs one of them or a reader holds one.
-     * Returns the ids, without those that an interrupted attempt had deleted already.
-     */
-    public Set<String> delete(Set<String> named, long now, Executor executor) {
-        Set<String> left = eraser().leftOf(named);
-        List<String> halfErased = eraser().halfErased(left);
-        Set<String> ids = new LinkedHashSet<>(left);
-        halfErased.forEach(ids::remove);
-        NamedDeletion deletion = new NamedDeletion(manifests, keys, holds, intents, eraser(), ids, now);
+    /** Deletes backups, unless another needs one of them or a reader holds one. It finishes an attempt that was interrupted. */
+    public void delete(Set<String> ids, long now, Executor executor) {
+        manifests.forget();
+        Snapshot before = inventory.snapshot(Scope.ALL);
+        Set<String> known = before.ids();
+        known.addAll(before.entry().erasing());
+        ids.stream().filter(id -> !known.contains(id)).sorted().findFirst().ifPresent(id -> {
+            throw Manifests.noSuchBackup(id);
+        });
+        before.requireLog();
+        eraser.eraseIfBarred(ids);
+        NamedDeletion deletion = new NamedDeletion(holds, eraser, ids, now);
         readingBackHere(executor, evidence -> {
             deletion.run(evidence);
             return ids;
         });
-        if (!halfErased.isEmpty()) {
-            eraser().erase(halfErased);
-        }
-        return left;
+    }
+
+    /**
+     * Makes the log anew from the manifests, or gives the collection its first. Afterwards no earlier release reads or
+     * writes it.
+     */
+    public void reindex() {
+        inventory.reindex();
     }
 
     /** Tries a deletion until it has all the evidence that it wants, which this process reads. */
@@ -513,22 +529,34 @@ public final class Archive implements AutoCloseable {
 
     public ReadBack readBack(String id) {
         Manifest backup = manifests.get(id);
-        return new ReadBack(files.forChecking(backup), backup);
+        Route alone = new Route(List.of(manifests.summaryOf(backup)), backup.asOf());
+        return new ReadBack(files.forChecking(backup), new Chain(alone, List.of(backup)));
     }
 
-    /** Deletes the rounds of continuous backup that wider backups, which end by the time, have replaced. */
+    /**
+     * Deletes the rounds of continuous backup that wider backups, which end by the time, have replaced. Once that has been
+     * done for the whole collection, asking again costs only what is recent.
+     */
     public List<String> deleteFoldedRounds(String clusterId, long endedBy, Evidence evidence) {
-        return ownership().wasTakenFrom(clusterId)
+        boolean mayDelete = Ownership.mayDelete(inventory.head(), clusterId);
+        List<String> folded = !mayDelete
                 ? List.of()
-                : new FoldedRounds(destination, manifests, keys, holds, intents, eraser())
-                        .delete(clusterId, endedBy, evidence);
+                : new FoldedRounds(destination, keys, holds, eraser)
+                        .delete(clusterId, Math.max(0, foldedBy - RECENT_NANOS), endedBy, evidence);
+        if (mayDelete && evidence.wanted().isEmpty()) {
+            foldedBy = endedBy;
+        }
+        return folded;
     }
 
-    /** Whether the cluster has a chain to the time that this key can extend. Asking again reads only its manifests anew. */
+    /** Whether the cluster has a chain to the time that this key can extend. It reads that chain's manifests anew. */
     public boolean covers(String clusterId, long timestamp) {
-        Supplier<@Nullable Chain> search =
-                () -> new RestorableTimes(latestContents().backups()).chainTo(clusterId, keys.encrypts(), timestamp);
-        Chain remembered = search.get();
+        Supplier<@Nullable Route> search = () -> new RestorableTimes(inventory
+                        .view(chainsFrom(clusterId, timestamp))
+                        .contents()
+                        .backups())
+                .chainTo(clusterId, keys.encrypts(), timestamp);
+        Route remembered = search.get();
         if (remembered == null) {
             return false;
         }
@@ -538,27 +566,27 @@ public final class Archive implements AutoCloseable {
 
     /** Deletes the files of backups whose deletion was cut short. */
     public void finishDeleting() {
-        eraser().finishDeleting();
+        eraser.finishDeleting();
     }
 
     /** Deletes a complete backup's files that its manifest does not name, and counts them. */
     public int removeLeftovers(String backupId) {
-        return eraser().removeLeftovers(backupId);
+        return eraser.removeLeftovers(backupId);
     }
 
     /** Deletes the files of a job that has failed or was cancelled, and counts them. */
     public int discard(String backupId) {
-        return eraser().discard(backupId);
+        return eraser.discard(backupId);
     }
 
     /** Deletes data without a manifest on an operator's word. If its job still runs, that job fails. */
-    public void deleteUnfinished(String backupId, long now) {
-        eraser().eraseUnfinished(backupId, "delete-" + now);
+    public void deleteUnfinished(String backupId) {
+        eraser.eraseUnfinished(backupId);
     }
 
-    /** Ids with files but no manifest: running and failed jobs, of any cluster, and backups half pruned. */
+    /** Ids with files that are not listed: running and failed jobs, of any cluster, and backups half pruned. */
     public List<String> unfinished() {
-        return eraser().unfinished();
+        return eraser.unfinished();
     }
 
     @Override
@@ -579,7 +607,7 @@ public final class Archive implements AutoCloseable {
         return results;
     }
 
-    private static long timeOf(String id, List<Manifest> backups) {
+    private static long timeOf(String id, List<BackupSummary> backups) {
         return backups.stream()
                 .filter(backup -> backup.id().equals(id))
                 .findFirst()
@@ -596,54 +624,59 @@ public final class Archive implements AutoCloseable {
     private Verifier verifier(Executor executor) {
         // Not this archive's own files, whose remembered indexes would hide later damage.
         return new Verifier(
-                manifests,
+                inventory,
                 new DataFiles(destination, keys),
-                keys,
                 executor,
                 backups -> new Prover(
                         new RecordedFingerprints(destination, keys),
                         chain -> fingerprint(chain, Span.ALL, executor),
-                        backups));
+                        backups,
+                        keys));
     }
 
     /** The plain backups from before encryption began. A later one may stand in for an encrypted one, and is left out. */
     private Set<String> plainBeforeKey() {
-        List<Manifest> backups =
-                keys.given() == null ? List.of() : manifests.readAllLeniently().backups();
+        List<BackupSummary> backups = keys.given() == null
+                ? List.of()
+                : inventory.wholeView().contents().backups();
         if (backups.stream().noneMatch(keys::opens)) {
             return Set.of();
         }
-        List<Manifest> encrypted = backups.stream().filter(Manifest::encrypted).toList();
+        List<BackupSummary> encrypted =
+                backups.stream().filter(BackupSummary::encrypted).toList();
         // An encrypted backup may have been taken as of an earlier time than plain ones that were made before it.
         return backups.subList(0, backups.indexOf(encrypted.getLast())).stream()
                 .filter(backup -> !backup.encrypted())
                 .filter(plain -> plain.asOf() <= encrypted.getFirst().asOf()
                         || encrypted.stream().noneMatch(other -> Layout.startedBefore(other.id(), plain.id())))
-                .map(Manifest::id)
+                .map(BackupSummary::id)
                 .collect(Collectors.toSet());
     }
 
-    private Parents parents(long heldFrom) {
-        Set<String> going = intents.beingDeleted();
-        return parents(contents(), going, heldFrom);
+    private Parents parents(String clusterId, long oldestRetained, long heldFrom) {
+        View view = freshView(chainsFrom(clusterId, oldestRetained - RECENT_NANOS));
+        return new Parents(view.dependable(), keys, view.contents().mayHeal() ? heldFrom : 0);
     }
 
-    private Parents parents(Contents contents, Set<String> going, long heldFrom) {
-        return new Parents(
-                new RestorableTimes(contents.backups()).without(going), keys, contents.mayHeal() ? heldFrom : 0);
+    private Scope chainsFrom(String clusterId, long asOf) {
+        return Scope.chainsFrom(clusterId, keys.encrypts(), asOf);
     }
 
-    private Publisher publisher() {
-        return new Publisher(destination, manifests, files, keys, ownership(), intents, eraser());
+    private View freshView(Scope scope) {
+        manifests.forget();
+        return inventory.view(scope);
     }
 
-    private Eraser eraser() {
-        return new Eraser(destination, manifests, files, intents);
+    private BackupSummary listed(String id) {
+        Manifest backup = manifests.get(id);
+        if (!inventory.snapshot(Scope.since(backup.asOf())).lists(id)) {
+            throw Manifests.noSuchBackup(id);
+        }
+        return manifests.summaryOf(backup);
     }
 
-    private Chain readable(Chain chain) {
-        chain.backups().forEach(keys::requireOpens);
-        return chain;
+    private Publisher publisher(BackupSpec spec, boolean inChain) {
+        return new Publisher(destination, inventory, manifests, files, keys, ownership, eraser, spec, inChain);
     }
 
     private byte[] mark() {

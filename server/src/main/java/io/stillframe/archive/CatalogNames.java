@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A catalog's name holds its backup's time, so that this outlasts damage to the manifest. Before 0.6.0 it did not. */
+/** Tells the time of a damaged manifest that no log has. A catalog's name holds it, since 0.6.0. */
 final class CatalogNames {
     private static final Pattern TIMED = Pattern.compile("\\w+\\.(\\d{1,19})\\.catalog");
 

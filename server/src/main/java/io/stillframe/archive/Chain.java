@@ -6,12 +6,13 @@ import java.util.List;
 /** A full backup and then the incrementals that, together, give the state at {@code asOf}. */
 public final class Chain {
     private final List<Manifest> backups;
-    private final long asOf;
+    private final Route route;
     private final long logicalBytes;
 
-    Chain(List<Manifest> backups, long asOf) {
+    /** The manifests are those of the route's backups. */
+    Chain(Route route, List<Manifest> backups) {
+        this.route = route;
         this.backups = List.copyOf(backups);
-        this.asOf = asOf;
         logicalBytes = backups.stream().mapToLong(Manifest::logicalBytes).sum();
     }
 
@@ -21,11 +22,11 @@ public final class Chain {
 
     /** With {@link #asOf}, all that another node needs to open the same chain. */
     public List<String> ids() {
-        return backups.stream().map(Manifest::id).toList();
+        return route.ids();
     }
 
     public long asOf() {
-        return asOf;
+        return route.asOf();
     }
 
     /** Key and value bytes of all its versions, overwritten ones included. */
@@ -37,13 +38,8 @@ public final class Chain {
         return backups.stream().mapToLong(Manifest::storedBytes).sum();
     }
 
-    /** Of a chain of incrementals, the first few, and as many more as it takes to reach a time. */
-    public Chain start(int count, long leastAsOf) {
-        int size = Math.min(count, backups.size());
-        while (backups.get(size - 1).asOf() < leastAsOf) {
-            size++;
-        }
-        return new Chain(backups.subList(0, size), backups.get(size - 1).asOf());
+    Route route() {
+        return route;
     }
 
     double shareOf(Manifest backup) {

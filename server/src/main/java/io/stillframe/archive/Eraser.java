@@ -1,80 +1,77 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.Snapshot.Source;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
-import io.stillframe.archive.destination.UploadLimits;
-import io.stillframe.archive.format.BackupRejected;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.PieceIndex;
-import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.Section;
+import io.stillframe.archive.log.Entry;
 import io.stillframe.protocol.Span;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Removes backups and their files. Stopping at any point leaves every listed backup restorable.
  *
- * <p>Nothing is deleted because something looks absent, since a manifest can on NFS. A whole folder goes only on the
- * word of its job, which knows that it failed, or of a tombstone, which is written before the manifest is deleted. See
- * journal/collection-identity.md.
+ * <p>One entry of the log unlists them and bars their ids, then the files go, and a second entry lifts the bar. So nothing
+ * is deleted because something looks absent, as a manifest can on NFS, and anybody can finish what another began.
  */
-record Eraser(Destination destination, Manifests manifests, DataFiles files, Intents intents) {
+record Eraser(Destination destination, Inventory inventory, Manifests manifests, DataFiles files) {
+    /** Every entry repeats the ids that are being erased. */
+    private static final int BATCH_MAX = 1_000;
+
+    private static final int ERASING_MAX = 4 * BATCH_MAX;
+
     /**
-     * Erases the backups in the given order, unless the last check fails. That comes once others can see the
-     * {@linkplain Intents intent}, and is given the backups that others are deleting.
+     * @param ids in an order in which it may stop anywhere
+     * @param replacements the backups that take their place. They have been read back, which may be hours ago
      */
-    boolean eraseIf(List<String> ids, String deleter, Predicate<Set<String>> lastCheck) {
-        destination.requireRightToDelete();
-        List<String> announced = new ArrayList<>();
-        boolean passed = false;
-        try {
-            ids.forEach(id -> announced.add(intents.announceDeleting(id, deleter)));
-            passed = lastCheck.test(intents.beingDeletedByOthersThan(deleter));
-        } finally {
-            if (!passed) {
-                intents.withdraw(announced);
+    record Deletion(List<String> ids, Collection<BackupSummary> replacements) {
+        static final Deletion NONE = new Deletion(List.of(), List.of());
+    }
+
+    /** Deletes what is chosen, and gives the ids. The choice is made anew after every change of the collection. */
+    List<String> delete(Scope scope, Function<View, Deletion> choice) {
+        Set<String> deleted = new LinkedHashSet<>();
+        Set<String> checked = new HashSet<>();
+        for (int attempts = 0; ; attempts++) {
+            Inventory.requirePatience(attempts);
+            View view = inventory.view(scope, checked);
+            Deletion chosen = choice.apply(view);
+            List<String> batch = chosen.ids().stream()
+                    .filter(id -> !deleted.contains(id))
+                    .limit(BATCH_MAX)
+                    .toList();
+            if (batch.isEmpty()) {
+                return List.copyOf(deleted);
             }
+            List<BackupSummary> unchecked = chosen.replacements().stream()
+                    .filter(backup -> checked.add(backup.id()))
+                    .toList();
+            // The log is not signed, so the choice counts only once it has been made beside these manifests.
+            if (checked.addAll(batch) || !unchecked.isEmpty()) {
+                unchecked.forEach(this::requireFilesOf);
+                continue;
+            }
+            bar(view.snapshot(), batch);
+            List<String> barred = eraseIfBarred(batch);
+            deleted.addAll(barred);
+            attempts = barred.isEmpty() ? attempts : 0;
         }
-        if (passed) {
-            erase(ids);
-        }
-        return passed;
     }
 
-    /**
-     * Erases the backups if they are still unwanted, and those that take their place are still there, with every file at its size. Their contents
-     * must have been read back, which may be hours ago.
-     */
-    boolean eraseInFavourOf(
-            Collection<Manifest> replacements, List<String> ids, String deleter, BooleanSupplier unwanted) {
-        replacements.forEach(this::requireFilesOf);
-        return eraseIf(
-                ids,
-                deleter,
-                going -> unwanted.getAsBoolean()
-                        && replacements.stream()
-                                .allMatch(
-                                        backup -> !going.contains(backup.id()) && manifests.find(backup.id()) != null));
-    }
-
-    /**
-     * Deletes what a complete backup's failed attempts left, and counts it. Without a manifest it deletes nothing. Their
-     * intents stay, to tell whoever deletes the backup that a second manifest may come.
-     */
+    /** Deletes what a complete backup's failed attempts left, and counts it. Without a manifest it deletes nothing. */
     int removeLeftovers(String id) {
         Listing folder = new Listing(destination, Layout.folderOf(id));
         Manifest backup = manifests.find(id);
@@ -85,105 +82,56 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
         folder.keep(Layout.fingerprintOf(id));
         folder.keep(backup.catalog().file());
         forEachSectionOf(backup, section -> folder.keep(section.file()));
-        return deleteDrafts(id) + folder.deleteRest();
+        return deleteBesideManifest(id, Layout.DRAFT_SUFFIX) + folder.deleteRest();
     }
 
-    /** Deletes the files of a job that failed, unless it has a manifest after all. */
+    /** Deletes the files of a job that failed, unless its backup is listed after all. */
     int discard(String id) {
         Listing folder = new Listing(destination, Layout.folderOf(id));
-        if (manifests.find(id) != null) {
+        if (folder.hasOnly(Layout.markOf(id))) {
+            return folder.deleteRest();
+        }
+        if (inventory.log().newestNumber() == 0 && discardsWithoutLog(id)) {
+            return deleteBesideManifest(id, Layout.DRAFT_SUFFIX, Layout.PUBLISHING_SUFFIX) + folder.deleteRest();
+        }
+        if (!barUnlessListed(id)) {
             return removeLeftovers(id);
         }
-        // The catalog comes just before the manifest, which may still be on its way.
-        if (folder.hasNameEndingWith(".catalog")) {
-            bar(id);
-        }
-        intents.withdrawPublicationsOf(id);
-        return deleteDrafts(id) + folder.deleteRest();
+        int drafts = deleteBesideManifest(id, Layout.DRAFT_SUFFIX, Layout.PUBLISHING_SUFFIX);
+        eraseIfBarred(List.of(id));
+        return drafts + folder.size();
     }
 
-    /** Erases data whose job may still run. A manifest that comes too late for the check goes with the files. */
-    void eraseUnfinished(String id, String deleter) {
-        destination.requireRightToDelete();
-        List<String> intent = List.of(intents.announceDeletingUnfinished(id, deleter));
-        if (manifests.ids().contains(id) || manifests.find(id) != null) {
-            intents.withdraw(intent);
-            throw ArchiveException.refused("backup " + id + " has just got its manifest, and was not deleted");
+    /** Erases data whose job may still run. That job can then not complete. */
+    void eraseUnfinished(String id) {
+        if (!barUnlessListed(id)) {
+            throw ArchiveException.refused("backup " + id + " has just been completed, and was not deleted");
         }
-        erase(List.of(id));
-        intents.withdrawPublicationsOf(id);
-        deleteDrafts(id);
-    }
-
-    /**
-     * For a publisher that has just stored the manifest, however long after it checked the files. An erasure that has
-     * yet to write its tombstone will delete the manifest itself. Any other shows by its tombstone or, once that is gone,
-     * by the missing files.
-     */
-    Manifest takeBackIfErased(Manifest backup) {
-        if (isUntouched(backup)) {
-            return backup;
-        }
-        destination.delete(List.of(Layout.manifestOf(backup.id())));
-        throw new BackupRejected("the files of backup " + backup.id() + " were deleted as it was being completed");
-    }
-
-    /** Whether no erasure has begun on the backup, or ended. A job that was still preparing may have started anew since. */
-    boolean isUntouched(Manifest backup) {
-        return !hasBegunOn(backup.id())
-                && destination.read(Layout.barOf(backup.id()), 0, 1) == null
-                && hasItsFiles(backup);
-    }
-
-    private boolean hasItsFiles(Manifest backup) {
-        FileCheck present = new FileCheck(destination, backup.id());
-        if (present.faultOf(backup.catalog()) != null) {
-            return false;
-        }
-        PieceIndex catalog = new PieceIndex(files, backup, Span.ALL);
-        return Stream.iterate(catalog.nextSection(), Objects::nonNull, _ -> catalog.nextSection())
-                .allMatch(section -> present.faultOf(Objects.requireNonNull(section)) == null);
+        deleteBesideManifest(id, Layout.DRAFT_SUFFIX, Layout.PUBLISHING_SUFFIX);
+        eraseIfBarred(List.of(id));
     }
 
     /** Finishes deletions that were cut short. */
     void finishDeleting() {
-        erase(unfinished().stream().filter(this::hasBegunOn).toList());
+        if (inventory.log().newestNumber() > 0) {
+            erase(inventory.head().entry().erasing());
+        }
     }
 
-    /**
-     * If a deletion of these backups was cut short, gives those that it has left, listed or half erased. Otherwise gives
-     * them all, so that an unknown id is refused.
-     */
-    Set<String> leftOf(Set<String> named) {
-        Set<String> announced = intents.beingDeleted();
-        Set<String> present = new HashSet<>(manifests.ids());
-        present.addAll(destination.foldersWithFiles(Layout.DATA, id -> named.contains(id) && !present.contains(id)));
-        Set<String> left = new TreeSet<>(named);
-        left.retainAll(present);
-        return !left.isEmpty() && left.stream().allMatch(id -> announced.contains(id) || hasBegunOn(id)) ? left : named;
-    }
-
-    /** Those of the backups that have lost their manifests to a deletion, but not yet all of their files. */
-    List<String> halfErased(Set<String> ids) {
-        return unfinished().stream()
-                .filter(ids::contains)
-                .filter(this::hasBegunOn)
-                .toList();
-    }
-
-    boolean hasBegunOn(String id) {
-        return destination.read(Layout.tombstoneOf(id), 0, 1) != null;
+    /** Gives those of the ids that a deletion has unlisted, and now has finished with. */
+    List<String> eraseIfBarred(Collection<String> ids) {
+        Set<String> erasing = Set.copyOf(inventory.head().entry().erasing());
+        List<String> barred = ids.stream().filter(erasing::contains).toList();
+        erase(barred);
+        return barred;
     }
 
     List<String> unfinished() {
-        Set<String> complete = new HashSet<>(manifests.ids());
-        List<String> folders =
-                destination.foldersWithFiles(Layout.DATA, id -> Layout.isId(id) && !complete.contains(id));
-        if (!folders.isEmpty()) {
-            // One may have been completed meanwhile.
-            complete.addAll(manifests.ids());
-        }
-        return folders.stream().filter(id -> !complete.contains(id)).toList();
+        Set<String> listed = listedIds();
+        List<String> folders = destination.foldersWithFiles(Layout.DATA, id -> Layout.isId(id) && !listed.contains(id));
+        // One may have been completed meanwhile.
+        Set<String> listedSince = folders.isEmpty() ? listed : listedIds();
+        return folders.stream().filter(id -> !listedSince.contains(id)).toList();
     }
 
     /** Why the store wants the backup kept; null if it does not. The manifest is written last, so its lock ends last. */
@@ -192,64 +140,103 @@ record Eraser(Destination destination, Manifests manifests, DataFiles files, Int
         return destination.whyLocked(Layout.manifestOf(id));
     }
 
-    private void requireFilesOf(Manifest backup) {
-        ReadBack.require(backup.id(), () -> {
-            FileCheck present = new FileCheck(destination, backup.id());
-            forEachSectionOf(backup, section -> {
-                String fault = present.faultOf(section);
-                if (fault != null) {
-                    throw ArchiveException.refused(fault + ". Replace it from a copy, or take a full backup");
-                }
-            });
-        });
+    /** Whether each of the backup's files is there, at its size. */
+    boolean hasItsFiles(Manifest backup) {
+        return faultOfFiles(backup) == null;
     }
 
-    void erase(List<String> ids) {
-        Map<String, List<String>> intentsOf = intents.byBackup();
-        Set<String> complete = Set.copyOf(manifests.ids());
-        for (String id : ids) {
-            String tombstone = Layout.tombstoneOf(id);
-            Listing folder = new Listing(destination, Layout.folderOf(id));
-            if (!folder.isEmpty()) {
-                // Empty, so that a full disk takes it.
-                destination.putInExistingFolder(tombstone, List.of(), UploadLimits.patient(0));
-                if (!complete.contains(id) && mayGetManifest(id)) {
-                    bar(id);
-                }
+    private Set<String> listedIds() {
+        Snapshot all = inventory.snapshot(Scope.ALL);
+        Set<String> ids = all.ids();
+        all.entry().unread().stream().filter(this::lacksManifest).forEach(ids::remove);
+        return ids;
+    }
+
+    private boolean lacksManifest(String id) {
+        return destination.readExpected(Layout.manifestOf(id), 0, 1) == null;
+    }
+
+    /** As version 0.6.0 does, with a file that bars a late manifest for good. False if there is a manifest, or a log. */
+    private boolean discardsWithoutLog(String id) {
+        if (inventory.head().source() != Source.NO_LOG_YET || manifests.find(id) != null) {
+            return false;
+        }
+        destination.putIfAbsent(Layout.barOf(id), new byte[0], Layout.DATA);
+        return inventory.head().source() == Source.NO_LOG_YET;
+    }
+
+    private boolean barUnlessListed(String id) {
+        for (int attempts = 0; ; attempts++) {
+            Inventory.requirePatience(attempts);
+            Snapshot all = inventory.snapshot(Scope.ALL);
+            boolean listed = all.lists(id) && !(all.entry().unread().contains(id) && lacksManifest(id));
+            if (listed || (all.source() == Source.LOG && all.entry().erasing().contains(id))) {
+                return !listed;
             }
-            List<String> announced = intentsOf.getOrDefault(id, List.of());
-            // A deposed coordinator's copy would take the manifest's place. One that is announced later gives up.
-            if (complete.contains(id) && announced.stream().anyMatch(Intents::isPublication)) {
-                bar(id);
-            }
-            destination.delete(List.of(Layout.manifestOf(id)));
-            intents.withdraw(announced);
-            folder.keep(tombstone);
-            folder.deleteRest();
-            destination.delete(List.of(tombstone));
+            bar(all, List.of(id));
         }
     }
 
-    /**
-     * Ask once the tombstone is there. A bar stays for good, and abandoned rounds are many, so those get one only if they
-     * have been announced. One that is announced later finds that it is being erased.
-     */
-    private boolean mayGetManifest(String id) {
-        return RoundId.parse(id) == null
-                || intents.publications().stream().anyMatch(next -> next.id().equals(id));
+    private void bar(Snapshot basis, List<String> ids) {
+        basis.requireLog();
+        // Or a key that may not delete would hide backups, whose files then stay for ever.
+        destination.requireRightToDelete();
+        if (basis.entry().erasing().size() >= ERASING_MAX) {
+            erase(basis.entry().erasing());
+        } else {
+            inventory.offer(basis, basis.entry().deleting(ids, basis.backups()));
+        }
     }
 
-    private void bar(String id) {
-        destination.putIfAbsent(Layout.barOf(id), new byte[0], Layout.DATA);
+    private void erase(List<String> barred) {
+        if (barred.isEmpty()) {
+            return;
+        }
+        for (String id : barred) {
+            Listing folder = new Listing(destination, Layout.folderOf(id));
+            // First, since a reader tells a folded round from a damaged one by that.
+            destination.delete(List.of(Layout.manifestOf(id)));
+            if (folder.deleteRest() == 0) {
+                // A folder goes only as one of its files is deleted.
+                destination.delete(List.of(Layout.markOf(id)));
+            }
+        }
+        Inventory.untilSettled(() -> {
+            Snapshot head = inventory.head();
+            Entry entry = head.entry();
+            return inventory.offer(
+                    head, Collections.disjoint(Set.copyOf(barred), entry.erasing()) ? null : entry.erased(barred));
+        });
     }
 
-    private int deleteDrafts(String id) {
-        List<String> drafts = destination.list(Layout.MANIFESTS).stream()
+    private void requireFilesOf(BackupSummary listed) {
+        ReadBack.require(listed.id(), () -> {
+            String fault = faultOfFiles(manifests.open(listed));
+            if (fault != null) {
+                throw ArchiveException.refused(fault + ". Replace it from a copy, or take a full backup");
+            }
+        });
+    }
+
+    private @Nullable String faultOfFiles(Manifest backup) {
+        FileCheck present = new FileCheck(destination, backup.id());
+        String fault = present.faultOf(backup.catalog());
+        PieceIndex catalog = fault != null ? null : new PieceIndex(files.forChecking(backup), backup, Span.ALL);
+        for (Section section; catalog != null && fault == null && (section = catalog.nextSection()) != null; ) {
+            fault = present.faultOf(section);
+        }
+        return fault;
+    }
+
+    /** A cluster's ids begin with their time, so few names follow those of a recent job. */
+    private int deleteBesideManifest(String id, String... suffixes) {
+        List<String> names = destination.listAfter(Layout.MANIFESTS, id).stream()
+                .filter(name ->
+                        name.startsWith(id + ".") && List.of(suffixes).stream().anyMatch(name::endsWith))
                 .map(name -> Layout.MANIFESTS + "/" + name)
-                .filter(name -> Layout.isManifestDraft(id, name))
                 .toList();
-        destination.delete(drafts);
-        return drafts.size();
+        destination.delete(names);
+        return names.size();
     }
 
     private void forEachSectionOf(Manifest backup, Consumer<Section> action) {

@@ -1,6 +1,6 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.BackupSummary;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,13 +23,13 @@ public final class Evidence {
         return List.copyOf(wanted);
     }
 
-    boolean has(Manifest backup) {
+    boolean has(BackupSummary backup) {
         return readBack.contains(backup.id());
     }
 
     /** Whether all have been read back. Any that has not is wanted from now on. */
-    boolean askFor(Collection<Manifest> backups) {
-        backups.stream().filter(backup -> !has(backup)).map(Manifest::id).forEach(wanted::add);
+    boolean askFor(Collection<BackupSummary> backups) {
+        backups.stream().filter(backup -> !has(backup)).map(BackupSummary::id).forEach(wanted::add);
         return backups.stream().allMatch(this::has);
     }
 }

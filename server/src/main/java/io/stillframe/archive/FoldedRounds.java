@@ -1,12 +1,14 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.Eraser.Deletion;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Holds;
 import io.stillframe.archive.format.Keyring;
-import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.RoundId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,40 +22,70 @@ import java.util.stream.Stream;
  * Deletes the rounds that wider incrementals have replaced, once those have been read back. A reader needs no hold against this: every chain to a time
  * gives the same state, so one that has lost a round is simply opened again. Only a reader with an earlier key does. See journal/continuous-backup.md.
  */
-record FoldedRounds(
-        Destination destination, Manifests manifests, Keyring keys, Holds holds, Intents intents, Eraser eraser) {
+record FoldedRounds(Destination destination, Keyring keys, Holds holds, Eraser eraser) {
 
-    /** Uses only the incrementals that end by the time, which gives readers a while to finish. Returns what went.
-     * Object Lock keeps no round, since the moments stay in a backup that is locked for longer. */
-    List<String> delete(String clusterId, long endedBy, Evidence evidence) {
+    /**
+     * Uses only the incrementals that end by the time, which gives readers a while to finish. Returns what went. Object Lock
+     * keeps no round, since the moments stay in a backup that is locked for longer.
+     *
+     * @param since rounds before this time are not looked for
+     */
+    List<String> delete(String clusterId, long since, long endedBy, Evidence evidence) {
         // First, or the rounds that pile up would have their replacements read back again and again.
         destination.requireRightToDelete();
-        Set<String> going = intents.beingDeleted();
-        Contents contents = manifests.readNewButLost();
+        List<String> stored = destination.listAfter(Layout.DATA, Layout.idAt(since)).stream()
+                .filter(RoundId::isRound)
+                .toList();
+        Map<String, Boolean> hasFiles = new HashMap<>();
+        return eraser.delete(
+                        Scope.chainsFrom(clusterId, keys.encrypts(), since),
+                        view -> choose(view, stored, hasFiles, clusterId, endedBy, evidence))
+                .reversed();
+    }
+
+    private Deletion choose(
+            View view,
+            List<String> stored,
+            Map<String, Boolean> hasFiles,
+            String clusterId,
+            long endedBy,
+            Evidence evidence) {
+        if (!Ownership.mayDelete(view.snapshot(), clusterId)) {
+            return Deletion.NONE;
+        }
+        Set<String> listed =
+                view.snapshot().backups().stream().map(BackupSummary::id).collect(Collectors.toSet());
+        List<String> rounds = Stream.concat(listed.stream(), stored.stream())
+                .filter(id -> isRoundSince(id, view.since()))
+                .filter(id -> !view.contents().unreadable().contains(id))
+                .distinct()
+                .sorted()
+                .toList();
         long heldFrom = holds.oldest(clusterId, endedBy).map(Holds.Hold::from).orElse(Long.MAX_VALUE);
         List<String> folded = new ArrayList<>();
-        Set<Manifest> replacements = new LinkedHashSet<>();
-        Set<String> complete = contents.backups().stream().map(Manifest::id).collect(Collectors.toSet());
-        List<String> unfinished =
-                destination.foldersWithFiles(Layout.DATA, id -> RoundId.isRound(id) && !complete.contains(id));
-        List<String> stored = Stream.concat(complete.stream(), unfinished.stream())
-                .sorted()
-                .filter(id -> !contents.unreadable().contains(id))
-                .toList();
-        RestorableTimes timeline = new RestorableTimes(contents.backups()).without(going);
-        replaced(stored, timeline, keys, clusterId, endedBy, heldFrom).forEach((id, wider) -> {
-            if (evidence.askFor(wider)) {
+        Set<BackupSummary> replacements = new LinkedHashSet<>();
+        replaced(rounds, view.dependable(), keys, clusterId, endedBy, heldFrom).forEach((id, wider) -> {
+            if ((listed.contains(id) || hasFiles.computeIfAbsent(id, this::hasFiles)) && evidence.askFor(wider)) {
                 folded.add(id);
                 replacements.addAll(wider);
             }
         });
-        boolean erased = !folded.isEmpty()
-                && eraser.eraseInFavourOf(replacements, folded.reversed(), "fold-" + endedBy, () -> true);
-        return erased ? folded : List.of();
+        return new Deletion(folded.reversed(), replacements);
+    }
+
+    /** An earlier one may be listed without the view's knowing. */
+    private static boolean isRoundSince(String id, long since) {
+        RoundId round = RoundId.parse(id);
+        return round != null && round.asOf() >= since;
+    }
+
+    /** A versioned bucket may go on showing a folder whose files have been deleted. */
+    private boolean hasFiles(String id) {
+        return !destination.listFirst(Layout.folderOf(id)).isEmpty();
     }
 
     /** Those of the ids that are rounds and may go, in the same order, each with the backups that replace it. */
-    static Map<String, List<Manifest>> replaced(
+    static Map<String, List<BackupSummary>> replaced(
             List<String> ids, RestorableTimes timeline, Keyring keys, String clusterId, long endedBy, long heldFrom) {
         RestorableTimes ended = timeline.only(backup -> backup.encrypted() == keys.encrypts()
                 && backup.clusterId().equals(clusterId)
@@ -62,12 +94,12 @@ record FoldedRounds(
         Set<String> kept = timeline.backupsOf(clusterId).stream()
                 .filter(backup -> backup.encrypted() != keys.encrypts()
                         || (backup.asOf() > heldFrom && !Objects.equals(backup.keyId(), keys.givenId())))
-                .map(Manifest::id)
+                .map(BackupSummary::id)
                 .collect(Collectors.toSet());
-        Map<String, List<Manifest>> replaced = new LinkedHashMap<>();
+        Map<String, List<BackupSummary>> replaced = new LinkedHashMap<>();
         for (String id : ids) {
             RoundId round = RoundId.parse(id);
-            List<Manifest> wider = round == null ? List.of() : ended.replacing(round);
+            List<BackupSummary> wider = round == null ? List.of() : ended.replacing(round);
             if (!wider.isEmpty()
                     && !kept.contains(id)
                     && wider.stream().allMatch(keys::opens)

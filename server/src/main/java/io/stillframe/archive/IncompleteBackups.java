@@ -2,9 +2,7 @@ package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
-import io.stillframe.archive.format.Configuration;
-import io.stillframe.archive.format.Keyring;
-import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.RoundId;
 import java.util.HashMap;
 import java.util.List;
@@ -17,28 +15,26 @@ import java.util.Optional;
  *
  * <p>A full of 0.4.0 is known by its configuration. An incremental of 0.4.0 looks like any later one, though unlike one of
  * 0.3.0. So it is in doubt if its cluster's first full is from before 0.5.0, until a full shows that the cluster has been
- * upgraded. Without the key, few encrypted backups can be told.
+ * upgraded. In a collection without a log, few encrypted backups can be told without the key.
  */
 public final class IncompleteBackups {
     private final RestorableTimes timeline;
-    private final Keyring keys;
     private final Map<String, Long> upgradedBy = new HashMap<>();
 
-    IncompleteBackups(RestorableTimes timeline, Keyring keys) {
+    IncompleteBackups(RestorableTimes timeline) {
         this.timeline = timeline;
-        this.keys = keys;
     }
 
-    public boolean mayLackKeys(Manifest backup) {
+    public boolean mayLackKeys(BackupSummary backup) {
         if (backup.startsChain()) {
-            return Configuration.mayLackKeys(backup, keys);
+            return backup.mayLackKeys();
         }
         return backup.asOf() <= upgradedBy.computeIfAbsent(backup.clusterId(), this::upgradedBy)
-                && (backup.configuration() != null || RoundId.isRound(backup.id()));
+                && (backup.hasConfiguration() || RoundId.isRound(backup.id()));
     }
 
-    public Optional<Manifest> firstIn(Chain chain) {
-        return chain.backups().stream().filter(this::mayLackKeys).findFirst();
+    public Optional<BackupSummary> firstIn(Chain chain) {
+        return chain.route().backups().stream().filter(this::mayLackKeys).findFirst();
     }
 
     public void requireNoneIn(Chain chain) {
@@ -52,30 +48,30 @@ public final class IncompleteBackups {
     }
 
     /** Whether an incremental that followed this full would be in doubt, whoever wrote it. */
-    static boolean predatesUpgrade(Manifest full, Keyring keys) {
-        return full.configuration() == null || Configuration.mayLackKeys(full, keys);
+    static boolean predatesUpgrade(BackupSummary full) {
+        return !full.hasConfiguration() || full.mayLackKeys();
     }
 
     /** A time by which the cluster had left 0.4.0 behind; 0 if none of its fulls is from before that. */
     private long upgradedBy(String clusterId) {
-        List<Manifest> fulls = timeline.backupsOf(clusterId).stream()
-                .filter(Manifest::startsChain)
+        List<BackupSummary> fulls = timeline.backupsOf(clusterId).stream()
+                .filter(BackupSummary::startsChain)
                 .map(full -> Map.entry(takenAt(full), full))
                 .sorted(Map.Entry.comparingByKey())
                 .map(Map.Entry::getValue)
                 .toList();
-        if (fulls.isEmpty() || !predatesUpgrade(fulls.getFirst(), keys)) {
+        if (fulls.isEmpty() || !predatesUpgrade(fulls.getFirst())) {
             return 0;
         }
         return fulls.stream()
-                .filter(full -> !predatesUpgrade(full, keys))
+                .filter(full -> !predatesUpgrade(full))
                 .findFirst()
                 .map(IncompleteBackups::takenAt)
                 .orElse(Long.MAX_VALUE);
     }
 
     /** A full of an earlier moment may be followed by incrementals that were written before it. */
-    private static long takenAt(Manifest full) {
+    private static long takenAt(BackupSummary full) {
         return Math.max(full.asOf(), Layout.startOf(full.id()));
     }
 }

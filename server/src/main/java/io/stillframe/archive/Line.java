@@ -1,6 +1,6 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.Window;
 import java.util.ArrayList;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * costs one search. Any thread may call.
  */
 final class Line {
-    private final List<Manifest> allIncrementals;
+    private final List<BackupSummary> allIncrementals;
     private final StartIndex fulls;
     private final StartIndex incrementals;
     private final Moments covered;
@@ -23,9 +23,9 @@ final class Line {
     /** By a round's level, the incrementals that may replace it. */
     private final Map<Integer, StartIndex> above = new ConcurrentHashMap<>();
 
-    Line(List<Manifest> oldestFirst) {
-        List<Manifest> allFulls =
-                oldestFirst.stream().filter(Manifest::startsChain).toList();
+    Line(List<BackupSummary> oldestFirst) {
+        List<BackupSummary> allFulls =
+                oldestFirst.stream().filter(BackupSummary::startsChain).toList();
         allIncrementals =
                 oldestFirst.stream().filter(backup -> !backup.startsChain()).toList();
         fulls = new StartIndex(allFulls);
@@ -40,23 +40,23 @@ final class Line {
 
     /** The newest full backup that can serve is enough to try: an older one would have to pass through its time. */
     @Nullable
-    Chain chainTo(long asOf) {
+    Route chainTo(long asOf) {
         return chainFrom(fulls.lastStartingBy(asOf), asOf);
     }
 
     /** The chain to a full's time that does without it. */
     @Nullable
-    Chain chainAround(Manifest full) {
+    Route chainAround(BackupSummary full) {
         return chainFrom(fulls.lastBesides(full), full.asOf());
     }
 
     /** The incrementals that lead on from a time, as far as they go without a gap. */
-    List<Manifest> following(long reached) {
+    List<BackupSummary> following(long reached) {
         return follow(incrementals, reached, Long.MAX_VALUE);
     }
 
     /** The same from a round's start, with only the incrementals that overlap it and are of a higher level. */
-    List<Manifest> widerThan(RoundId round) {
+    List<BackupSummary> widerThan(RoundId round) {
         StartIndex wider = above.computeIfAbsent(
                 round.level(),
                 level -> new StartIndex(allIncrementals.stream()
@@ -65,10 +65,10 @@ final class Line {
         return follow(wider, round.from(), round.asOf() - 1);
     }
 
-    private static List<Manifest> follow(StartIndex index, long from, long latestStart) {
-        List<Manifest> links = new ArrayList<>();
+    private static List<BackupSummary> follow(StartIndex index, long from, long latestStart) {
+        List<BackupSummary> links = new ArrayList<>();
         long reached = from;
-        Manifest next;
+        BackupSummary next;
         while ((next = index.furthest(Math.min(reached, latestStart), reached)) != null) {
             links.add(next);
             reached = next.asOf();
@@ -76,25 +76,25 @@ final class Line {
         return links;
     }
 
-    private @Nullable Chain chainFrom(@Nullable Manifest full, long asOf) {
-        List<Manifest> links = new ArrayList<>();
-        for (Manifest last = full; last != null; last = incrementals.furthest(last.asOf(), last.asOf())) {
+    private @Nullable Route chainFrom(@Nullable BackupSummary full, long asOf) {
+        List<BackupSummary> links = new ArrayList<>();
+        for (BackupSummary last = full; last != null; last = incrementals.furthest(last.asOf(), last.asOf())) {
             links.add(last);
             if (last.asOf() >= asOf) {
-                return new Chain(links, asOf);
+                return new Route(links, asOf);
             }
         }
         return null;
     }
 
     /** Each walk goes on from where the last one ended, so no incremental is passed twice. */
-    private Moments coveredFrom(List<Manifest> allFulls) {
+    private Moments coveredFrom(List<BackupSummary> allFulls) {
         List<Window> windows = new ArrayList<>();
         allFulls.stream()
-                .sorted(Comparator.comparingLong(Manifest::firstRestorable))
+                .sorted(Comparator.comparingLong(BackupSummary::firstRestorable))
                 .forEach(full -> {
                     Window window = Moments.joinedToLast(windows, new Window(full.firstRestorable(), full.asOf()));
-                    List<Manifest> onward = following(window.last());
+                    List<BackupSummary> onward = following(window.last());
                     windows.add(
                             onward.isEmpty()
                                     ? window

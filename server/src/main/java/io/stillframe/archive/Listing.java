@@ -22,12 +22,13 @@ final class Listing {
         this.sortedNames = destination.list(folder);
     }
 
-    boolean isEmpty() {
-        return sortedNames.isEmpty();
+    int size() {
+        return sortedNames.size();
     }
 
-    boolean hasNameEndingWith(String suffix) {
-        return sortedNames.stream().anyMatch(name -> name.endsWith(suffix));
+    /** Also if it is empty. */
+    boolean hasOnly(String path) {
+        return sortedNames.size() == (indexOf(path) >= 0 ? 1 : 0);
     }
 
     void keep(String path) {

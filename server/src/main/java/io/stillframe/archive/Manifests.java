@@ -10,6 +10,7 @@ import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.BackupRejected;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.CheckedJson;
 import io.stillframe.archive.format.DamagedRecord;
 import io.stillframe.archive.format.EncryptionKey;
@@ -17,25 +18,23 @@ import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Parallel;
-import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.RunningRestore;
+import io.stillframe.archive.log.Entry;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,20 +42,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores and reads manifests: a line of JSON, a line with its checksum and, if there is a key, one with its HMAC. */
 final class Manifests {
-    static final Comparator<Manifest> OLDEST_FIRST =
-            Comparator.comparingLong(Manifest::asOf).thenComparing(Manifest::id);
+    private static final int FAILURES_MAX = 96;
+    private static final int FORGOTTEN_MIN = 4096;
 
     /** Stands in the place of a manifest that must never come. */
     private static final byte[] SHUT_OUT = "shut out by a take-over\n".getBytes(UTF_8);
 
     private record Reading(
             String id,
-            @Nullable Manifest manifest,
+            @Nullable BackupSummary backup,
             @Nullable ArchiveException damage) {}
 
     private final Destination destination;
     private final Keyring keys;
-    private final Map<String, Manifest> remembered = new ConcurrentHashMap<>();
+    private final Map<String, BackupSummary> remembered = new ConcurrentHashMap<>();
     private final LongAdder bytesRead = new LongAdder();
 
     Manifests(Destination destination, Keyring keys) {
@@ -66,37 +65,90 @@ final class Manifests {
 
     static void rehearse() {
         var _ = CheckedJson.MAPPER.readerFor(JsonNode.class);
-        for (Class<?> type : List.of(Manifest.class, Identity.class)) {
+        for (Class<?> type : List.of(Manifest.class, Identity.class, Entry.class)) {
             var _ = CheckedJson.MAPPER.readerFor(type);
             var _ = CheckedJson.MAPPER.writerFor(type);
         }
     }
 
-    Contents readAll() {
-        return read(ids(), DamagedRecord.class::isInstance);
-    }
-
-    /** Like {@link #readAllButLost}, and counts every manifest that is refused as damaged, also one of an unknown format. */
-    Contents readAllLeniently() {
-        return readButLost(ids(), failure -> !failure.isRetryable());
-    }
-
-    /** Like {@link #readAll}, for a caller who looks every few seconds: a manifest that was read before is not read again. */
-    List<Manifest> readNew() {
-        return readNew(ids -> read(ids, DamagedRecord.class::isInstance)).backups();
-    }
-
     /**
-     * Like {@link #readAll}, but it does without old manifests that the store cannot read. Those may be sound and needed,
-     * so whoever deletes on the word of this must allow for {@link Contents#unreadable}.
+     * What these manifests say, without those that are gone. One that was read before is not read again. It does without old
+     * ones that the store cannot read, which may be sound and needed: whoever deletes must allow for {@link Contents#unreadable}.
      */
-    Contents readAllButLost() {
-        return readButLost(ids(), DamagedRecord.class::isInstance);
+    Contents read(List<String> ids) {
+        return readButLost(ids, DamagedRecord.class::isInstance);
     }
 
-    /** The same for {@link #readNew}. */
-    Contents readNewButLost() {
-        return readNew(ids -> readButLost(ids, DamagedRecord.class::isInstance));
+    /** The same, and counts every manifest that is refused as damaged, also one of an unknown format. */
+    Contents readLeniently(List<String> ids) {
+        return readButLost(ids, failure -> !failure.isRetryable());
+    }
+
+    /** Counts all that cannot be read as damaged, unless the store fails so often that it must be down. */
+    Contents readWhatCanBe(List<String> ids) {
+        AtomicInteger failures = new AtomicInteger();
+        Predicate<ArchiveException> isDamage =
+                failure -> !mayPass(failure) || failures.incrementAndGet() <= FAILURES_MAX;
+        Contents contents = read(ids, isDamage);
+        for (int again = 0; again < 2 && contents.mayHeal(); again++) {
+            contents = read(ids, isDamage);
+        }
+        return contents;
+    }
+
+    /** Has all read again, so that damage shows that came later. */
+    void forget() {
+        remembered.clear();
+    }
+
+    void forget(List<String> ids) {
+        ids.forEach(remembered::remove);
+    }
+
+    /** Reads the route's manifests now. Refuses if one is gone, or is not what the route was chosen for. */
+    Chain open(Route route) {
+        List<Manifest> backups = new ArrayList<>();
+        Parallel<Manifest> reads = new Parallel<>(destination.concurrentReads(), backups::add);
+        route.backups().forEach(backup -> reads.submit(() -> open(backup)));
+        reads.awaitAll();
+        return new Chain(route, backups);
+    }
+
+    Manifest open(BackupSummary listed) {
+        Manifest manifest = find(listed.id());
+        BackupSummary found = manifest == null ? null : summaryOf(manifest);
+        if (manifest == null || found == null || !agree(listed, found)) {
+            throw faultOf(listed.id(), found);
+        }
+        return manifest;
+    }
+
+    /** Those that are there, in the same order. */
+    List<Manifest> findAll(List<String> ids) {
+        List<Manifest> backups = new ArrayList<>();
+        Parallel<Optional<Manifest>> reads =
+                new Parallel<>(destination.concurrentReads(), found -> found.ifPresent(backups::add));
+        ids.forEach(id -> reads.submit(() -> Optional.ofNullable(find(id))));
+        reads.awaitAll();
+        return backups;
+    }
+
+    BackupSummary summaryOf(Manifest backup) {
+        return BackupSummary.of(backup, keys);
+    }
+
+    boolean agree(BackupSummary listed, BackupSummary ofManifest) {
+        return listed.agreesWith(ofManifest, keys);
+    }
+
+    /** For a listed backup whose manifest says this, or is gone. */
+    static ArchiveException faultOf(String id, @Nullable BackupSummary ofManifest) {
+        String name = Layout.manifestOf(id);
+        return ArchiveException.refused(
+                ofManifest == null
+                        ? name + " is missing. Replace it from a copy, or remove its backup with `backup delete`"
+                        : name
+                                + " does not agree with the log, so one of them was changed. `backup reindex` takes the manifest's word");
     }
 
     private Contents readButLost(List<String> ids, Predicate<ArchiveException> isDamage) {
@@ -113,7 +165,7 @@ final class Manifests {
     /** Only a manifest that fails twice more, and was started before a full that can be read, counts as lost. */
     private Optional<Contents> readAgain(List<String> ids, Predicate<ArchiveException> isDamage) {
         // Newest first, so that an outage of the whole store ends this at its first read.
-        Optional<String> newestFull = ids().stream()
+        Optional<String> newestFull = ids.stream()
                 .sorted(Comparator.reverseOrder())
                 .filter(id -> isReadableFull(id, isDamage))
                 .findFirst();
@@ -129,8 +181,8 @@ final class Manifests {
     }
 
     private boolean isReadableFull(String id, Predicate<ArchiveException> isDamage) {
-        Manifest known = remembered.get(id);
-        Manifest backup = known != null ? known : read(id, isDamage).manifest();
+        BackupSummary known = remembered.get(id);
+        BackupSummary backup = known != null ? known : read(id, isDamage).backup();
         return backup != null && backup.startsChain();
     }
 
@@ -138,56 +190,13 @@ final class Manifests {
         return failure.isRetryable() || failure instanceof SetupException;
     }
 
-    private Contents readNew(Function<List<String>, Contents> reader) {
-        List<String> ids = ids();
-        remembered.keySet().retainAll(Set.copyOf(ids));
-        // A copy, since another thread may forget some meanwhile.
-        Map<String, Manifest> known = new HashMap<>(remembered);
-        Contents added =
-                reader.apply(ids.stream().filter(id -> !known.containsKey(id)).toList());
-        for (Manifest backup : added.backups()) {
-            known.put(backup.id(), backup);
-            remembered.put(backup.id(), backup);
-        }
-        return new Contents(known.values().stream().sorted(OLDEST_FIRST).toList(), added.damaged(), added.unreadable());
-    }
-
-    /** Has {@link #readNew} read these again, so that it sees damage that came later. */
-    void forget(List<String> ids) {
-        ids.forEach(remembered::remove);
-    }
-
-    /** The backups with these ids and, in place of each round that has been deleted since, those that replaced it. Oldest first. */
-    List<Manifest> reopen(List<String> ids) {
-        Map<String, Manifest> found = read(ids, DamagedRecord.class::isInstance).backups().stream()
-                .collect(Collectors.toMap(Manifest::id, backup -> backup));
-        RestorableTimes present = new RestorableTimes(
-                        found.size() == ids.size()
-                                ? List.of()
-                                : readNewButLost().backups())
-                .only(keys::opens);
-        Set<Manifest> backups = new TreeSet<>(OLDEST_FIRST);
-        for (String id : ids) {
-            RoundId round = found.containsKey(id) ? null : RoundId.parse(id);
-            List<Manifest> wider = round == null ? List.of() : present.replacing(round);
-            if (round != null && wider.isEmpty()) {
-                // One that cannot be read may have replaced it, or one with a later key. The caller must hear of
-                // either.
-                wider = new RestorableTimes(readNew()).replacing(round);
-            }
-            backups.addAll(
-                    wider.isEmpty() ? List.of(Objects.requireNonNullElseGet(found.get(id), () -> get(id))) : wider);
-        }
-        return List.copyOf(backups);
-    }
-
     private Contents read(List<String> ids, Predicate<ArchiveException> isDamage) {
-        List<Manifest> backups = new ArrayList<>();
+        List<BackupSummary> backups = new ArrayList<>();
         NavigableMap<String, String> damaged = new TreeMap<>();
         Set<String> unreadable = new TreeSet<>();
         Parallel<Reading> reads = new Parallel<>(destination.concurrentReads(), reading -> {
-            if (reading.manifest() != null) {
-                backups.add(reading.manifest());
+            if (reading.backup() != null) {
+                backups.add(reading.backup());
             } else if (reading.damage() != null) {
                 damaged.put(reading.id(), reading.damage().getMessage());
                 if (mayPass(reading.damage())) {
@@ -195,26 +204,24 @@ final class Manifests {
                 }
             }
         });
-        ids.forEach(id -> reads.submit(() -> read(id, isDamage)));
+        for (String id : ids) {
+            BackupSummary known = remembered.get(id);
+            if (known != null) {
+                backups.add(known);
+            } else {
+                reads.submit(() -> read(id, isDamage));
+            }
+        }
         reads.awaitAll();
-        backups.sort(OLDEST_FIRST);
+        backups.sort(BackupSummary.OLDEST_FIRST);
         return new Contents(backups, damaged, unreadable);
     }
 
-    /** Without those whose manifests came after their files were erased. */
-    List<String> ids() {
-        List<String> names = destination.list(Layout.MANIFESTS);
-        Set<String> barred = idsWith(Layout.BAR_SUFFIX, names).collect(Collectors.toSet());
-        return idsWith(Layout.MANIFEST_SUFFIX, names)
-                .filter(id -> !barred.contains(id))
-                .toList();
-    }
-
-    private static Stream<String> idsWith(String suffix, List<String> names) {
-        return names.stream()
-                .filter(name -> name.endsWith(suffix))
-                .map(name -> name.substring(0, name.length() - suffix.length()))
-                .filter(Layout::isId);
+    /** Lets go of the manifests of deleted backups, once those are many. */
+    void keepOnly(List<BackupSummary> listed) {
+        if (remembered.size() > listed.size() + FORGOTTEN_MIN) {
+            remembered.keySet().retainAll(listed.stream().map(BackupSummary::id).collect(Collectors.toSet()));
+        }
     }
 
     /** Null if there is no such backup, as when it was pruned after a listing. */
@@ -248,13 +255,17 @@ final class Manifests {
     Manifest get(String id) {
         Manifest manifest = find(id);
         if (manifest == null) {
-            throw ArchiveException.refused(
-                    "there is no complete backup " + id + " in this collection. `backup list` shows the ids");
+            throw noSuchBackup(id);
         }
         return manifest;
     }
 
-    /** Makes the backup exist, unless it does already. Returns the manifest that won. */
+    static ArchiveException noSuchBackup(String id) {
+        return ArchiveException.refused(
+                "there is no complete backup " + id + " in this collection. `backup list` shows the ids");
+    }
+
+    /** Stores the manifest, unless the backup has one. Returns the manifest that won. */
     Manifest publish(Manifest manifest) {
         EncryptionKey key = keys.given();
         String json = CheckedJson.toJson(manifest);
@@ -271,17 +282,12 @@ final class Manifests {
         return get(id);
     }
 
-    /**
-     * Takes the manifest's name, unless the backup is complete. The destination decides which came first, so neither a
-     * slow upload nor a stale listing can mislead.
-     */
+    /** Takes the manifest's name, if that is free, from a publisher of an earlier release, which would not ask the log. */
     void shutOut(String id) {
-        if (destination.putIfAbsent(Layout.manifestOf(id), SHUT_OUT, Layout.DATA)) {
-            destination.putIfAbsent(Layout.barOf(id), new byte[0], Layout.DATA);
-        }
+        destination.putIfAbsent(Layout.manifestOf(id), SHUT_OUT, Layout.DATA);
     }
 
-    void requireNotShutOut(String id) {
+    private void requireNotShutOut(String id) {
         if (Arrays.equals(destination.readExpected(Layout.manifestOf(id), 0, SHUT_OUT.length + 1), SHUT_OUT)) {
             throw new BackupRejected("another cluster took the collection over during the backup");
         }
@@ -297,7 +303,12 @@ final class Manifests {
 
     private Reading read(String id, Predicate<ArchiveException> isDamage) {
         try {
-            return new Reading(id, find(id), null);
+            Manifest manifest = find(id);
+            BackupSummary backup = manifest == null ? null : summaryOf(manifest);
+            if (backup != null) {
+                remembered.put(id, backup);
+            }
+            return new Reading(id, backup, null);
         } catch (ArchiveException failure) {
             if (!isDamage.test(failure)) {
                 throw failure;
@@ -307,7 +318,7 @@ final class Manifests {
     }
 
     private static Manifest parse(String json, String name) {
-        JsonNode tree = CheckedJson.parse(name, json, Manifest.FORMAT_WITH_PREFIXES);
+        JsonNode tree = CheckedJson.parse(name, json, Manifest.FORMAT_IN_LOG);
         if (Stream.of("/cluster_id", "/kind", "/restores_running", "/catalog", "/catalog/file")
                 .anyMatch(field -> tree.at(field).isNull())) {
             throw new DamagedRecord(name, "a field has no value");

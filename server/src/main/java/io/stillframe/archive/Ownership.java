@@ -1,13 +1,15 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.Snapshot.Source;
 import io.stillframe.archive.destination.ArchiveException;
-import io.stillframe.archive.destination.SetupException;
+import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupRejected;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Identities;
 import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.Keyring;
-import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.log.Entry;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Who may write to a collection, and with which key.
  *
  * <p>The first writer fixes both, and a plain collection stays plain. From then on another cluster, another key or a forgotten one is refused before a byte
- * is written, and again before a manifest is, since the owner may have changed during the job. A collection from before
+ * is written, and again by the entry that publishes a backup, since the owner may have changed during the job. A collection from before
  * identities gets the one that its backups imply. journal/collection-identity.md has the options that lost.
  */
 public final class Ownership {
@@ -37,40 +40,46 @@ public final class Ownership {
 
     private final Identities identities;
     private final Keyring keys;
-    private final Manifests manifests;
+    private final Inventory inventory;
+    private final Eraser eraser;
+    private final BooleanSupplier upgraded;
 
-    Ownership(Identities identities, Keyring keys, Manifests manifests) {
+    Ownership(Identities identities, Keyring keys, Inventory inventory, Eraser eraser, BooleanSupplier upgraded) {
         this.identities = identities;
         this.keys = keys;
-        this.manifests = manifests;
+        this.inventory = inventory;
+        this.eraser = eraser;
+        this.upgraded = upgraded;
     }
 
     /** The same under every name of the collection. Null until somebody has claimed it. */
     public @Nullable String collectionId() {
-        Identity identity = identities.newest().identity();
+        Identity identity = inventory.log().identity();
         return identity == null ? null : identity.id();
     }
 
-    /** Whether another cluster owns it now. This one then deletes nothing there by itself. */
-    boolean wasTakenFrom(String clusterId) {
-        return successorOf(clusterId).isPresent();
+    /** Whether the cluster may delete by itself. It waits for a log, and deletes nothing in another's collection. */
+    static boolean mayDelete(Snapshot now, String clusterId) {
+        Identity identity = now.entry().identity();
+        return now.source() != Source.NO_LOG_YET
+                && (identity == null || identity.owner().equals(clusterId));
     }
 
     /** The cluster that owns it, if that is another. */
     public Optional<String> successorOf(String clusterId) {
-        return Optional.ofNullable(identities.newest().identity())
+        return Optional.ofNullable(inventory.log().identity())
                 .map(Identity::owner)
                 .filter(owner -> !owner.equals(clusterId));
     }
 
     /** Whether the collection is the cluster's, and yet a write from this node fails. Another's is not written to. */
     public boolean isReadOnlyFor(String clusterId, int node) {
-        return !wasTakenFrom(clusterId) && !identities.takesWritesOf(node);
+        return successorOf(clusterId).isEmpty() && !identities.takesWritesOf(node);
     }
 
     /** Refuses unless the cluster could start a backup with this key. It writes nothing. */
     public void requireMayWrite(String clusterId) {
-        Identity identity = identities.newest().identity();
+        Identity identity = inventory.log().identity();
         if (identity != null) {
             requireOwner(identity, clusterId);
             requireKey(identity);
@@ -82,24 +91,12 @@ public final class Ownership {
      * owner's backups stay, and it can complete no more.
      */
     public String claim(String clusterId, boolean takeOver, RandomGenerator random) {
-        return change(clusterId, random, identity -> {
-            Identity claimed = takeOver ? identity.withOwner(clusterId) : identity;
-            requireOwner(claimed, clusterId);
-            requireKey(claimed);
-            return claimed;
-        });
+        return change(clusterId, random, () -> {}, identity -> claimed(identity, clusterId, takeOver));
     }
 
     /** Like {@link #claim}, but where no identity is seen, the check must pass before one is written. */
     void claimExisting(String clusterId, RandomGenerator random, Runnable requireMounted) {
-        Identity identity = identities.newest().identity();
-        if (identity == null) {
-            requireMounted.run();
-            claim(clusterId, false, random);
-        } else {
-            requireOwner(identity, clusterId);
-            requireKey(identity);
-        }
+        change(clusterId, random, requireMounted, identity -> claimed(identity, clusterId, false));
     }
 
     /** Afterwards the new key alone opens every encrypted backup. It may be repeated. Returns the collection's id. */
@@ -108,7 +105,7 @@ public final class Ownership {
         if (old == null) {
             throw ArchiveException.refused(NO_FIRST_KEY);
         }
-        return change(clusterId, random, identity -> {
+        return change(clusterId, random, () -> {}, identity -> {
             requireOwner(identity, clusterId);
             boolean changed = next.id().equals(identity.keyId());
             if (!changed) {
@@ -125,13 +122,13 @@ public final class Ownership {
 
     /** Whether new backups are to be encrypted with the given key. */
     public boolean hasGivenKey() {
-        Identity identity = identities.newest().identity();
+        Identity identity = inventory.log().identity();
         return identity != null && Objects.equals(identity.keyId(), keys.givenId());
     }
 
     /** Empty if the given key is the present one, or never was the collection's. */
     public Optional<KeyChange> keyChange() {
-        Identity identity = identities.newest().identity();
+        Identity identity = inventory.log().identity();
         if (identity == null
                 || identity.keyId() == null
                 || (keys.given() != null && !identity.hadKey(keys.givenId()))) {
@@ -157,8 +154,7 @@ public final class Ownership {
     }
 
     /** A backup that began before a change of key may still complete, since the new key opens it. */
-    void requireMayPublish(String clusterId) {
-        Identity identity = identities.newest().identity();
+    void requireMayPublish(@Nullable Identity identity, String clusterId) {
         if (identity == null) {
             return;
         }
@@ -171,38 +167,104 @@ public final class Ownership {
         }
     }
 
-    private String change(String clusterId, RandomGenerator random, UnaryOperator<Identity> change) {
-        while (true) {
-            Identities.Generation current = identities.newest();
-            Identity next = change.apply(current.identity() == null ? implied(clusterId, random) : current.identity());
-            if (next.equals(current.identity()) || replace(current, next)) {
-                return next.id();
+    private Identity claimed(Identity identity, String clusterId, boolean takeOver) {
+        Identity claimed = takeOver ? identity.withOwner(clusterId) : identity;
+        requireOwner(claimed, clusterId);
+        requireKey(claimed);
+        return claimed;
+    }
+
+    /** Gives the collection a log on the way, once the cluster is upgraded. */
+    private String change(
+            String clusterId, RandomGenerator random, Runnable requireMounted, UnaryOperator<Identity> change) {
+        for (int attempts = 0; ; attempts++) {
+            Inventory.requirePatience(attempts);
+            long copied = identities.newestNumber();
+            Identities.Generation old = inventory.log().newestNumber() == 0 ? identities.newest() : null;
+            String id = old != null && !old.hasLog()
+                    ? changeWithoutLog(old, clusterId, random, requireMounted, change)
+                    : changeInLog(copied, clusterId, random, change);
+            if (id != null) {
+                return id;
             }
         }
     }
 
-    /** Whoever wins, the next generation is there now. Backups in a place that hides it could never be found. */
-    private boolean replace(Identities.Generation current, Identity next) {
-        boolean replaced = identities.replace(current, next);
-        if (identities.newest().number() <= current.number()) {
-            throw new SetupException(
-                    "the destination does not list a file that it has stored. Check its name, such as for a doubled slash",
-                    null);
+    /** Null if the collection must be read again. */
+    private @Nullable String changeWithoutLog(
+            Identities.Generation old,
+            String clusterId,
+            RandomGenerator random,
+            Runnable requireMounted,
+            UnaryOperator<Identity> change) {
+        boolean mayAdopt = upgraded.getAsBoolean();
+        Identity present = old.identity();
+        if (present == null) {
+            requireMounted.run();
+            present = implied(clusterId, random);
         }
-        return replaced;
+        Identity next = allowed(present, change);
+        if (old.identity() == null) {
+            identities.storeFirst(mayAdopt ? present.withLog() : present);
+            return null;
+        }
+        if (!mayAdopt) {
+            return present.id();
+        }
+        identities.store(old.number() + 1, present.withLog(), Layout.IDENTITY);
+        if (!next.owner().equals(present.owner()) && identities.newest().hasLog()) {
+            // Only now, so that every backup that still found the former owner in the identity has its folder.
+            eraser.unfinished().forEach(inventory.manifests()::shutOut);
+        }
+        return null;
+    }
+
+    /** Null if the collection must be read again. */
+    private @Nullable String changeInLog(
+            long copied, String clusterId, RandomGenerator random, UnaryOperator<Identity> change) {
+        Snapshot now = inventory.head();
+        Entry entry = now.entry();
+        if (now.source() == Source.NO_LOG_YET) {
+            return null;
+        }
+        if (copied > entry.number()) {
+            throw ArchiveException.refused("the collection's log has lost its newest entries, with a change of owner or"
+                    + " key. Replace them from a copy, or run `stillframe backup reindex`");
+        }
+        Identity present = entry.identity() != null
+                ? entry.identity()
+                : implied(clusterId, random).withLog();
+        Identity next = allowed(present, change);
+        if (!inventory.offer(now, next.equals(entry.identity()) ? null : entry.withIdentity(next))) {
+            return null;
+        }
+        if (copied < entry.identityNumber()) {
+            identities.store(entry.identityNumber(), next, Layout.LOG);
+        }
+        return next.id();
+    }
+
+    private Identity allowed(Identity present, UnaryOperator<Identity> change) {
+        Identity next = change.apply(present);
+        if (!next.equals(present) && !upgraded.getAsBoolean()) {
+            throw ArchiveException.refused(
+                    "a collection's owner and key can change only once every node of the cluster has been upgraded");
+        }
+        return next;
     }
 
     /** An old collection may have backups under several keys. Any of those may go on, but none only if the newest has none. */
     private Identity implied(String clusterId, RandomGenerator random) {
         String id = "%016x%016x".formatted(random.nextLong(), random.nextLong());
-        List<Manifest> backups = manifests.readAll().backups();
+        List<BackupSummary> backups = inventory.view(Scope.ALL).contents().backups();
         String given = keys.givenId();
         if (backups.isEmpty()) {
-            return new Identity(Identity.FORMAT, id, clusterId, given, null, List.of());
+            return new Identity(Identity.FORMAT_FIRST, id, clusterId, given, null, List.of());
         }
-        Manifest newest = backups.getLast();
+        BackupSummary newest = backups.getLast();
         boolean inUse = given != null && backups.stream().anyMatch(backup -> given.equals(backup.keyId()));
-        return new Identity(Identity.FORMAT, id, newest.clusterId(), inUse ? given : newest.keyId(), null, List.of());
+        return new Identity(
+                Identity.FORMAT_FIRST, id, newest.clusterId(), inUse ? given : newest.keyId(), null, List.of());
     }
 
     private static void requireOwner(Identity identity, String clusterId) {

@@ -1,8 +1,8 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Keyring;
-import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.RoundId;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,16 +16,16 @@ import java.util.stream.Stream;
  * @param hiddenEnd where a backup may end whose manifest the store fails to read, or 0
  */
 record Parents(RestorableTimes timeline, Keyring keys, long hiddenEnd) {
-    Manifest newest(String clusterId) {
-        List<Manifest> own = timeline.backupsOf(clusterId);
+    BackupSummary newest(String clusterId) {
+        List<BackupSummary> own = timeline.backupsOf(clusterId);
         if (own.isEmpty()) {
             throw ArchiveException.refused(
                     timeline.isEmpty()
                             ? "the collection has no complete backup. Check its location, or take a full backup first"
                             : "the collection's backups are of another cluster. Take a full backup first");
         }
-        Manifest parent = Collections.max(
-                own.reversed(), Comparator.comparingLong(Manifest::asOf).thenComparing(keys::opens));
+        BackupSummary parent = Collections.max(
+                own.reversed(), Comparator.comparingLong(BackupSummary::asOf).thenComparing(keys::opens));
         if (!timeline.reaches(parent)) {
             throw ArchiveException.refused("the collection's newest backup, " + parent.id()
                     + ", follows a gap and cannot be restored. Take a full backup first");
@@ -36,7 +36,7 @@ record Parents(RestorableTimes timeline, Keyring keys, long hiddenEnd) {
 
     /** Refuses if a full has to save the first gap. */
     long startOfFirstGap(String clusterId, long oldestRetained) {
-        Manifest parent = firstEnd(clusterId, oldestRetained).orElseGet(() -> newest(clusterId));
+        BackupSummary parent = firstEnd(clusterId, oldestRetained).orElseGet(() -> newest(clusterId));
         requireFollowable(parent);
         long start = unsavedAfter(Optional.of(parent), oldestRetained);
         plainBefore(start, parent).ifPresent(this::requireFollowable);
@@ -44,9 +44,9 @@ record Parents(RestorableTimes timeline, Keyring keys, long hiddenEnd) {
     }
 
     Cover cover(String clusterId, long oldestRetained) {
-        Optional<Manifest> end = firstEnd(clusterId, oldestRetained);
-        List<Manifest> ends = timeline.endsOfCover(clusterId, keys);
-        Chain newest = ends.isEmpty() ? null : timeline.chainTo(ends.getLast());
+        Optional<BackupSummary> end = firstEnd(clusterId, oldestRetained);
+        List<BackupSummary> ends = timeline.endsOfCover(clusterId, keys);
+        Route newest = ends.isEmpty() ? null : timeline.chainTo(ends.getLast());
         long start = unsavedAfter(end, oldestRetained);
         return new Cover(
                 start,
@@ -55,7 +55,7 @@ record Parents(RestorableTimes timeline, Keyring keys, long hiddenEnd) {
                         .isPresent(),
                 newest == null ? 0 : newest.asOf(),
                 newest != null
-                        && IncompleteBackups.predatesUpgrade(newest.backups().getFirst(), keys),
+                        && IncompleteBackups.predatesUpgrade(newest.backups().getFirst()),
                 timeline.uncovered(clusterId).reversed().stream()
                         .filter(gap -> gap.from() < oldestRetained)
                         .findFirst()
@@ -63,21 +63,21 @@ record Parents(RestorableTimes timeline, Keyring keys, long hiddenEnd) {
     }
 
     /** A backup that starts at the hidden end follows the visible one too, and so serves whether or not the store heals. */
-    private long unsavedAfter(Optional<Manifest> end, long oldestRetained) {
-        Optional<Long> visible = end.map(Manifest::asOf);
+    private long unsavedAfter(Optional<BackupSummary> end, long oldestRetained) {
+        Optional<Long> visible = end.map(BackupSummary::asOf);
         return hiddenEnd > 0 && hiddenEnd >= oldestRetained
                 ? Math.min(hiddenEnd, visible.orElse(hiddenEnd))
                 : visible.orElse(0L);
     }
 
     /** The last visible backup before a hidden end, if it is plain while new ones are not. The hidden one may be too. */
-    private Optional<Manifest> plainBefore(long start, Manifest visibleEnd) {
+    private Optional<BackupSummary> plainBefore(long start, BackupSummary visibleEnd) {
         if (start == visibleEnd.asOf() || !keys.encrypts()) {
             return Optional.empty();
         }
         return timeline.backupsOf(visibleEnd.clusterId()).stream()
                 .filter(backup -> backup.asOf() <= start)
-                .max(Comparator.comparingLong(Manifest::asOf).thenComparing(Manifest::encrypted))
+                .max(Comparator.comparingLong(BackupSummary::asOf).thenComparing(BackupSummary::encrypted))
                 .filter(backup -> !backup.encrypted());
     }
 
@@ -85,15 +85,15 @@ record Parents(RestorableTimes timeline, Keyring keys, long hiddenEnd) {
      * A full covers only its own moment, so following the newest backup would skip the time before each full. The new
      * incremental is to replace the rounds, so it follows one only if the history before that has gone.
      */
-    private Optional<Manifest> firstEnd(String clusterId, long oldestRetained) {
+    private Optional<BackupSummary> firstEnd(String clusterId, long oldestRetained) {
         return Stream.concat(endsWithoutRounds(clusterId), timeline.endsOfCover(clusterId, keys).stream())
                 .filter(backup -> backup.asOf() >= oldestRetained)
-                .min(Comparator.comparingLong(Manifest::asOf));
+                .min(Comparator.comparingLong(BackupSummary::asOf));
     }
 
     /** The backups that only rounds lead on from. The way to them may have rounds that were never folded. */
-    private Stream<Manifest> endsWithoutRounds(String clusterId) {
-        List<Manifest> lasting = timeline.reachable(clusterId).stream()
+    private Stream<BackupSummary> endsWithoutRounds(String clusterId) {
+        List<BackupSummary> lasting = timeline.reachable(clusterId).stream()
                 .filter(backup -> !RoundId.isRound(backup.id()))
                 .toList();
         StartIndex onward = new StartIndex(lasting);
@@ -102,10 +102,11 @@ record Parents(RestorableTimes timeline, Keyring keys, long hiddenEnd) {
                 .filter(backup -> onward.furthest(backup.asOf(), backup.asOf()) == null);
     }
 
-    private void requireFollowable(Manifest parent) {
+    private void requireFollowable(BackupSummary parent) {
         if (!parent.encrypted() && keys.encrypts()) {
-            throw ArchiveException.refused("the backup that this incremental would follow, " + parent.id()
-                    + ", is not encrypted. To start encrypting, take a full backup with the key file");
+            throw ArchiveException.refused(
+                    "the backup that this incremental would follow, " + parent.id()
+                            + ", is not encrypted. To start encrypting, take a full backup with the key file into a new collection");
         }
         keys.requireOpens(parent);
     }

@@ -2,7 +2,7 @@ package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
-import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.protocol.Timestamps;
 import java.util.Comparator;
 import java.util.List;
@@ -23,27 +23,27 @@ final class ProvenPast {
      * @param backups one cluster's, oldest first
      * @param earliest the earliest moment of interest. The result is no later than this if that is proven
      */
-    static long start(List<Manifest> backups, long earliest, Predicate<Manifest> hasSoundPast) {
+    static long start(List<BackupSummary> backups, long earliest, Predicate<BackupSummary> hasSoundPast) {
         long firstJob = backups.stream()
-                .map(Manifest::id)
+                .map(BackupSummary::id)
                 .min(Comparator.naturalOrder())
                 .map(Layout::startOf)
                 .orElse(0L);
         long firstVersions = backups.stream()
                 .filter(backup -> backup.versions() > 0)
                 .findFirst()
-                .map(Manifest::asOf)
+                .map(BackupSummary::asOf)
                 .orElse(Long.MAX_VALUE);
         long start = Math.min(firstJob, firstVersions);
         return start <= earliest
                         || backups.reversed().stream()
-                                .filter(Manifest::startsChain)
+                                .filter(BackupSummary::startsChain)
                                 .anyMatch(hasSoundPast)
                 ? earliest
                 : start;
     }
 
-    static ArchiveException refusalOfEmpty(Chain unproven) {
+    static ArchiveException refusalOfEmpty(Route unproven) {
         return ArchiveException.refused("as of " + Timestamps.format(unproven.asOf()) + " there are no keys in backup "
                 + unproven.ids().getFirst() + ", whose cluster may have had yet to be restored. Choose a later time, or"
                 + " the backups that it was restored from");

@@ -1,7 +1,9 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Fingerprint;
+import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.RecordedFingerprints;
@@ -10,6 +12,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +28,23 @@ final class Prover {
     private final RecordedFingerprints recorded;
     private final Function<Chain, Fingerprint> hasher;
     private final RestorableTimes timeline;
+    private final Map<String, Manifest> manifests = new HashMap<>();
+    private final Map<String, BackupSummary> summaries = new HashMap<>();
     private final Map<Manifest, Fingerprint> ofFulls = new HashMap<>();
 
     /** The hasher reads a whole chain. Only these backups count as witnesses. */
-    Prover(RecordedFingerprints recorded, Function<Chain, Fingerprint> hasher, Collection<Manifest> backups) {
+    Prover(
+            RecordedFingerprints recorded,
+            Function<Chain, Fingerprint> hasher,
+            Collection<Manifest> backups,
+            Keyring keys) {
         this.recorded = recorded;
         this.hasher = hasher;
-        timeline = new RestorableTimes(List.copyOf(backups));
+        backups.forEach(backup -> {
+            manifests.put(backup.id(), backup);
+            summaries.put(backup.id(), BackupSummary.of(backup, keys));
+        });
+        timeline = new RestorableTimes(List.copyOf(summaries.values()));
     }
 
     /** Whether to {@link #add} each section's hash while the backup is being read anyway. */
@@ -69,11 +82,22 @@ final class Prover {
     }
 
     private @Nullable Chain chainOf(Manifest backup) {
-        return backup.startsChain() ? new Chain(List.of(backup), backup.asOf()) : timeline.chainTo(backup);
+        BackupSummary own = summaryOf(backup);
+        return opened(backup.startsChain() ? new Route(List.of(own), backup.asOf()) : timeline.chainTo(own));
     }
 
     private @Nullable Chain chainWithout(Manifest full) {
-        return full.restoreOfAllKeysAt(full.asOf()).isPresent() ? null : timeline.chainAround(full);
+        return full.restoreOfAllKeysAt(full.asOf()).isPresent() ? null : opened(timeline.chainAround(summaryOf(full)));
+    }
+
+    private BackupSummary summaryOf(Manifest backup) {
+        return Objects.requireNonNull(summaries.get(backup.id()));
+    }
+
+    private @Nullable Chain opened(@Nullable Route route) {
+        return route == null
+                ? null
+                : new Chain(route, route.ids().stream().map(manifests::get).toList());
     }
 
     private static void requireEqual(Manifest backup, Fingerprint held, Fingerprint expected, String witness) {

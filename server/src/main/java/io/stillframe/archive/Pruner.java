@@ -1,9 +1,8 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.format.Configuration;
+import io.stillframe.archive.Eraser.Deletion;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Holds;
-import io.stillframe.archive.format.Keyring;
-import io.stillframe.archive.format.Manifest;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -16,46 +15,38 @@ import org.jspecify.annotations.Nullable;
  * Deletes the backups that have aged out. They are the only way back if the full that replaces them is damaged, so they
  * go only once all of that has been read back. See journal/safe-deletion.md.
  */
-record Pruner(Manifests manifests, Keyring keys, Ownership ownership, Holds holds, Intents intents, Eraser eraser) {
-    /** Everything from the newest usable full backup at or before the oldest time that anybody needs stays. */
+record Pruner(Holds holds, Eraser eraser) {
     List<String> prune(Retention retention, Evidence evidence) {
-        if (ownership.wasTakenFrom(retention.clusterId())) {
-            return List.of();
-        }
-        Set<String> going = intents.beingDeleted();
-        // One that cannot be read stays. From the base's time on, it needs nothing that the base replaces.
-        Contents contents = manifests.readAllButLost();
-        if (!Collections.disjoint(contents.unreadable(), retention.inUse())) {
-            return List.of();
-        }
-        List<Manifest> ofCluster = new RestorableTimes(contents.backups()).backupsOf(retention.clusterId());
-        long keepFrom = oldestNeeded(ofCluster, retention);
         Map<String, Boolean> locked = new HashMap<>();
-        Manifest base = baseAmong(
-                ofCluster.reversed().stream()
-                        .filter(backup -> backup.asOf() <= keepFrom && !going.contains(backup.id()))
-                        .toList(),
-                full -> !Configuration.mayLackKeys(full, keys)
-                        && mayGo(replacedBy(full, ofCluster, contents, retention), locked),
-                evidence);
-        if (base == null) {
-            return List.of();
+        return eraser.delete(Scope.ALL, view -> choose(view, retention, evidence, locked));
+    }
+
+    /** Everything from the newest usable full backup at or before the oldest time that anybody needs stays. */
+    private Deletion choose(View view, Retention retention, Evidence evidence, Map<String, Boolean> locked) {
+        // One that cannot be read stays. From the base's time on, it needs nothing that the base replaces.
+        Contents contents = view.contents();
+        if (!Ownership.mayDelete(view.snapshot(), retention.clusterId())
+                || !Collections.disjoint(contents.damaged().keySet(), retention.inUse())) {
+            return Deletion.NONE;
         }
-        List<String> expired = replacedBy(base, ofCluster, contents, retention);
-        boolean erased = eraser.eraseInFavourOf(
-                List.of(base),
-                expired,
-                "prune-" + retention.now(),
-                // A reader, or a new owner, may have come meanwhile.
-                () -> oldestNeeded(ofCluster, retention) >= base.asOf()
-                        && !ownership.wasTakenFrom(retention.clusterId()));
-        return erased ? expired : List.of();
+        List<BackupSummary> ofCluster = new RestorableTimes(contents.backups()).backupsOf(retention.clusterId());
+        long keepFrom = oldestNeeded(ofCluster, retention);
+        Set<String> leaving = view.leaving();
+        BackupSummary base = baseAmong(
+                ofCluster.reversed().stream()
+                        .filter(backup -> backup.asOf() <= keepFrom && !leaving.contains(backup.id()))
+                        .toList(),
+                full -> !full.mayLackKeys() && mayGo(replacedBy(full, ofCluster, contents, retention), locked),
+                evidence);
+        return base == null
+                ? Deletion.NONE
+                : new Deletion(replacedBy(base, ofCluster, contents, retention), List.of(base));
     }
 
     /** The test may cost a pass over the backups, so it is put to as few as can be. */
-    static @Nullable Manifest baseAmong(
-            List<Manifest> newestFirst, Predicate<Manifest> replacesSome, Evidence evidence) {
-        List<Manifest> fulls = newestFirst.stream()
+    static @Nullable BackupSummary baseAmong(
+            List<BackupSummary> newestFirst, Predicate<BackupSummary> replacesSome, Evidence evidence) {
+        List<BackupSummary> fulls = newestFirst.stream()
                 .filter(backup -> backup.startsChain()
                         && backup.restoreOfAllKeysAt(backup.asOf()).isEmpty())
                 .toList();
@@ -78,25 +69,26 @@ record Pruner(Manifests manifests, Keyring keys, Ownership ownership, Holds hold
      * Newest first, so that no remaining incremental is ever without the backups it follows. No plain one can follow an
      * encrypted base, so that replaces the plain backups only once it is past them all.
      */
-    static List<String> replacedBy(Manifest base, List<Manifest> ofCluster, Contents contents, Retention retention) {
+    static List<String> replacedBy(
+            BackupSummary base, List<BackupSummary> ofCluster, Contents contents, Retention retention) {
         boolean outlivesPlain = base.encrypted()
                 && !contents.mayHeal()
                 && ofCluster.stream().allMatch(backup -> backup.encrypted() || backup.asOf() <= base.asOf());
         return ofCluster.reversed().stream()
                 .filter(backup -> backup.encrypted() == base.encrypted() || outlivesPlain)
                 .filter(backup -> backup.asOf() <= base.asOf() && !backup.equals(base))
-                .map(Manifest::id)
+                .map(BackupSummary::id)
                 .filter(id -> !retention.inUse().contains(id))
                 .toList();
     }
 
-    private long oldestNeeded(List<Manifest> ofCluster, Retention retention) {
+    private long oldestNeeded(List<BackupSummary> ofCluster, Retention retention) {
         long held = holds.oldest(retention.clusterId(), retention.now())
                 .map(Holds.Hold::from)
                 .orElse(Long.MAX_VALUE);
         return ofCluster.stream()
                 .filter(backup -> retention.inUse().contains(backup.id()))
-                .mapToLong(Manifest::asOf)
+                .mapToLong(BackupSummary::asOf)
                 .reduce(Math.min(retention.keepFrom(), held), Math::min);
     }
 }

@@ -1,96 +1,162 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.Snapshot.Source;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.CatalogWriter;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Keyring;
+import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.PieceLists;
 import io.stillframe.archive.format.Section;
+import io.stillframe.archive.log.Entry;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Completes backups: checks their files, and stores the catalog and then the manifest. */
+/**
+ * Completes one backup: checks its files, and stores its catalog, its manifest and then its entry in the log.
+ *
+ * @param inChain whether an incremental must have something to follow
+ */
 record Publisher(
         Destination destination,
+        Inventory inventory,
         Manifests manifests,
         DataFiles files,
         Keyring keys,
         Ownership ownership,
-        Intents intents,
-        Eraser eraser) {
+        Eraser eraser,
+        BackupSpec spec,
+        boolean inChain) {
 
-    Manifest publish(BackupSpec spec, List<Section> lists, List<Piece> unlisted, RandomGenerator random) {
-        return complete(spec, lists, unlisted, random, manifests::publish);
-    }
-
-    Manifest publishInChain(BackupSpec spec, List<Section> lists, List<Piece> unlisted, RandomGenerator random) {
-        return complete(
-                spec,
-                lists,
-                unlisted,
-                random,
-                manifest -> eraser.takeBackIfErased(announceAndPublish(spec, manifest, random)));
-    }
-
-    private Manifest complete(
-            BackupSpec spec,
-            List<Section> lists,
-            List<Piece> unlisted,
-            RandomGenerator random,
-            UnaryOperator<Manifest> publish) {
-        Manifest published = manifests.find(spec.id());
-        if (published == null) {
-            // An earlier attempt may have succeeded. A deleter removes the manifest first, and its tombstone last.
-            if (eraser.hasBegunOn(spec.id())) {
-                throw new BackupRejected("it is being deleted from the collection. Run the backup again");
-            }
-            Manifest manifest = storeCatalog(spec, lists, unlisted, random);
-            ownership.requireMayPublish(spec.clusterId());
-            published = publish.apply(manifest);
+    Manifest publish(List<Section> lists, List<Piece> unlisted, RandomGenerator random) {
+        // An earlier attempt may have got this far, or further.
+        Manifest manifest = manifests.find(spec.id());
+        if (manifest == null) {
+            manifest = storeManifest(storeCatalog(lists, unlisted, random), random);
         }
-        if (!published.clusterId().equals(spec.clusterId()) || published.asOf() != spec.asOf()) {
+        if (!manifest.clusterId().equals(spec.clusterId()) || manifest.asOf() != spec.asOf()) {
             throw ArchiveException.refused("the collection already has a different backup with the id " + spec.id());
         }
-        return published;
+        enter(manifest);
+        return manifest;
     }
 
-    /** After any other failure the intent stays, since the manifest may still be on its way. */
-    private Manifest announceAndPublish(BackupSpec spec, Manifest manifest, RandomGenerator random) {
-        List<String> intent = List.of(intents.announce(spec, random));
-        Set<String> going = intents.beingDeleted();
-        if (!manifest.startsChain() && !followsChain(manifest, going)) {
-            destination.deleteIfAllowed(intent);
+    /** Gives the manifest that won. The check here only spares the collection one that will never count. */
+    private Manifest storeManifest(Manifest manifest, RandomGenerator random) {
+        Snapshot before = allowing();
+        Entry entry = before.entry();
+        if (before.source() != Source.NO_LOG_YET) {
+            return manifests.publish(manifest.inLog());
+        }
+        if (entry.identity() == null
+                && entry.added().isEmpty()
+                && entry.unread().isEmpty()) {
+            // No earlier release has a part in it.
+            inventory.importer().beginLog(entry);
+            return manifests.publish(manifest.inLog());
+        }
+        return storeAsEarlierReleasesDo(manifest, random);
+    }
+
+    /**
+     * For a cluster that still has nodes of version 0.6.0, where the manifest itself makes the backup exist. A deleter of
+     * that version leaves a file and then looks for publishers' files, so this does the same the other way round. After a
+     * failure the file stays, since the manifest may still be on its way.
+     */
+    private Manifest storeAsEarlierReleasesDo(Manifest manifest, RandomGenerator random) {
+        String window = spec.kind() == Kind.INCREMENTAL ? spec.from() + "-" + spec.asOf() + "." : "";
+        String intent = Layout.MANIFESTS + "/" + spec.id() + "." + window + Long.toHexString(random.nextLong())
+                + Layout.PUBLISHING_SUFFIX;
+        destination.putIfAbsent(intent, new byte[0], Layout.folderOf(spec.id()));
+        try {
+            allowing();
+            if (destination.listAfter(Layout.MANIFESTS, spec.id()).stream().anyMatch(this::barsIt)
+                    || destination.read(Layout.tombstoneOf(spec.id()), 0, 1) != null
+                    || !eraser.hasItsFiles(manifest)) {
+                throw deleted();
+            }
+        } catch (BackupRejected rejection) {
+            destination.deleteIfAllowed(List.of(intent));
+            throw rejection;
+        }
+        Manifest stored = manifests.publish(manifest);
+        destination.deleteIfAllowed(List.of(intent));
+        return stored;
+    }
+
+    private boolean barsIt(String name) {
+        return name.startsWith(spec.id() + ".")
+                && (name.endsWith(Layout.BAR_SUFFIX) || name.endsWith(Layout.DELETING_SUFFIX));
+    }
+
+    /**
+     * The files are checked after the log has been read. An erasure that is not in that reading has either ended, and so
+     * taken some, or is yet to come, and then takes the number. Checking millions of files takes longer than a round, so
+     * later attempts check only the manifest and the catalog, which any erasure since has taken.
+     */
+    private void enter(Manifest manifest) {
+        boolean checked = false;
+        for (int attempts = 0; ; attempts++) {
+            Inventory.requirePatience(attempts);
+            Snapshot now = allowing();
+            Entry next = null;
+            if (!now.lists(spec.id())) {
+                boolean whole = now.source() != Source.NO_LOG_YET
+                        && manifest.equals(manifests.find(spec.id()))
+                        && (checked
+                                ? destination.readExpected(manifest.catalog().file(), 0, 1) != null
+                                : eraser.hasItsFiles(manifest));
+                if (!whole) {
+                    throw deleted();
+                }
+                checked = true;
+                next = now.entry().publishing(BackupSummary.of(manifest, keys));
+            }
+            if (inventory.offer(now, next)) {
+                return;
+            }
+        }
+    }
+
+    /** Reads the collection, and refuses unless the backup is listed there or may be. */
+    private Snapshot allowing() {
+        View view = inChain && spec.kind() == Kind.INCREMENTAL
+                ? inventory.view(Scope.chainsFrom(spec.clusterId(), keys.encrypts(), spec.from()))
+                : null;
+        Snapshot now = view == null ? inventory.snapshot(Scope.since(spec.asOf())) : view.snapshot();
+        if (now.lists(spec.id())) {
+            return now;
+        }
+        ownership.requireMayPublish(
+                now.source() == Source.LOG
+                        ? now.entry().identity()
+                        : inventory.log().identity(),
+                spec.clusterId());
+        if (now.entry().erasing().contains(spec.id())) {
+            throw deleted();
+        }
+        if (view != null
+                && !view.dependable().coversPartOf(spec.clusterId(), keys.encrypts(), spec.from(), spec.asOf())) {
+            // One that the store cannot read for now may be what it follows.
+            view.contents().requireNoneUnreadable();
             throw new ChainBroken();
         }
-        if (going.contains(spec.id()) || !eraser.isUntouched(manifest)) {
-            destination.deleteIfAllowed(intent);
-            // A take-over bars a backup too, and is the better reason.
-            manifests.requireNotShutOut(spec.id());
-            throw new BackupRejected("the files of backup " + spec.id() + " were deleted as it was being completed");
-        }
-        Manifest published = manifests.publish(manifest);
-        destination.deleteIfAllowed(intent);
-        return published;
+        return now;
     }
 
-    private boolean followsChain(Manifest incremental, Set<String> going) {
-        Predicate<List<Manifest>> leadToIt = backups -> new RestorableTimes(backups)
-                .without(going)
-                .coversPartOf(incremental.clusterId(), incremental.encrypted(), incremental.from(), incremental.asOf());
-        // Only a reading of every manifest can show that none does.
-        return leadToIt.test(manifests.readNewButLost().backups()) || leadToIt.test(manifests.readNew());
+    private BackupRejected deleted() {
+        return new BackupRejected("the files of backup " + spec.id() + " were deleted as it was being completed");
     }
 
-    private Manifest storeCatalog(BackupSpec spec, List<Section> lists, List<Piece> unlisted, RandomGenerator random) {
+    private Manifest storeCatalog(List<Section> lists, List<Piece> unlisted, RandomGenerator random) {
         FileCheck stored = new FileCheck(destination, spec.id());
         CatalogWriter catalog =
                 new CatalogWriter(spec, files.create(spec.id(), CatalogNames.extensionAt(spec.asOf()), random));

@@ -62,11 +62,14 @@ public final class ReadBack {
     }
 
     private final DataFiles files;
+    private final Chain alone;
     private final Manifest backup;
 
-    ReadBack(DataFiles files, Manifest backup) {
+    /** The chain has just the one backup. */
+    ReadBack(DataFiles files, Chain alone) {
+        this.alone = alone;
+        backup = alone.backups().getFirst();
         this.files = files.of(backup);
-        this.backup = backup;
     }
 
     /** What to tell an operator who waits for a deletion on this backup's word. */
@@ -87,8 +90,7 @@ public final class ReadBack {
     public List<Span> spans(Key from, int readers) {
         long bytes = Math.clamp(
                 backup.logicalBytes() / PARTS_PER_READER / Math.max(1, readers), PART_BYTES_MIN, PART_BYTES_MAX);
-        return Slicer.bySections(files, new Chain(List.of(backup), backup.asOf()), Span.ALL.withStart(from), bytes)
-                .stream()
+        return Slicer.bySections(files, alone, Span.ALL.withStart(from), bytes).stream()
                 .map(RestoreSlice::span)
                 .toList();
     }

@@ -1,9 +1,8 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
-import io.stillframe.archive.format.Configuration;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Keyring;
-import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.RestoreNote;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.Window;
@@ -35,19 +34,19 @@ final class RestorableTimes {
     private static final int WINDOWS_SHOWN_MAX = 5;
 
     /** Oldest first within each cluster. */
-    private final Map<String, List<Manifest>> byCluster;
+    private final Map<String, List<BackupSummary>> byCluster;
 
-    private final List<Manifest> backups;
+    private final List<BackupSummary> backups;
 
     private record LineName(String clusterId, boolean encrypted) {}
 
     /** Each is indexed when it is first asked for. */
     private final Map<LineName, Line> lines = new ConcurrentHashMap<>();
 
-    RestorableTimes(List<Manifest> backups) {
-        this.backups = backups.stream().sorted(Manifests.OLDEST_FIRST).toList();
+    RestorableTimes(List<BackupSummary> backups) {
+        this.backups = backups.stream().sorted(BackupSummary.OLDEST_FIRST).toList();
         byCluster = this.backups.stream()
-                .collect(Collectors.groupingBy(Manifest::clusterId, TreeMap::new, Collectors.toList()));
+                .collect(Collectors.groupingBy(BackupSummary::clusterId, TreeMap::new, Collectors.toList()));
     }
 
     /** One cluster's backups alone. */
@@ -60,7 +59,7 @@ final class RestorableTimes {
         return new RestorableTimes(backupsOf(clusterId));
     }
 
-    RestorableTimes only(Predicate<Manifest> wanted) {
+    RestorableTimes only(Predicate<BackupSummary> wanted) {
         return new RestorableTimes(backups.stream().filter(wanted).toList());
     }
 
@@ -69,8 +68,8 @@ final class RestorableTimes {
     }
 
     /** The chain to the newest backup. If that is cut off, an older state is not offered in its place. */
-    Chain newest(Keyring keys) {
-        Manifest newest = newestBackup();
+    Route newest(Keyring keys) {
+        BackupSummary newest = newestBackup();
         if (byCluster.size() > 1) {
             throw ArchiveException.refused(
                     "the collection has backups of several clusters: " + clusters() + ". Choose one with --cluster");
@@ -79,44 +78,42 @@ final class RestorableTimes {
     }
 
     /** Of two chains that would do, it takes the one that the keys open. */
-    Chain at(long asOf, Keyring keys) {
+    Route at(long asOf, Keyring keys) {
         newestBackup();
-        List<Chain> chains = byCluster.keySet().stream()
+        List<Route> chains = byCluster.keySet().stream()
                 .map(clusterId -> chainTo(clusterId, asOf, keys))
                 .filter(Objects::nonNull)
                 .toList();
-        List<Chain> withState = chains.stream()
+        List<Route> withState = chains.stream()
                 .filter(chain -> restoreOfAllKeysAt(chain).isEmpty())
                 .toList();
         if (withState.size() > 1) {
             throw ArchiveException.refused("backups of several clusters cover " + describe(asOf) + ": " + clusters()
                     + ". Choose one with --cluster");
         }
-        return withState.isEmpty()
-                ? require(chains.isEmpty() ? null : chains.getFirst(), asOf, keys)
-                : withState.getFirst();
+        return withState.isEmpty() ? require(chains.isEmpty() ? null : chains.getFirst(), asOf) : withState.getFirst();
     }
 
     /** The incrementals that lead on from a time, as far as they go without a gap. Null if there is none. */
     @Nullable
-    Chain following(String clusterId, long reached) {
-        List<Manifest> links = furthestOfLines(clusterId, line -> line.following(reached));
-        return links.isEmpty() ? null : new Chain(links, links.getLast().asOf());
+    Route following(String clusterId, long reached) {
+        List<BackupSummary> links = furthestOfLines(clusterId, line -> line.following(reached));
+        return links.isEmpty() ? null : new Route(links, links.getLast().asOf());
     }
 
     /** Wider backups that together hold all of the round's window. Empty if there are none. */
-    List<Manifest> replacing(RoundId round) {
-        List<Manifest> wider = furthestOfLines(round.clusterId(), line -> line.widerThan(round));
+    List<BackupSummary> replacing(RoundId round) {
+        List<BackupSummary> wider = furthestOfLines(round.clusterId(), line -> line.widerThan(round));
         return !wider.isEmpty() && wider.getLast().asOf() >= round.asOf() ? wider : List.of();
     }
 
-    private List<Manifest> furthestOfLines(String clusterId, Function<Line, List<Manifest>> links) {
-        List<Manifest> plain = links.apply(line(clusterId, false));
-        List<Manifest> encrypted = links.apply(line(clusterId, true));
+    private List<BackupSummary> furthestOfLines(String clusterId, Function<Line, List<BackupSummary>> links) {
+        List<BackupSummary> plain = links.apply(line(clusterId, false));
+        List<BackupSummary> encrypted = links.apply(line(clusterId, true));
         return endOf(encrypted) > endOf(plain) ? encrypted : plain;
     }
 
-    private static long endOf(List<Manifest> links) {
+    private static long endOf(List<BackupSummary> links) {
         return links.isEmpty() ? Long.MIN_VALUE : links.getLast().asOf();
     }
 
@@ -126,12 +123,12 @@ final class RestorableTimes {
     }
 
     /** Whether the backup's time has a chain, without the cost of making it. */
-    boolean reaches(Manifest backup) {
+    boolean reaches(BackupSummary backup) {
         return coversPartOf(backup.clusterId(), backup.encrypted(), backup.asOf(), backup.asOf());
     }
 
     /** The backups after which the cluster's unbroken cover stops, oldest first. The keys choose between equals. */
-    List<Manifest> endsOfCover(String clusterId, Keyring keys) {
+    List<BackupSummary> endsOfCover(String clusterId, Keyring keys) {
         return covered(clusterId).windows().stream()
                 .map(window -> Objects.requireNonNull(chainTo(clusterId, window.last(), keys)))
                 .map(chain -> chain.backups().getLast())
@@ -139,31 +136,31 @@ final class RestorableTimes {
     }
 
     /** The cluster's backups that do not follow a gap, oldest first. */
-    List<Manifest> reachable(String clusterId) {
+    List<BackupSummary> reachable(String clusterId) {
         return backupsOf(clusterId).stream().filter(this::reaches).toList();
     }
 
-    /** The periods, with both ends, in which every moment can be restored. Keys may prove more of them. */
-    List<Period> restorable(@Nullable Keyring keys) {
-        return periods(clusterId -> withState(clusterId).without(unprovenOf(clusterId, keys)));
+    /** The periods, with both ends, in which every moment can be restored. */
+    List<Period> restorable() {
+        return periods(clusterId -> withState(clusterId).without(unprovenOf(clusterId)));
     }
 
     /** The periods, with both ends, that have chains but may be from {@linkplain ProvenPast before a recovery}. */
-    List<Period> unproven(@Nullable Keyring keys) {
+    List<Period> unproven() {
         return periods(clusterId -> {
             Moments all = withState(clusterId);
-            return all.without(all.without(unprovenOf(clusterId, keys)));
+            return all.without(all.without(unprovenOf(clusterId)));
         });
     }
 
-    boolean isUnproven(Chain chain, Keyring keys) {
-        return unprovenOf(chain.backups().getFirst().clusterId(), keys).overlaps(chain.asOf(), chain.asOf());
+    boolean isUnproven(Route chain) {
+        return unprovenOf(chain.backups().getFirst().clusterId()).overlaps(chain.asOf(), chain.asOf());
     }
 
-    private Moments unprovenOf(String clusterId, @Nullable Keyring keys) {
+    private Moments unprovenOf(String clusterId) {
         List<Window> covered = covered(clusterId).windows();
         long earliest = covered.isEmpty() ? Long.MAX_VALUE : covered.getFirst().first();
-        long proven = ProvenPast.start(backupsOf(clusterId), earliest, full -> Configuration.hasSoundPast(full, keys));
+        long proven = ProvenPast.start(backupsOf(clusterId), earliest, BackupSummary::soundPast);
         return new Moments(proven > earliest ? List.of(new Window(earliest, proven - 1)) : List.of());
     }
 
@@ -196,7 +193,7 @@ final class RestorableTimes {
     }
 
     /** Only releases before 0.6.0 took these. */
-    List<Manifest> beforeRecovery() {
+    List<BackupSummary> beforeRecovery() {
         Map<String, Long> recoveredAfter = new TreeMap<>();
         backups.forEach(backup -> backup.restoreOfAllKeysAt(0)
                 .ifPresent(recovery -> recoveredAfter.merge(backup.clusterId(), recovery.last(), Math::max)));
@@ -206,7 +203,7 @@ final class RestorableTimes {
     }
 
     /** Oldest first. */
-    List<Manifest> all() {
+    List<BackupSummary> all() {
         return backups;
     }
 
@@ -214,37 +211,37 @@ final class RestorableTimes {
         return backups.isEmpty();
     }
 
-    Manifest newestBackup() {
+    BackupSummary newestBackup() {
         if (backups.isEmpty()) {
             throw ArchiveException.refused("the collection has no complete backup. Check its location");
         }
         return backups.getLast();
     }
 
-    List<Manifest> backupsOf(String clusterId) {
+    List<BackupSummary> backupsOf(String clusterId) {
         return byCluster.getOrDefault(clusterId, List.of());
     }
 
     /** The backups that give the state at this one's time, or null if it follows a gap. */
     @Nullable
-    Chain chainTo(Manifest backup) {
+    Route chainTo(BackupSummary backup) {
         return chainTo(backup.clusterId(), backup.encrypted(), backup.asOf());
     }
 
     @Nullable
-    Chain chainTo(String clusterId, boolean encrypted, long asOf) {
+    Route chainTo(String clusterId, boolean encrypted, long asOf) {
         return line(clusterId, encrypted).chainTo(asOf);
     }
 
     /** The backups that give the state at a full's time without it, or null if there are none. */
     @Nullable
-    Chain chainAround(Manifest full) {
+    Route chainAround(BackupSummary full) {
         return line(full.clusterId(), full.encrypted()).chainAround(full);
     }
 
     /** Of the line that the keys are for, if that has one. Otherwise of the other, which they will refuse. */
-    private @Nullable Chain chainTo(String clusterId, long asOf, Keyring keys) {
-        Chain opened = chainTo(clusterId, keys.encrypts(), asOf);
+    private @Nullable Route chainTo(String clusterId, long asOf, Keyring keys) {
+        Route opened = chainTo(clusterId, keys.encrypts(), asOf);
         return opened != null ? opened : chainTo(clusterId, !keys.encrypts(), asOf);
     }
 
@@ -256,22 +253,22 @@ final class RestorableTimes {
                         .toList()));
     }
 
-    private Chain require(@Nullable Chain chain, long asOf, Keyring keys) {
+    private Route require(@Nullable Route chain, long asOf) {
         if (chain == null) {
             throw ArchiveException.refused("the collection cannot restore " + describe(asOf) + ": no full backup"
-                    + " and unbroken run of the same cluster's incrementals reaches that time. " + coverage(keys));
+                    + " and unbroken run of the same cluster's incrementals reaches that time. " + coverage());
         }
         restoreOfAllKeysAt(chain).ifPresent(restore -> {
             throw ArchiveException.refused("at " + describe(asOf)
                     + (restore.first() == 0
-                            ? " the cluster had yet to be restored. " + coverage(keys)
+                            ? " the cluster had yet to be restored. " + coverage()
                             : " the cluster held part of a restore. Choose a time before " + describe(restore.first())
                                     + " or after " + describe(restore.last())));
         });
         return chain;
     }
 
-    private Optional<RestoreNote> restoreOfAllKeysAt(Chain chain) {
+    private Optional<RestoreNote> restoreOfAllKeysAt(Route chain) {
         return backupsOf(chain.backups().getFirst().clusterId()).reversed().stream()
                 .filter(backup -> !backup.restoresRunning().isEmpty())
                 .flatMap(backup -> backup.restoreOfAllKeysAt(chain.asOf()).stream())
@@ -289,7 +286,7 @@ final class RestorableTimes {
     /** The covered moments at which no restore of all keys is known to have been running. */
     private Moments withState(String clusterId) {
         List<Window> holes = new ArrayList<>();
-        for (Manifest backup : backupsOf(clusterId)) {
+        for (BackupSummary backup : backupsOf(clusterId)) {
             for (RestoreNote restore : backup.restoresRunning()) {
                 if (restore.leavesNoState()) {
                     holes.add(new Window(restore.first(), restore.last()));
@@ -299,14 +296,14 @@ final class RestorableTimes {
         return covered(clusterId).without(Moments.of(holes.stream()));
     }
 
-    private String coverage(Keyring keys) {
-        List<String> windows = restorable(keys).stream()
+    private String coverage() {
+        List<String> windows = restorable().stream()
                 .map(period -> period.from() == period.to()
                         ? "exactly " + describe(period.to())
                         : describe(period.from()) + " to " + describe(period.to()))
                 .toList();
         if (windows.isEmpty()) {
-            return unproven(keys).isEmpty() ? "It has no full backup" : "`backup list` shows what it may cover";
+            return unproven().isEmpty() ? "It has no full backup" : "`backup list` shows what it may cover";
         }
         int hidden = Math.max(0, windows.size() - WINDOWS_SHOWN_MAX);
         return "It covers " + (hidden == 0 ? "" : hidden + " earlier periods; ")

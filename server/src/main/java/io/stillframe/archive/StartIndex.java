@@ -1,6 +1,6 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.BackupSummary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
  * from each position on never falls, so a binary search finds it.
  */
 final class StartIndex {
-    private final List<Manifest> backups;
+    private final List<BackupSummary> backups;
     private final long[] earliestStartFrom;
 
-    StartIndex(List<Manifest> oldestFirst) {
+    StartIndex(List<BackupSummary> oldestFirst) {
         backups = oldestFirst;
         earliestStartFrom = new long[backups.size()];
         long earliest = Long.MAX_VALUE;
@@ -25,13 +25,13 @@ final class StartIndex {
     }
 
     @Nullable
-    Manifest lastStartingBy(long time) {
+    BackupSummary lastStartingBy(long time) {
         return at(positionFor(time));
     }
 
     /** As {@link #lastStartingBy} for one of the backups' own time, if that backup were not there. */
     @Nullable
-    Manifest lastBesides(Manifest backup) {
+    BackupSummary lastBesides(BackupSummary backup) {
         int position = positionFor(backup.asOf());
         // All before it end by its time, and so start by then too.
         return backup.equals(at(position)) ? at(position - 1) : at(position);
@@ -39,8 +39,8 @@ final class StartIndex {
 
     /** Of those that start by the first time, the one that goes furthest beyond the second. */
     @Nullable
-    Manifest furthest(long startsBy, long reached) {
-        Manifest last = lastStartingBy(startsBy);
+    BackupSummary furthest(long startsBy, long reached) {
+        BackupSummary last = lastStartingBy(startsBy);
         return last != null && last.asOf() > reached ? last : null;
     }
 
@@ -48,7 +48,7 @@ final class StartIndex {
         return Bisection.countWhile(backups.size(), i -> earliestStartFrom[i] <= time) - 1;
     }
 
-    private @Nullable Manifest at(int position) {
+    private @Nullable BackupSummary at(int position) {
         return position < 0 ? null : backups.get(position);
     }
 }

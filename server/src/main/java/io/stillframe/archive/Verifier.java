@@ -1,9 +1,10 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.Backup;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Fingerprint;
-import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Parallel;
 import io.stillframe.archive.format.Piece;
@@ -34,11 +35,12 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads every byte of some backups and collects what is wrong. An outage is not damage, so it is thrown instead. Nor is
- * pruning: a manifest is deleted before its files, so a backup that is no longer listed at the end is left out.
+ * pruning: a backup is unlisted before its files go, so a backup that is no longer listed at the end is left out.
  */
 final class Verifier {
     private static final int PROBLEMS_MAX = 1_000;
@@ -49,9 +51,9 @@ final class Verifier {
             Fingerprint hash,
             @Nullable ArchiveException failure) {}
 
+    private final Inventory inventory;
     private final Manifests manifests;
     private final DataFiles files;
-    private final Keyring keys;
     private final Executor executor;
     private final Function<Collection<Manifest>, Prover> provers;
     private final List<Proof> proofs = new ArrayList<>();
@@ -63,21 +65,17 @@ final class Verifier {
     private long versions;
     private long storedBytes;
 
-    Verifier(
-            Manifests manifests,
-            DataFiles files,
-            Keyring keys,
-            Executor executor,
-            Function<Collection<Manifest>, Prover> provers) {
+    Verifier(Inventory inventory, DataFiles files, Executor executor, Function<Collection<Manifest>, Prover> provers) {
         this.provers = provers;
-        this.manifests = manifests;
+        this.inventory = inventory;
+        manifests = inventory.manifests();
         this.files = files;
-        this.keys = keys;
         this.executor = executor;
     }
 
-    Verification verifyAll(Predicate<Manifest> wanted, Supplier<List<String>> withoutManifest) {
-        Contents contents = manifests.readAllLeniently();
+    Verification verifyAll(Predicate<BackupSummary> wanted, Supplier<List<String>> withoutManifest) {
+        manifests.forget();
+        Contents contents = inventory.wholeView().contents();
         if (contents.damaged().isEmpty()) {
             // Refuses an empty collection, so that a mistyped location does not pass.
             new RestorableTimes(contents.backups()).newestBackup();
@@ -88,29 +86,40 @@ final class Verifier {
                                 ? "backup " + id + " could not be checked: " + damage
                                 : damage,
                         id));
-        List<Manifest> backups = contents.backups().stream().filter(wanted).toList();
+        List<BackupSummary> backups = contents.backups().stream().filter(wanted).toList();
         read(backups);
         List<String> unfinished = withoutManifest.get();
-        Contents atEnd = manifests.readAllLeniently();
-        return result(backups, atEnd, new RestorableTimes(atEnd.backups()).gaps(), unfinished);
+        List<String> ofLog = Stream.concat(
+                        inventory.log().faults().stream()
+                                .map(fault -> fault + ". `backup reindex` writes the log anew"),
+                        Stream.ofNullable(contents.damagedLog()))
+                .toList();
+        View atEnd = inventory.wholeView();
+        return result(backups, atEnd, new RestorableTimes(atEnd.contents().backups()).gaps(), unfinished, ofLog);
     }
 
     /** Checks the backup, and those that a restore of it would read. */
-    Verification verifyOne(Manifest backup) {
-        Chain chain = backup.startsChain()
+    Verification verifyOne(BackupSummary backup) {
+        Route chain = backup.startsChain()
                 ? null
-                : new RestorableTimes(manifests.readAllLeniently().backups()).chainTo(backup);
-        Set<Manifest> backups = new LinkedHashSet<>(chain == null ? List.of() : chain.backups());
+                : new RestorableTimes(inventory.wholeView().contents().backups()).chainTo(backup);
+        Set<BackupSummary> backups = new LinkedHashSet<>(chain == null ? List.of() : chain.backups());
         backups.add(backup);
         read(backups);
-        Verification result = result(backups, manifests.readAllLeniently(), List.of(), List.of());
+        Verification result = result(backups, inventory.wholeView(), List.of(), List.of(), List.of());
         if (!result.backups().contains(backup.id())) {
             throw ArchiveException.refused("backup " + backup.id() + " was deleted while it was being verified");
         }
         return result;
     }
 
-    private void read(Collection<Manifest> backups) {
+    private void read(Collection<BackupSummary> listed) {
+        List<Manifest> backups =
+                manifests.findAll(listed.stream().map(BackupSummary::id).toList());
+        Set<String> found = backups.stream().map(Manifest::id).collect(Collectors.toSet());
+        listed.stream()
+                .filter(backup -> !found.contains(backup.id()))
+                .forEach(backup -> report(backup, Manifests.faultOf(backup.id(), null)));
         Prover prover = provers.apply(backups);
         Parallel<Checked> checks = new Parallel<>(executor, checked -> count(checked, prover));
         for (Manifest backup : backups) {
@@ -134,45 +143,52 @@ final class Verifier {
             proofs.addAll(prover.prove(backup, chain -> used.addAll(chain.ids())));
         } catch (ArchiveException e) {
             if (isOutage(e)
-                    || (Collections.disjoint(used, damaged) && new HashSet<>(manifests.ids()).containsAll(used))) {
+                    || (Collections.disjoint(used, damaged)
+                            && inventory.snapshot(Scope.ALL).ids().containsAll(used))) {
                 report(backup, e);
             }
         }
     }
 
     private Verification result(
-            Collection<Manifest> read, Contents atEnd, List<Period> gaps, List<String> withoutManifest) {
-        RestorableTimes timeline = new RestorableTimes(atEnd.backups());
+            Collection<BackupSummary> read,
+            View atEnd,
+            List<Period> gaps,
+            List<String> withoutManifest,
+            List<String> ofLog) {
+        RestorableTimes timeline = new RestorableTimes(atEnd.contents().backups());
         read.stream().filter(backup -> !timeline.reaches(backup)).forEach(this::reportCutOff);
         timeline.beforeRecovery().stream().filter(Set.copyOf(read)::contains).forEach(this::reportBeforeRecovery);
-        Set<String> listed = new HashSet<>(manifests.ids());
+        Set<String> listed = atEnd.snapshot().ids();
         problems.values().retainAll(listed);
-        IncompleteBackups incomplete = new IncompleteBackups(timeline, keys);
+        IncompleteBackups incomplete = new IncompleteBackups(timeline);
         Set<String> proved = proofs.stream().map(Proof::backup).collect(Collectors.toSet());
         return new Verification(
-                read.stream().map(Manifest::id).filter(listed::contains).toList(),
+                read.stream().map(BackupSummary::id).filter(listed::contains).toList(),
                 fileCount,
                 versions,
                 storedBytes,
-                problems.keySet().stream().limit(PROBLEMS_MAX).toList(),
+                Stream.concat(ofLog.stream(), problems.keySet().stream())
+                        .limit(PROBLEMS_MAX)
+                        .toList(),
                 proofs,
                 gaps,
                 withoutManifest,
                 read.stream()
                         .filter(backup -> listed.contains(backup.id()) && incomplete.mayLackKeys(backup))
-                        .map(Manifest::id)
+                        .map(BackupSummary::id)
                         .filter(id -> !proved.contains(id))
                         .toList());
     }
 
-    private void reportCutOff(Manifest backup) {
+    private void reportCutOff(Backup backup) {
         problems.put(
                 "backup " + backup.id() + " cannot be restored: no full backup and unbroken run of the same"
                         + " cluster's incrementals reaches its start, " + RestorableTimes.describe(backup.from()),
                 backup.id());
     }
 
-    private void reportBeforeRecovery(Manifest backup) {
+    private void reportBeforeRecovery(Backup backup) {
         problems.put(
                 "backup " + backup.id() + " is empty: at its time the cluster had yet to be restored. Delete it",
                 backup.id());
@@ -268,7 +284,7 @@ final class Verifier {
     }
 
     /** The limit is for each backup, so that a pruned one cannot crowd out another's damage. */
-    private void report(Manifest backup, ArchiveException problem) {
+    private void report(Backup backup, ArchiveException problem) {
         if (isOutage(problem)) {
             throw problem;
         }

@@ -73,10 +73,12 @@ public final class BackupService implements AutoCloseable {
         Archives transfers = new Archives(
                 new CollectionThreads(
                         loop, () -> environment.newBackgroundWorkers("backup-transfer", TRANSFER_THREADS)),
-                destinations);
+                destinations,
+                cluster::isUpgraded);
         Archives coordinating = new Archives(
                 new CollectionThreads(loop, () -> environment.newWorkers("backup-coordinator", COORDINATOR_THREADS)),
-                destinations);
+                destinations,
+                cluster::isUpgraded);
         admission = new Admission(
                 loop,
                 environment.newBackgroundWorkers("export", PAGE_THREADS),
@@ -112,7 +114,9 @@ public final class BackupService implements AutoCloseable {
         Succession.serve(
                 cluster,
                 new Archives(
-                        new CollectionThreads(loop, () -> environment.newWorkers("backup-look", 1)), destinations));
+                        new CollectionThreads(loop, () -> environment.newWorkers("backup-look", 1)),
+                        destinations,
+                        cluster::isUpgraded));
         cluster.whenLeading(leader -> {
             Term term = new Term(cluster, leader, coordinating, sender, ranges::now, environment.newRandom());
             Scheduler.start(term);

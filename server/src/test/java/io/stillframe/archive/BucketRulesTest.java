@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.destination.MockS3;
 import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Kind;
-import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.RoundId;
 import java.io.IOException;
 import java.time.Duration;
@@ -88,7 +88,7 @@ class BucketRulesTest {
 
         store.rule = _ -> false;
         History.prune(archive, History.CLUSTER, 300);
-        assertThat(archive.list()).extracting(Manifest::id).containsExactly("full-200");
+        assertThat(archive.list()).extracting(BackupSummary::id).containsExactly("full-200");
     }
 
     @Test

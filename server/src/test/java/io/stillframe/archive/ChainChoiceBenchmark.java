@@ -4,10 +4,10 @@ import static io.stillframe.archive.History.CLUSTER;
 
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Identities;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Kind;
-import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.RoundId;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -35,14 +35,14 @@ public final class ChainChoiceBenchmark {
         measure("rounds, folded by 60", rounds(count), questions);
     }
 
-    private static void measure(String shape, List<Manifest> backups, List<String> questions) {
+    private static void measure(String shape, List<BackupSummary> backups, List<String> questions) {
         for (String question : questions) {
             Supplier<Object> ask = () -> answer(question, backups);
             System.out.printf("%-22s %-8s %7d ms, again %7d ms%n", shape, question, millisOf(ask), millisOf(ask));
         }
     }
 
-    private static Object answer(String question, List<Manifest> backups) {
+    private static Object answer(String question, List<BackupSummary> backups) {
         RestorableTimes timeline = new RestorableTimes(backups);
         return switch (question) {
             case "periods" -> new Contents(backups, new TreeMap<>(), Set.of()).restorable();
@@ -55,23 +55,23 @@ public final class ChainChoiceBenchmark {
         };
     }
 
-    private static List<String> expired(List<Manifest> backups) {
+    private static List<String> expired(List<BackupSummary> backups) {
         Contents contents = new Contents(backups, new TreeMap<>(), Set.of());
         Retention retention = new Retention(CLUSTER, Long.MAX_VALUE, Set.of(), 0);
-        Manifest base = Pruner.baseAmong(
+        BackupSummary base = Pruner.baseAmong(
                 backups.reversed(),
                 full -> !Pruner.replacedBy(full, backups, contents, retention).isEmpty(),
-                new Evidence(ids(backups.stream().filter(Manifest::startsChain).toList().reversed().stream()
+                new Evidence(ids(backups.stream().filter(BackupSummary::startsChain).toList().reversed().stream()
                         .limit(1)
                         .toList())));
         return base == null ? List.of() : Pruner.replacedBy(base, backups, contents, retention);
     }
 
-    private static List<String> ids(List<Manifest> backups) {
-        return backups.stream().map(Manifest::id).toList();
+    private static List<String> ids(List<BackupSummary> backups) {
+        return backups.stream().map(BackupSummary::id).toList();
     }
 
-    private static List<Manifest> chains(int count, int fullEvery) {
+    private static List<BackupSummary> chains(int count, int fullEvery) {
         return LongStream.range(0, count)
                 .mapToObj(n -> n % fullEvery == 0
                         ? PaperBackups.of(idAt(n), Kind.FULL, 0, timeOf(n))
@@ -79,8 +79,8 @@ public final class ChainChoiceBenchmark {
                 .toList();
     }
 
-    private static List<Manifest> rounds(int count) {
-        List<Manifest> backups = new ArrayList<>(chains(1, 1));
+    private static List<BackupSummary> rounds(int count) {
+        List<BackupSummary> backups = new ArrayList<>(chains(1, 1));
         for (long n = 1; backups.size() < count; n++) {
             backups.add(round(0, n - 1, n));
             if (n % 60 == 0) {
@@ -90,7 +90,7 @@ public final class ChainChoiceBenchmark {
         return backups;
     }
 
-    private static Manifest round(int level, long first, long last) {
+    private static BackupSummary round(int level, long first, long last) {
         RoundId id = new RoundId(CLUSTER, level, timeOf(first), timeOf(last));
         return PaperBackups.of(id.toString(), Kind.INCREMENTAL, id.from(), id.asOf());
     }

@@ -2,8 +2,8 @@ package io.stillframe.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Kind;
-import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.RestoreNote;
 import io.stillframe.archive.format.RoundId;
 import java.util.ArrayList;
@@ -21,14 +21,14 @@ class ChainChoiceTest {
     private static final List<String> CLUSTERS = List.of("a", "b");
 
     private interface Check {
-        void run(List<Manifest> backups, RestorableTimes timeline, String story);
+        void run(List<BackupSummary> backups, RestorableTimes timeline, String story);
     }
 
     @Test
     void aChainStartsAtTheNewestFullThatServesAndTakesTheLongestSteps() {
         onRandomCollections((backups, timeline, story) -> {
-            for (Manifest backup : backups) {
-                List<Manifest> line = lineOf(backup, backups);
+            for (BackupSummary backup : backups) {
+                List<BackupSummary> line = lineOf(backup, backups);
                 for (long time = 0; time <= END; time++) {
                     assertThat(linksOf(timeline.chainTo(backup.clusterId(), backup.encrypted(), time)))
                             .as(story)
@@ -44,7 +44,7 @@ class ChainChoiceTest {
     @Test
     void theWayAroundAFullIsTheChainOfACollectionWithoutIt() {
         onRandomCollections((backups, timeline, story) -> {
-            for (Manifest full : only(backups, Manifest::startsChain)) {
+            for (BackupSummary full : only(backups, BackupSummary::startsChain)) {
                 assertThat(linksOf(timeline.chainAround(full)))
                         .as(story)
                         .isEqualTo(searchChain(only(lineOf(full, backups), other -> !other.equals(full)), full.asOf()));
@@ -55,9 +55,10 @@ class ChainChoiceTest {
     @Test
     void aMomentIsListedIfItHasAChainAndNoRestoreOfAllKeysWasRunning() {
         onRandomCollections((backups, timeline, story) -> {
-            List<Period> periods = timeline.restorable(null);
+            List<Period> periods = timeline.restorable();
             for (String cluster : CLUSTERS) {
-                List<Manifest> own = only(backups, backup -> backup.clusterId().equals(cluster));
+                List<BackupSummary> own =
+                        only(backups, backup -> backup.clusterId().equals(cluster));
                 IntStream.rangeClosed(0, END).forEach(time -> {
                     boolean restorable = own.stream()
                                     .anyMatch(backup -> !searchChain(lineOf(backup, own), time)
@@ -78,10 +79,10 @@ class ChainChoiceTest {
     @Test
     void aRoundIsReplacedByOverlappingIncrementalsOfHigherLevelsThatSpanIt() {
         onRandomCollections((backups, _, story) -> {
-            for (Manifest backup : only(backups, each -> RoundId.isRound(each.id()))) {
+            for (BackupSummary backup : only(backups, each -> RoundId.isRound(each.id()))) {
                 RoundId round = RoundId.parse(backup.id());
-                List<Manifest> line = lineOf(backup, backups);
-                List<Manifest> wider = searchOnward(
+                List<BackupSummary> line = lineOf(backup, backups);
+                List<BackupSummary> wider = searchOnward(
                         only(
                                 line,
                                 other -> RoundId.levelOf(other.id()) > round.level()
@@ -116,14 +117,14 @@ class ChainChoiceTest {
 
     private static void onRandomCollections(Check check) {
         for (int seed = 0; seed < 500; seed++) {
-            List<Manifest> backups = randomCollection(new Random(seed));
+            List<BackupSummary> backups = randomCollection(new Random(seed));
             check.run(backups, new RestorableTimes(backups), "seed " + seed);
         }
     }
 
     /** Times are few, so that backups often start or end together, touch, and just miss each other. */
-    static List<Manifest> randomCollection(Random random) {
-        List<Manifest> backups = new ArrayList<>();
+    static List<BackupSummary> randomCollection(Random random) {
+        List<BackupSummary> backups = new ArrayList<>();
         for (int left = random.nextInt(30); left >= 0; left--) {
             String cluster = CLUSTERS.get(random.nextInt(6) / 5);
             long asOf = 2L + random.nextInt(END - 2);
@@ -146,42 +147,42 @@ class ChainChoiceTest {
                                 : List.of()));
             }
         }
-        backups.sort(Manifests.OLDEST_FIRST);
+        backups.sort(BackupSummary.OLDEST_FIRST);
         return backups;
     }
 
-    private static List<Manifest> searchChain(List<Manifest> line, long time) {
-        List<Manifest> fulls = only(line, backup -> backup.startsChain() && backup.firstRestorable() <= time);
+    private static List<BackupSummary> searchChain(List<BackupSummary> line, long time) {
+        List<BackupSummary> fulls = only(line, backup -> backup.startsChain() && backup.firstRestorable() <= time);
         if (fulls.isEmpty()) {
             return List.of();
         }
-        List<Manifest> chain = new ArrayList<>(List.of(fulls.getLast()));
+        List<BackupSummary> chain = new ArrayList<>(List.of(fulls.getLast()));
         chain.addAll(searchOnward(line, fulls.getLast().asOf(), time));
         return chain.getLast().asOf() >= time ? chain : List.of();
     }
 
-    private static List<Manifest> searchOnward(List<Manifest> line, long reached, long goal) {
-        List<Manifest> steps =
+    private static List<BackupSummary> searchOnward(List<BackupSummary> line, long reached, long goal) {
+        List<BackupSummary> steps =
                 only(line, backup -> !backup.startsChain() && backup.from() <= reached && reached < backup.asOf());
         if (steps.isEmpty() || reached >= goal) {
             return List.of();
         }
-        List<Manifest> links = new ArrayList<>(List.of(steps.getLast()));
+        List<BackupSummary> links = new ArrayList<>(List.of(steps.getLast()));
         links.addAll(searchOnward(line, steps.getLast().asOf(), goal));
         return links;
     }
 
-    private static List<Manifest> lineOf(Manifest backup, List<Manifest> backups) {
+    private static List<BackupSummary> lineOf(BackupSummary backup, List<BackupSummary> backups) {
         return only(
                 backups,
                 other -> other.clusterId().equals(backup.clusterId()) && other.encrypted() == backup.encrypted());
     }
 
-    private static List<Manifest> only(List<Manifest> backups, Predicate<Manifest> wanted) {
+    private static List<BackupSummary> only(List<BackupSummary> backups, Predicate<BackupSummary> wanted) {
         return backups.stream().filter(wanted).toList();
     }
 
-    private static List<Manifest> linksOf(@Nullable Chain chain) {
+    private static List<BackupSummary> linksOf(@Nullable Route chain) {
         return chain == null ? List.of() : chain.backups();
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Fingerprint;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
@@ -168,12 +169,14 @@ class CollectionRulesTest {
         history.export(archive, "failed", history.stateAt(50));
         destination.files().put("manifests/failed.manifest.0123.tmp", new byte[3]);
 
-        assertThat(archive.list()).extracting(Manifest::id).containsExactly("full-100");
+        assertThat(archive.list()).extracting(BackupSummary::id).containsExactly("full-100");
         assertThat(archive.unfinished()).containsExactly("failed", "running");
         archive.discard("failed");
         archive.removeLeftovers("full-100");
 
-        assertThat(destination.files().keySet()).containsExactlyInAnyOrderElementsOf(needed);
+        assertThat(destination.files().keySet())
+                .containsAll(needed)
+                .allMatch(name -> needed.contains(name) || name.startsWith("log/"));
     }
 
     @Test

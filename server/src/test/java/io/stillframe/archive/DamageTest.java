@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Whatever happens to a stored file, verification names it and no restore succeeds. */
+/** Whatever happens to a stored file, verification names it and no restore succeeds that needs it. */
 class DamageTest {
     private final MemoryDestination destination = new MemoryDestination();
     private final NavigableMap<String, byte[]> files = destination.files();
@@ -63,9 +63,9 @@ class DamageTest {
                 }
             }
             List.copyOf(files.values()).stream()
-                    .filter(other -> other != original)
+                    .filter(other -> !Arrays.equals(other, original))
                     .forEach(other -> assertReported(name, other));
-            if (name.startsWith("data/")) {
+            if (!name.startsWith(Layout.LOG)) {
                 assertReported(name, null);
             }
         }
@@ -123,7 +123,7 @@ class DamageTest {
     @Test
     void aManifestOfALaterFormatAsksForAnUpgrade() {
         backUp(false);
-        rewriteManifest(json -> json.replace("\"format\":1", "\"format\":3"));
+        rewriteManifest(json -> json.replace("\"format\":3", "\"format\":4"));
 
         assertThatThrownBy(() -> new Archive(destination, null).list()).hasMessageContaining("newer Stillframe");
         assertThat(new Archive(destination, null).verify(null, Runnable::run).problems())
@@ -166,10 +166,15 @@ class DamageTest {
         Archive archive = new Archive(destination, key);
 
         assertThat(archive.verify(null, Runnable::run).problems()).as(name).anyMatch(problem -> problem.contains(name));
-        assertThatThrownBy(() -> History.restore(archive, null))
-                .hasMessageContaining(name)
-                .isInstanceOfSatisfying(
-                        ArchiveException.class, e -> assertThat(e.isRetryable()).isFalse());
+        if (name.startsWith(Layout.LOG)) {
+            assertThat(History.restore(archive, null)).isEqualTo(history.stateAt(30));
+        } else {
+            assertThatThrownBy(() -> History.restore(archive, null))
+                    .hasMessageContaining(name)
+                    .isInstanceOfSatisfying(
+                            ArchiveException.class,
+                            e -> assertThat(e.isRetryable()).isFalse());
+        }
         files.put(name, original);
     }
 }

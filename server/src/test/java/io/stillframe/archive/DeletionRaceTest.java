@@ -7,7 +7,7 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
-import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Piece;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -63,24 +63,23 @@ class DeletionRaceTest {
     }
 
     @Test
-    void aPublisherThatDiedHoldsItsParentOnlyUntilItsFilesAreDiscarded() {
+    void aPublisherThatDiedHoldsNothingAndCannotCompleteOnceItsParentHasGone() {
         MemoryDestination destination = new MemoryDestination();
         Archive archive = new Archive(destination, null);
         history.backUp(archive, History.full(150));
-        destination.beforeEachCall((_, name) -> {
-            if (name.equals(Layout.manifestOf(NEXT.id()))
-                    && destination.files().keySet().stream().anyMatch(file -> file.endsWith(".publishing"))) {
+        destination.beforeEachCall((operation, name) -> {
+            if (operation == MemoryDestination.Operation.PUT_IF_ABSENT && name.startsWith(Layout.LOG)) {
                 throw MemoryDestination.outage();
             }
         });
         assertThatThrownBy(() -> publishNext(archive)).isInstanceOf(ArchiveException.class);
         destination.beforeEachCall(MemoryDestination.Fault.NONE);
 
-        assertThatThrownBy(() -> delete(archive, "full-150")).hasMessageContainingAll(NEXT.id(), "--without-manifest");
-        archive.discard(NEXT.id());
         delete(archive, "full-150");
 
-        assertThat(destination.files()).containsOnlyKeys("manifests/inc-150-200.erased");
+        assertThatThrownBy(() -> publishNext(archive)).isInstanceOf(ChainBroken.class);
+        archive.discard(NEXT.id());
+        assertThat(destination.files().keySet()).allMatch(name -> name.startsWith(Layout.LOG));
     }
 
     @Test
@@ -92,7 +91,8 @@ class DeletionRaceTest {
             history.backUp(archive, History.full(100), History.incremental(100, 150), NEXT);
             left.set(call);
             destination.beforeEachCall((_, _) -> {
-                if (left.getAndDecrement() == 0 && !destination.files().isEmpty()) {
+                if (left.getAndDecrement() == 0
+                        && !destination.withoutFaults().list(Layout.DATA).isEmpty()) {
                     Archive copy = copyOf(destination);
                     delete(copy, "full-100", "inc-100-150", NEXT.id());
                     assertThat(copy.list()).isEmpty();
@@ -105,17 +105,6 @@ class DeletionRaceTest {
     }
 
     @Test
-    void anIncrementalNamesTheDeletionThatTookItsParent() {
-        MemoryDestination destination = new MemoryDestination();
-        Archive archive = new Archive(destination, null);
-        history.backUp(archive, History.full(100));
-        new Intents(destination).announceDeleting("full-100", "dead");
-
-        assertThatThrownBy(() -> archive.parentForIncremental(History.CLUSTER))
-                .hasMessageContainingAll("being deleted", "`backup delete`");
-    }
-
-    @Test
     void anUnknownIdIsRefusedUnlessTheDeletionIsARepeat() {
         MemoryDestination destination = new MemoryDestination();
         Archive archive = new Archive(destination, null);
@@ -123,7 +112,6 @@ class DeletionRaceTest {
 
         assertThatThrownBy(() -> delete(archive, "typo")).hasMessageContaining("no complete backup typo");
         assertThatThrownBy(() -> delete(archive, "full-100", "typo")).hasMessageContaining("no complete backup typo");
-        new Intents(destination).announceDeleting("full-100", "dead");
         archive.mark("running");
         assertThatThrownBy(() -> delete(archive, "full-100", "running"))
                 .hasMessageContaining("no complete backup running");
@@ -154,8 +142,8 @@ class DeletionRaceTest {
             tryTo(first, archive);
 
             assertAllListedRestore(destination);
-            assertThat(destination.files().keySet()).noneMatch(name -> name.endsWith("ing"));
-            outcomes.add(copyOf(destination).list().stream().map(Manifest::id).toList());
+            outcomes.add(
+                    copyOf(destination).list().stream().map(BackupSummary::id).toList());
         }
         return outcomes;
     }

@@ -11,6 +11,8 @@ import io.stillframe.archive.format.Positions;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -99,13 +101,19 @@ class DestinationFailureTest {
                 return;
             }
             assertThat(failure).as("call %d", failing).isNotNull().matches(ArchiveException::isRetryable);
+            inject.accept(MemoryDestination.Fault.NONE);
             afterwards.accept(archive);
         }
     }
 
+    /** A manifest or an entry goes on failing, as does its copy, since that or a second try would hide the failure. */
     private static MemoryDestination.Fault failingCall(int failing, AtomicInteger calls) {
-        return (_, _) -> {
-            if (calls.getAndIncrement() == failing) {
+        List<String> failed = new ArrayList<>();
+        return (_, name) -> {
+            if (calls.getAndIncrement() == failing || failed.stream().anyMatch(name::startsWith)) {
+                if (name.startsWith("log/") || name.startsWith("manifests/")) {
+                    failed.add(name);
+                }
                 throw MemoryDestination.outage();
             }
         };

@@ -82,13 +82,13 @@ class EarlierReleasesTest {
 
     @Test
     void anEncryptedPastIsUnprovenUntilItsKeyShowsItSound() {
-        Archive withKey = new Archive(destination, History.KEY);
+        Archive withKey = History.withoutLog(destination, History.KEY);
         add(withKey, 20, Kind.FULL_WITH_HISTORY, 10, 20, OF_0_5.withSoundPast(true));
 
-        assertThat(withKey.restorable(withKey.contents())).containsExactly(period(10 * SECOND, 20 * SECOND));
-        assertThat(withKey.unproven(withKey.contents())).isEmpty();
-        assertThat(archive.restorable(archive.contents())).containsExactly(period(20 * SECOND, 20 * SECOND));
-        assertThat(archive.unproven(archive.contents())).containsExactly(period(10 * SECOND, 20 * SECOND - 1));
+        assertThat(withKey.contents().restorable()).containsExactly(period(10 * SECOND, 20 * SECOND));
+        assertThat(withKey.contents().unproven()).isEmpty();
+        assertThat(archive.contents().restorable()).containsExactly(period(20 * SECOND, 20 * SECOND));
+        assertThat(archive.contents().unproven()).containsExactly(period(10 * SECOND, 20 * SECOND - 1));
     }
 
     @Test
@@ -96,7 +96,7 @@ class EarlierReleasesTest {
         add(archive, 12, Kind.FULL, 0, 12, OF_0_5);
         add(archive, 20, Kind.FULL_WITH_HISTORY, 10, 20, OF_0_5);
 
-        assertThat(archive.unproven(archive.contents())).containsExactly(period(10 * SECOND, 12 * SECOND - 1));
+        assertThat(archive.contents().unproven()).containsExactly(period(10 * SECOND, 12 * SECOND - 1));
         assertWholeAt(12);
         assertThatThrownBy(() -> archive.state(11 * SECOND, null, true)).hasMessageContaining("there are no keys");
     }
@@ -108,7 +108,7 @@ class EarlierReleasesTest {
                 spec(20, Kind.FULL_WITH_HISTORY, 10, 20, OF_0_5),
                 List.of(new Version(Key.of("restored"), 15 * SECOND, new byte[1])));
 
-        assertThat(archive.unproven(archive.contents())).containsExactly(period(10 * SECOND, 20 * SECOND - 1));
+        assertThat(archive.contents().unproven()).containsExactly(period(10 * SECOND, 20 * SECOND - 1));
         assertWholeAt(15);
         assertThatThrownBy(() -> archive.state(14 * SECOND, null, true)).hasMessageContaining("there are no keys");
     }

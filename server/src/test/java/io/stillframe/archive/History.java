@@ -1,5 +1,6 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.DataFileWriter;
 import io.stillframe.archive.format.EncryptionKey;
@@ -78,6 +79,13 @@ public final class History {
 
     public static BackupSpec incremental(long from, long asOf) {
         return new BackupSpec("inc-" + from + "-" + asOf, CLUSTER, Kind.INCREMENTAL, from, asOf, List.of());
+    }
+
+    /** A writer whose collection has no log, as those of earlier releases. */
+    static Archive withoutLog(Destination destination, @Nullable EncryptionKey key) {
+        Archive archive = new Archive(destination, key, () -> false);
+        archive.ownership().claim(CLUSTER, false, new Random(1));
+        return archive;
     }
 
     public void backUp(Archive archive, BackupSpec... specs) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
-import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.Positions;
 import io.stillframe.archive.format.Section;
@@ -52,18 +52,44 @@ class LargeCollectionTest {
         AtomicInteger calls = new AtomicInteger();
         destination.beforeEachCall((_, _) -> calls.incrementAndGet());
 
-        assertThat(archive.list()).singleElement().extracting(Manifest::files).isEqualTo((long) count);
+        assertThat(archive.list())
+                .singleElement()
+                .extracting(BackupSummary::versions)
+                .isEqualTo((long) count);
         Chain chain = archive.chain(null);
         assertThatThrownBy(() ->
                         archive.liveKeys(chain, Span.ofPrefix(key(321_000))).hasNext())
                 .hasMessageContaining("/321000.data is missing");
 
-        assertThat(calls).hasValueLessThan(10);
+        assertThat(calls).hasValueLessThan(11);
         assertThat(archive.slices(chain, Span.ALL, 1_000_000))
                 .hasSize(500)
                 .allMatch(slice -> slice.bytes() == 1_000_000);
         // Its catalog has over a thousand blocks.
         assertThat(calls).hasValueLessThan(20);
+    }
+
+    @Test
+    void anIncrementalAndAFirstRoundCostNoMoreAfterYears() {
+        List<String> young = callsOfNewBackups(100);
+        List<String> old = callsOfNewBackups(50_000);
+
+        assertThat(old).hasSizeLessThan(young.size() + 10).doesNotContain("LIST data");
+        assertThat(old.stream()
+                        .filter(call -> call.startsWith("READ checkpoints"))
+                        .distinct())
+                .hasSize(1);
+    }
+
+    private static List<String> callsOfNewBackups(int age) {
+        MemoryDestination files = new MemoryDestination();
+        AgedCollection collection = new AgedCollection(files, age);
+        collection.create();
+        List<String> calls = new ArrayList<>();
+        files.beforeEachCall((operation, name) -> calls.add(operation + " " + name));
+        collection.takeIncremental();
+        collection.takeFirstRound();
+        return calls;
     }
 
     @Test

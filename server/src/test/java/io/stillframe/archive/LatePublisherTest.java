@@ -1,12 +1,10 @@
 package io.stillframe.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
-import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Piece;
@@ -38,7 +36,7 @@ class LatePublisherTest {
     @Test
     void dataThatIsDeletedWhileItsJobCompletes() {
         for (BackupSpec spec : List.of(History.full(150), History.incremental(100, 150))) {
-            BiConsumer<Archive, List<Piece>> delete = (archive, _) -> archive.deleteUnfinished(spec.id(), 1);
+            BiConsumer<Archive, List<Piece>> delete = (archive, _) -> archive.deleteUnfinished(spec.id());
             race(spec, publishing(spec), delete);
             race(spec, delete, publishing(spec));
         }
@@ -60,7 +58,7 @@ class LatePublisherTest {
     }
 
     @Test
-    void aBackupWithOnePublisherLeavesNoFileWhenItIsDeleted() {
+    void aBackupLeavesNoFileOutsideTheLogWhenItIsDeleted() {
         MemoryDestination destination = new MemoryDestination();
         Archive archive = new Archive(destination, null);
         BackupSpec spec = History.full(100);
@@ -68,35 +66,29 @@ class LatePublisherTest {
 
         archive.delete(Set.of(spec.id()), 1, Runnable::run);
 
-        assertThat(destination.files()).isEmpty();
+        assertThat(destination.files().keySet()).allMatch(name -> name.startsWith(Layout.LOG));
     }
 
     @Test
-    void aBackupThatIsDiscardedWhileItsManifestIsOnItsWay() {
-        MemoryDestination destination = new MemoryDestination();
-        Archive archive = new Archive(destination, null);
-        BackupSpec spec = History.full(100);
-        history.backUp(archive, spec);
-        byte[] onItsWay = destination.files().remove(Layout.manifestOf(spec.id()));
-
-        archive.discard(spec.id());
-        destination.files().put(Layout.manifestOf(spec.id()), onItsWay);
-
-        assertThat(archive.list()).isEmpty();
+    void aBackupThatIsDiscardedWhileItsJobCompletes() {
+        BackupSpec spec = History.full(150);
+        BiConsumer<Archive, List<Piece>> discard = (archive, _) -> archive.discard(spec.id());
+        race(spec, publishing(spec), discard);
+        race(spec, discard, publishing(spec));
     }
 
     @Test
-    void aBackupThatWasDeletedBeforeItsExportDoesNotCountAsComplete() {
+    void aBackupThatWasDeletedBeforeItsExportIsListedIfItCompletes() {
         Archive archive = new Archive(new MemoryDestination(), null);
+        archive.ownership().claim(History.CLUSTER, false, new Random(1));
         BackupSpec spec = History.full(100);
         archive.mark(spec.id());
-        archive.deleteUnfinished(spec.id(), 1);
+        archive.deleteUnfinished(spec.id());
         archive.mark(spec.id());
-        List<Piece> pieces = history.export(archive, spec.id(), history.heldBy(spec));
 
-        assertThatThrownBy(() -> publishing(spec).accept(archive, pieces))
-                .isInstanceOf(BackupRejected.class)
-                .hasMessageContaining("deleted");
+        publishing(spec).accept(archive, history.export(archive, spec.id(), history.heldBy(spec)));
+
+        assertThat(History.restore(archive, null)).isEqualTo(history.stateAt(100));
     }
 
     private static BiConsumer<Archive, List<Piece>> publishing(BackupSpec spec) {
@@ -105,7 +97,8 @@ class LatePublisherTest {
 
     private void race(
             BackupSpec spec, BiConsumer<Archive, List<Piece>> first, BiConsumer<Archive, List<Piece>> second) {
-        IntStream.of(1, 2, 3, 4, 5, 6, 7, 8, Integer.MAX_VALUE).forEach(calls -> race(spec, first, second, calls));
+        IntStream.concat(IntStream.rangeClosed(1, 16), IntStream.of(Integer.MAX_VALUE))
+                .forEach(calls -> race(spec, first, second, calls));
     }
 
     /** Runs the second before each call of the first in turn. The first then dies after so many more calls. */
@@ -133,6 +126,7 @@ class LatePublisherTest {
             tryTo(() -> first.accept(new Archive(destination, null), pieces));
 
             Archive reader = new Archive(destination.withoutFaults(), null);
+            assertThat(reader.contents().damaged()).isEmpty();
             reader.list()
                     .forEach(backup ->
                             assertThat(History.drain(reader.dump(backup.id()))).isNotEmpty());

@@ -4,6 +4,8 @@ import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Identities;
 import io.stillframe.archive.format.Identity;
+import io.stillframe.archive.log.CollectionLog;
+import io.stillframe.archive.log.Entry;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -11,11 +13,12 @@ import java.util.List;
 public final class MixedCollections {
     private MixedCollections() {}
 
-    /** Leaves a plain collection as {@code backup change-key} of version 0.6.0 did. */
+    /** Leaves a plain collection as it is when {@code backup change-key} of version 0.6.0 has come just before its log. */
     public static void giveFirstKey(Destination destination, String keyFile) {
-        Identities identities = new Identities(destination);
-        Identities.Generation current = identities.newest();
-        Identity keyed = current.identity().withKeys(EncryptionKey.read(Path.of(keyFile)), keyFile, List.of());
-        identities.replace(current, keyed);
+        CollectionLog log = new CollectionLog(destination);
+        Entry newest = log.entry(log.newestNumber());
+        Identity keyed = newest.identity().withKeys(EncryptionKey.read(Path.of(keyFile)), keyFile, List.of());
+        log.append(newest, newest.withIdentity(keyed));
+        new Identities(destination).store(newest.number() + 1, keyed, "");
     }
 }

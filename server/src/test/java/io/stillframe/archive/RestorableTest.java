@@ -68,6 +68,7 @@ class RestorableTest {
         List<RunningRestore> restore = List.of(new RunningRestore(new Window(320, 329), Key.EMPTY));
         history.backUp(archive, History.full(100), History.incremental(100, 200), History.full(300), History.full(400));
         history.backUp(archive, new BackupSpec("inc", History.CLUSTER, Kind.INCREMENTAL, 300, 350, restore));
+        history.export(archive, "running", history.stateAt(400));
         destination.files().remove("manifests/full-400.manifest");
 
         Verification verification = archive.verify(null, Runnable::run);
@@ -75,7 +76,8 @@ class RestorableTest {
         assertThat(archive.contents().restorable())
                 .containsExactly(period(100, 200), period(300, 319), period(330, 350));
         assertThat(verification.gaps()).containsExactly(period(200, 300), period(319, 330));
-        assertThat(verification.withoutManifest()).containsExactly("full-400");
+        assertThat(verification.withoutManifest()).containsExactly("running");
+        assertThat(verification.problems()).singleElement().asString().contains("full-400.manifest is missing");
     }
 
     @Test
@@ -98,9 +100,14 @@ class RestorableTest {
         }
     }
 
-    @Test
-    void aDamagedManifestStopsOnlyTheRestoresThatCouldNeedIt() {
-        history.backUp(archive, dated("19690101", 100), dated("19690102", 200), dated("19690103", 300));
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDamagedManifestStopsOnlyTheRestoresThatCouldNeedIt(boolean hasLog) {
+        history.backUp(
+                hasLog ? archive : History.withoutLog(destination, null),
+                dated("19690101", 100),
+                dated("19690102", 200),
+                dated("19690103", 300));
 
         destination.files().put("manifests/19690101-000000-a-1.manifest", new byte[0]);
         assertThat(History.restore(archive, null)).isEqualTo(history.stateAt(300));
@@ -108,34 +115,41 @@ class RestorableTest {
 
         assertThatThrownBy(() -> archive.chain(null)).hasMessageContainingAll("--as-of", "19690103");
         assertThat(History.restore(archive, 200L)).isEqualTo(history.stateAt(200));
+        archive.ownership().claim(History.CLUSTER, false, new Random(1));
         archive.delete(archive.contents().damaged().keySet(), 0, Runnable::run);
         assertThat(destination.list("data")).containsExactly("19690102-000000-a-1");
     }
 
-    @Test
-    void aFullOfAnEarlierMomentDoesNotHideADamagedNewerBackup() {
-        history.backUp(archive, dated("19700102", 300), dated("19700103", 200));
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFullOfAnEarlierMomentDoesNotHideADamagedNewerBackup(boolean hasLog) {
+        history.backUp(
+                hasLog ? archive : History.withoutLog(destination, null),
+                dated("19700102", 300),
+                dated("19700103", 200));
         destination.files().put("manifests/19700102-000000-a-1.manifest", new byte[0]);
 
         assertThatThrownBy(() -> archive.chain(null)).hasMessageContainingAll("--as-of", "19700102");
-        assertThat(archive.doubtAboutNewest(archive.contents(), History.CLUSTER, 200))
-                .isPresent();
+        assertThat(archive.latest(History.CLUSTER, 200, false).doubt()).isPresent();
     }
 
-    @Test
-    void norDoesOneThatOvertookItsJob() {
-        history.backUp(archive, dated("19690102", 300), dated("19690103", 200));
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norDoesOneThatOvertookItsJob(boolean hasLog) {
+        history.backUp(
+                hasLog ? archive : History.withoutLog(destination, null),
+                dated("19690102", 300),
+                dated("19690103", 200));
         destination.files().put("manifests/19690102-000000-a-1.manifest", new byte[0]);
 
         assertThatThrownBy(() -> archive.chain(null)).hasMessageContainingAll("--as-of", "19690102");
-        assertThat(archive.doubtAboutNewest(archive.contents(), History.CLUSTER, 200))
-                .isPresent();
+        assertThat(archive.latest(History.CLUSTER, 200, false).doubt()).isPresent();
         assertThat(History.restore(archive, 200L)).isEqualTo(history.stateAt(200));
     }
 
     @Test
     void anOldFolderThatCannotBeListedIsOnlyADoubt() {
-        history.backUp(archive, dated("19690102", 100), dated("19690103", 200));
+        history.backUp(History.withoutLog(destination, null), dated("19690102", 100), dated("19690103", 200));
         destination.files().put("manifests/19690102-000000-a-1.manifest", new byte[0]);
         destination.beforeEachCall((_, name) -> {
             if (name.startsWith("data/19690102")) {
@@ -143,8 +157,7 @@ class RestorableTest {
             }
         });
 
-        assertThat(archive.doubtAboutNewest(archive.contents(), History.CLUSTER, 200))
-                .isPresent();
+        assertThat(archive.latest(History.CLUSTER, 200, false).doubt()).isPresent();
         assertThatThrownBy(() -> archive.chain(null)).hasMessageContainingAll("--as-of", "19690102");
         assertThat(History.restore(archive, 200L)).isEqualTo(history.stateAt(200));
     }
@@ -171,7 +184,7 @@ class RestorableTest {
 
     @Test
     void aDamagedManifestOfAnEarlierReleaseMayBeTheNewest() {
-        history.backUp(archive, dated("19690102", 300), dated("19690103", 200));
+        history.backUp(History.withoutLog(destination, null), dated("19690102", 300), dated("19690103", 200));
         destination.files().put("manifests/19690102-000000-a-1.manifest", new byte[0]);
         for (String name : List.copyOf(destination.files().keySet())) {
             destination
@@ -182,14 +195,13 @@ class RestorableTest {
         }
 
         assertThatThrownBy(() -> archive.chain(null)).hasMessageContainingAll("--as-of, such as 200", "19690102");
-        assertThat(archive.doubtAboutNewest(archive.contents(), History.CLUSTER, 200))
-                .isPresent();
+        assertThat(archive.latest(History.CLUSTER, 200, false).doubt()).isPresent();
         assertThat(History.restore(archive, 200L)).isEqualTo(history.stateAt(200));
     }
 
     @Test
     void aDamagedManifestWithoutAFolderMayBeTheNewest() {
-        history.backUp(archive, dated("19690102", 300), dated("19690103", 200));
+        history.backUp(History.withoutLog(destination, null), dated("19690102", 300), dated("19690103", 200));
         destination.files().keySet().removeIf(name -> name.contains("19690102"));
         destination.files().put("manifests/19690102-000000-a-1.manifest", new byte[0]);
 

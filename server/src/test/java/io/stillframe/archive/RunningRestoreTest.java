@@ -43,7 +43,7 @@ class RunningRestoreTest {
 
     @Test
     void theManifestOfAnEncryptedBackupHidesThePrefix() {
-        assertNoneOrAll(backUp(new Archive(destination, History.KEY)));
+        assertNoneOrAll(backUp(History.withoutLog(destination, History.KEY)));
 
         assertThat(new String(destination.files().get(Layout.manifestOf("full")), UTF_8))
                 .contains("\"format\":2")

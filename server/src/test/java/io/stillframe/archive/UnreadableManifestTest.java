@@ -8,8 +8,8 @@ import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.destination.MemoryDestination.Operation;
 import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Kind;
-import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.RoundId;
 import java.util.List;
 import java.util.Random;
@@ -87,17 +87,17 @@ class UnreadableManifestTest {
         history.backUp(archive, follower);
         failReadsOf(OLD, Integer.MAX_VALUE);
 
-        assertThatThrownBy(() -> delete(OLD)).hasMessageContaining(follower.id() + " may need");
+        assertThatThrownBy(() -> delete(OLD)).hasMessageContaining(follower.id() + " could no longer be restored");
         delete(OLD, follower);
 
-        assertThat(archive.list()).extracting(Manifest::id).containsExactly(FULL.id(), NEWEST.id());
+        assertThat(archive.list()).extracting(BackupSummary::id).containsExactly(FULL.id(), NEWEST.id());
     }
 
     @Test
     void itStaysForARestoreThatMayBeReadingIt() {
         archive.hold("reader", History.CLUSTER, 100, 1000);
         failReadsOf(OLD, Integer.MAX_VALUE);
-        assertThatThrownBy(() -> delete(OLD)).hasMessageContaining("a restore, reader, may need");
+        assertThatThrownBy(() -> delete(OLD)).hasMessageContaining("is held by a restore, reader");
 
         archive.hold("reader", History.CLUSTER, 200, 1000);
         delete(OLD);
@@ -111,10 +111,10 @@ class UnreadableManifestTest {
         history.backUp(archive, later);
         failReadsOf(NEWEST, Integer.MAX_VALUE);
 
-        assertThatThrownBy(() -> delete(FULL)).hasMessageContaining(NEWEST.id() + " may need");
+        assertThatThrownBy(() -> delete(FULL)).hasMessageContaining(NEWEST.id() + " could no longer be restored");
         delete(FULL, NEWEST);
 
-        assertThat(archive.list()).extracting(Manifest::id).containsExactly(OLD.id(), later.id());
+        assertThat(archive.list()).extracting(BackupSummary::id).containsExactly(OLD.id(), later.id());
     }
 
     @Test
@@ -177,7 +177,7 @@ class UnreadableManifestTest {
         archive.hold("reader", History.CLUSTER, 300, 1000);
         failReadsOf(needed, Integer.MAX_VALUE);
 
-        assertThatThrownBy(() -> delete(needed)).hasMessageContaining("a restore, reader, may need");
+        assertThatThrownBy(() -> delete(needed)).hasMessageContaining("is held by a restore, reader");
     }
 
     private void delete(BackupSpec... backups) {

@@ -177,7 +177,7 @@ class BackupTest extends ClusterFixture {
 
         assertThat(cluster.call(new JobCalls.CancelJob(job.job())).state()).isEqualTo(JobState.CANCELLED);
         pass(20);
-        assertThat(destination.files()).containsOnlyKeys("identity/0000000001");
+        assertThat(destination.files().keySet()).allMatch(name -> name.matches("identity/0000000001|log/.*"));
         assertThatThrownBy(() -> cluster.call(new JobCalls.ResumeJob(job.job())))
                 .hasMessageContaining("cancelled");
     }

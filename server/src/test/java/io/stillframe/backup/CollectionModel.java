@@ -7,10 +7,10 @@ import io.stillframe.archive.Contents;
 import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.Period;
 import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.EncryptionKey;
-import io.stillframe.archive.format.Identities;
 import io.stillframe.archive.format.Identity;
-import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.log.CollectionLog;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.sim.Simulator;
@@ -55,12 +55,11 @@ final class CollectionModel {
     }
 
     Contents contents() {
-        return new Archive(files, null).latestContents();
+        return new Archive(files, null).contents();
     }
 
-    /** With the key, since an encrypted past is unproven without it, and would go unchecked. */
     List<Period> restorable() {
-        return withPresentKey().restorable(contents());
+        return contents().restorable();
     }
 
     boolean isOwnedBy(String clusterId) {
@@ -87,14 +86,10 @@ final class CollectionModel {
 
     /** As an operator would choose: the key, unless the moment is covered only by plain backups. */
     boolean opensWithKey(String clusterId, long moment) {
-        List<Manifest> encrypted = contents().backups().stream()
+        List<BackupSummary> encrypted = contents().backups().stream()
                 .filter(backup -> backup.keyId() != null)
                 .toList();
-        return covers(
-                withPresentKey().restorable(new Contents(encrypted, contents().damaged(), Set.of())),
-                clusterId,
-                moment,
-                moment);
+        return covers(new Contents(encrypted, contents().damaged(), Set.of()).restorable(), clusterId, moment, moment);
     }
 
     void onDeletion() {
@@ -104,9 +99,9 @@ final class CollectionModel {
     /** Every listed backup restores exactly, and no moment has gone that is within the time to keep. */
     void look(long now) {
         Contents contents = contents();
-        assertThat(contents.damaged()).isEmpty();
-        List<Period> periods = withPresentKey().restorable(contents);
-        for (Manifest backup : contents.backups()) {
+        assertThat(contents.warnings()).isEmpty();
+        List<Period> periods = contents.restorable();
+        for (BackupSummary backup : contents.backups()) {
             assertThat(covers(periods, backup.clusterId(), backup.asOf(), backup.asOf()))
                     .as("whether %s is within %s", backup.id(), periods)
                     .isTrue();
@@ -156,7 +151,7 @@ final class CollectionModel {
     }
 
     private @Nullable Identity identity() {
-        return new Identities(files).newest().identity();
+        return new CollectionLog(files).identity();
     }
 
     private static EncryptionKey key(int number) {

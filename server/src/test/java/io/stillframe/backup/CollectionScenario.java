@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stillframe.archive.Period;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.MemoryDestination;
-import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.protocol.Key;
 import io.stillframe.sim.Simulator;
@@ -65,7 +65,7 @@ public final class CollectionScenario {
     }
 
     private void delete() {
-        List<Manifest> backups = model.contents().backups();
+        List<BackupSummary> backups = model.contents().backups();
         if (backups.isEmpty()) {
             return;
         }

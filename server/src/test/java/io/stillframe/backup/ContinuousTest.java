@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.MixedCollections;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Kind;
-import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
@@ -101,7 +101,7 @@ class ContinuousTest extends ClusterFixture {
             pass(2);
         }
 
-        List<Manifest> rounds = archive.list().stream()
+        List<BackupSummary> rounds = archive.list().stream()
                 .filter(backup -> backup.id().contains("-round"))
                 .toList();
         assertThat(rounds)
@@ -213,7 +213,7 @@ class ContinuousTest extends ClusterFixture {
         begin(null);
         cluster.call(new ScheduleCalls.PauseSchedule(1));
         pass(3);
-        archive.delete(archive.list().stream().map(Manifest::id).collect(Collectors.toSet()), 0, Runnable::run);
+        archive.delete(archive.list().stream().map(BackupSummary::id).collect(Collectors.toSet()), 0, Runnable::run);
         cluster.call(new ScheduleCalls.ResumeSchedule(1, false));
 
         for (int second = 0; second < 20; second++) {
@@ -246,7 +246,7 @@ class ContinuousTest extends ClusterFixture {
 
     private void deleteRounds() {
         Set<String> rounds = archive.list().stream()
-                .map(Manifest::id)
+                .map(BackupSummary::id)
                 .filter(RoundId::isRound)
                 .collect(Collectors.toSet());
         archive.delete(rounds, 0, Runnable::run);
@@ -321,7 +321,7 @@ class ContinuousTest extends ClusterFixture {
             assertRestorable(now() - PROMISE_NANOS);
         });
 
-        assertThat(archive.list()).filteredOn(Manifest::startsChain).hasSize(1);
+        assertThat(archive.list()).filteredOn(BackupSummary::startsChain).hasSize(1);
         if (seconds > 300) {
             assertThat(cluster.status().gcThreshold()).isGreaterThan(fullAt);
         }
@@ -341,7 +341,7 @@ class ContinuousTest extends ClusterFixture {
         pass(300);
 
         assertThat(cluster.call(new JobCalls.ListJobs()).jobs()).anyMatch(job -> job.state() == JobState.FAILED);
-        assertThat(archive.list()).filteredOn(Manifest::startsChain).hasSize(1);
+        assertThat(archive.list()).filteredOn(BackupSummary::startsChain).hasSize(1);
         assertThat(archive.contents().restorable()).singleElement().matches(period -> period.from() <= first);
         long minute = Duration.ofMinutes(1).toNanos();
         assertThat(archive.list())

@@ -9,9 +9,9 @@ import io.stillframe.archive.History;
 import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Kind;
-import io.stillframe.archive.format.Manifest;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobKind;
@@ -132,7 +132,7 @@ class KeyChangeTest {
         begin(null, false);
         cluster.call(new ScheduleCalls.PauseSchedule(1));
         MixedCollections.giveFirstKey(destination.withoutFaults(), newKey);
-        Manifest plain = listing.list().getLast();
+        BackupSummary plain = listing.list().getLast();
         BackupSpec stranded =
                 new BackupSpec("stranded", plain.clusterId(), Kind.INCREMENTAL, plain.asOf(), now(), List.of());
         History.backUpExactly(with(newKey), stranded, List.of());
@@ -180,7 +180,7 @@ class KeyChangeTest {
                 .hasMessageContaining("back up to a new collection");
         pass(20);
 
-        assertThat(listing.list()).noneMatch(Manifest::encrypted);
+        assertThat(listing.list()).noneMatch(BackupSummary::encrypted);
         assertThat(listing.list().getLast().asOf())
                 .isGreaterThan(now() - Duration.ofSeconds(10).toNanos());
     }

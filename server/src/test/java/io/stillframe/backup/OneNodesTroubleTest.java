@@ -7,7 +7,7 @@ import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
-import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -412,7 +412,8 @@ class OneNodesTroubleTest extends ClusterFixture {
                             .toList(),
                     10);
             pass(2);
-            long saved = archive.list().stream().mapToLong(Manifest::asOf).max().orElseThrow();
+            long saved =
+                    archive.list().stream().mapToLong(BackupSummary::asOf).max().orElseThrow();
             worstNanos = Math.max(worstNanos, coordinator.ranges().now() - saved);
         }
         return Duration.ofNanos(worstNanos);

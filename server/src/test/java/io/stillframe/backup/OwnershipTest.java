@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Kind;
-import io.stillframe.archive.format.Manifest;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.Pace;
@@ -67,7 +67,7 @@ class OwnershipTest extends ClusterFixture {
         cluster.set("export.rate", "unlimited");
 
         assertThat(cluster.ended(slow).error()).contains("took the collection over");
-        assertThat(archive.list()).extracting(Manifest::id).containsExactly(taken.id());
+        assertThat(archive.list()).extracting(BackupSummary::id).containsExactly(taken.id());
     }
 
     /** The store gets the former owner's manifest only after the take-over, as if its upload had been slow. */
@@ -84,7 +84,7 @@ class OwnershipTest extends ClusterFixture {
 
         assertThat(cluster.ended(slow).error()).contains("took the collection over");
         destination.files().put(newIdentity, hidden);
-        assertThat(archive.list()).extracting(Manifest::id).containsExactly(taken.id());
+        assertThat(archive.list()).extracting(BackupSummary::id).containsExactly(taken.id());
         assertThat(archive.unfinished()).hasSize(1);
         assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
     }

@@ -118,7 +118,9 @@ class RacesTest extends ClusterFixture {
     /** The manifest is stored, but its answer is lost in an outage. */
     private JobInfo publishWithoutEnding() {
         destination.afterEachCall((operation, name) -> {
-            if (operation == Operation.PUT_IF_ABSENT && name.endsWith(Layout.MANIFEST_SUFFIX)) {
+            if (operation == Operation.PUT_IF_ABSENT
+                    && name.startsWith(Layout.LOG)
+                    && !destination.withoutFaults().list(Layout.MANIFESTS).isEmpty()) {
                 destination.afterEachCall((_, _) -> {});
                 destination.beforeEachCall((_, _) -> {
                     throw MemoryDestination.outage();

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.stillframe.archive.Proof;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Kind;
-import io.stillframe.archive.format.Manifest;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.Pace;
@@ -45,7 +45,7 @@ class RecordedFingerprintTest extends ClusterFixture {
                 .hasSizeGreaterThan(1)
                 .isEqualTo(archive.list().stream()
                         .filter(backup -> backup.kind() == Kind.FULL)
-                        .map(Manifest::id)
+                        .map(BackupSummary::id)
                         .toList());
     }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.destination.MockS3;
-import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
 import io.stillframe.backup.work.Location;
@@ -44,7 +44,7 @@ class RestrictedBucketTest {
 
             assertThat(archive.list())
                     .filteredOn(backup -> backup.id().contains("-round0-"))
-                    .extracting(Manifest::from)
+                    .extracting(BackupSummary::from)
                     .hasSizeGreaterThan(4)
                     .doesNotHaveDuplicates();
             assertThat(cluster.status().warnings())

@@ -12,10 +12,10 @@ import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.destination.MemoryDestination.Operation;
 import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Kind;
-import io.stillframe.archive.format.Manifest;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobKind;
@@ -390,7 +390,7 @@ class ScheduleHoldTest extends ClusterFixture {
                 throw MemoryDestination.outage();
             }
         });
-        new Archive(destination.withoutFaults(), null).deleteUnfinished(id, 0);
+        new Archive(destination.withoutFaults(), null).deleteUnfinished(id);
 
         assertThat(cluster.ended(job).error()).contains("was deleted from the collection");
     }
@@ -398,7 +398,7 @@ class ScheduleHoldTest extends ClusterFixture {
     @Test
     void aChainThatRestsOnAFullWhichMayLackKeysGetsANewFull() {
         begin(false);
-        Manifest newest = archive.list().getLast();
+        BackupSummary newest = archive.list().getLast();
         BackupSpec ofOldRelease =
                 new BackupSpec("old", newest.clusterId(), Kind.FULL, 0, newest.asOf(), List.of(), Configuration.NONE);
         History.backUpExactly(archive, ofOldRelease, List.of());

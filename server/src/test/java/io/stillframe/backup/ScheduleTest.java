@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.Period;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Kind;
-import io.stillframe.archive.format.Manifest;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobKind;
@@ -80,7 +80,7 @@ class ScheduleTest extends ClusterFixture {
         assertThat(jobs)
                 .as("incrementals that completed during the full")
                 .anyMatch(job -> job.job() > full.job() && job.id() != null && job.asOf() < fullEndedAt - 5e9);
-        List<Manifest> kept = archive.list();
+        List<BackupSummary> kept = archive.list();
         assertThat(kept).noneMatch(backup -> backup.id().equals(jobs.getFirst().id()));
         long moment =
                 cluster.await(cluster.client::now) - Duration.ofSeconds(69).toNanos();

@@ -74,9 +74,20 @@ class StalePromotionTest extends ClusterFixture {
     }
 
     @Test
-    void aDamagedIdentityHoldsBackOnlyTheOpening() {
+    void aDamagedIdentityHoldsBackNothingWhileTheLogHasIt() {
         JobInfo newest = changeAndBackUp();
         destination.files().ceilingEntry("identity/").getValue()[20] ^= 1;
+
+        standby.call(new JobCalls.PromoteJob(job.job(), false));
+
+        assertOpensAt(newest);
+    }
+
+    @Test
+    void withoutALogADamagedIdentityHoldsBackOnlyTheOpening() {
+        JobInfo newest = changeAndBackUp();
+        destination.files().ceilingEntry("identity/").getValue()[20] ^= 1;
+        destination.files().keySet().removeIf(name -> name.startsWith("log/"));
 
         assertPromotionWaits("identity");
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.destination.MemoryDestination;
-import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -191,7 +191,7 @@ class StandbyTest extends ClusterFixture {
     }
 
     @Test
-    void onlyItsPromotionListsTheFolderOfAnOldDamagedBackup() {
+    void itListsNeitherTheManifestsNorTheFolderOfAnOldDamagedBackup() {
         pass(5);
         cluster.completed(cluster.startFull());
         awaitReached(changeAndBackUp(1));
@@ -203,11 +203,9 @@ class StandbyTest extends ClusterFixture {
         standby.nodes.forEach(TestNode::start);
 
         pass(60);
-        assertThat(listed).contains("manifests").doesNotContain("data/" + full.id());
-
         standby.call(new JobCalls.PromoteJob(job.job(), false));
         standby.completed(job);
-        assertThat(listed).contains("data/" + full.id());
+        assertThat(listed).contains("log").doesNotContain("manifests", "data/" + full.id());
     }
 
     @Test
@@ -264,13 +262,13 @@ class StandbyTest extends ClusterFixture {
                 null,
                 Duration.ofSeconds(5).toNanos()));
         pass(60);
-        assertThat(archive.list()).extracting(Manifest::id).contains(full.id(), needed.id());
+        assertThat(archive.list()).extracting(BackupSummary::id).contains(full.id(), needed.id());
 
         standby.call(new JobCalls.CancelJob(job.job()));
         assertThat(standby.ended(job).state()).isEqualTo(JobState.CANCELLED);
         assertThat(standby.contents()).isEmpty();
         pass(30);
-        assertThat(archive.list()).extracting(Manifest::id).doesNotContain(full.id(), needed.id());
+        assertThat(archive.list()).extracting(BackupSummary::id).doesNotContain(full.id(), needed.id());
     }
 
     @Test

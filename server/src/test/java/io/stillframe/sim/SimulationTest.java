@@ -95,7 +95,7 @@ class SimulationTest {
                         "starts of encryption",
                         "nearly full disks",
                         "deletions: done",
-                        "deletions: refused for a backup that is being completed");
+                        "deletions: done with the number of another writer");
     }
 
     @Test

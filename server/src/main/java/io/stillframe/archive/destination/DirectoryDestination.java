@@ -80,6 +80,9 @@ public final class DirectoryDestination implements Destination {
         Path target = root.resolve(name);
         try (Draft draft = new Draft(target)) {
             draft.write(List.of(content), Long.MAX_VALUE, () -> {});
+            if (!name.startsWith(Layout.DATA + "/")) {
+                giveToOwnerOfData(draft.path);
+            }
             // Again, now that the draft is on one file system or the other. The link fails unless it is on this one.
             requireFolder(requiredFolder);
             boolean created = link(target, draft.path);
@@ -212,7 +215,7 @@ public final class DirectoryDestination implements Destination {
     }
 
     private void requireCollection() {
-        if (!Files.isDirectory(root.resolve(Layout.MANIFESTS))) {
+        if (!Files.isDirectory(root.resolve(Layout.LOG)) && !Files.isDirectory(root.resolve(Layout.MANIFESTS))) {
             requireFolder(Layout.DATA);
         }
     }
@@ -242,17 +245,17 @@ public final class DirectoryDestination implements Destination {
         }
     }
 
-    /** A deletion by root may write the first record of its kind, and the nodes must still be able to add more. */
-    private void giveToOwnerOfData(Path folder) {
+    /** A deletion by root writes records, and may make their folder. The nodes must still read those, and add more. */
+    private void giveToOwnerOfData(Path path) {
         try {
             for (String attribute : List.of(GROUP, USER)) {
                 Object wanted = Files.getAttribute(root.resolve(Layout.DATA), attribute);
-                if (!wanted.equals(Files.getAttribute(folder, attribute))) {
-                    Files.setAttribute(folder, attribute, wanted, LinkOption.NOFOLLOW_LINKS);
+                if (!wanted.equals(Files.getAttribute(path, attribute))) {
+                    Files.setAttribute(path, attribute, wanted, LinkOption.NOFOLLOW_LINKS);
                 }
             }
         } catch (IOException | UnsupportedOperationException notAllowed) {
-            // There is no data, or this user may not give a folder away.
+            // There is no data, or this user may not give it away.
         }
     }
 

@@ -13,10 +13,14 @@ public final class Layout {
     public static final String MANIFESTS = "manifests";
     public static final String DATA = "data";
     public static final String IDENTITY = "identity";
+    public static final String LOG = "log";
+    public static final String CHECKPOINTS = "checkpoints";
     public static final String HOLDS = "holds";
     public static final String MANIFEST_SUFFIX = ".manifest";
     public static final String BAR_SUFFIX = ".erased";
-    static final String DRAFT_SUFFIX = ".tmp";
+    public static final String PUBLISHING_SUFFIX = ".publishing";
+    public static final String DELETING_SUFFIX = ".deleting";
+    public static final String DRAFT_SUFFIX = ".tmp";
 
     private static final Pattern ID = Pattern.compile("[A-Za-z0-9_-]{1,128}");
 
@@ -66,14 +70,9 @@ public final class Layout {
         return MANIFESTS + "/" + checked(backupId) + MANIFEST_SUFFIX;
     }
 
-    /** Says that the backup's files are gone, so that a manifest which comes late does not count. */
+    /** In a collection without a log, says that the backup's files are gone, so that a manifest which comes late does not count. */
     public static String barOf(String backupId) {
         return MANIFESTS + "/" + checked(backupId) + BAR_SUFFIX;
-    }
-
-    /** Whether the name is that of a manifest whose writer died before publishing it. */
-    public static boolean isManifestDraft(String backupId, String name) {
-        return name.startsWith(manifestOf(backupId) + ".") && name.endsWith(DRAFT_SUFFIX);
     }
 
     public static String folderOf(String backupId) {
@@ -93,6 +92,7 @@ public final class Layout {
         return folderOf(backupId) + "/fingerprint";
     }
 
+    /** Earlier releases wrote this as they began to delete a backup. */
     public static String tombstoneOf(String backupId) {
         return folderOf(backupId) + "/deleted";
     }
@@ -103,7 +103,8 @@ public final class Layout {
         return name.startsWith(prefix) && name.indexOf('/', prefix.length()) < 0;
     }
 
-    private static String idAt(long timestamp) {
+    /** How the ids begin that are given at the time. */
+    public static String idAt(long timestamp) {
         return ID_TIME.format(Instant.EPOCH.plusNanos(timestamp)) + "-";
     }
 

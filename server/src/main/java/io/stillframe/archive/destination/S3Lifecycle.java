@@ -78,7 +78,7 @@ record S3Lifecycle(S3Bucket bucket, List<LifecycleRule> rules) {
     private boolean touchesCollection(LifecycleRule rule) {
         String prefix = prefixOf(rule);
         return prefix != null
-                && Stream.of(Layout.DATA, Layout.MANIFESTS, Layout.IDENTITY)
+                && Stream.of(Layout.DATA, Layout.MANIFESTS, Layout.IDENTITY, Layout.LOG, Layout.CHECKPOINTS)
                         .map(folder -> bucket.keyOf(folder + "/"))
                         .anyMatch(folder -> folder.startsWith(prefix) || prefix.startsWith(folder));
     }

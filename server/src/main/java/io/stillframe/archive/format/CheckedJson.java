@@ -37,7 +37,7 @@ public final class CheckedJson {
         return json + "\n" + Digests.sha256Hex(json.getBytes(UTF_8)) + "\n";
     }
 
-    static byte[] encode(Object value) {
+    public static byte[] encode(Object value) {
         return withChecksum(toJson(value)).getBytes(UTF_8);
     }
 
@@ -54,14 +54,18 @@ public final class CheckedJson {
     public static JsonNode parse(String name, String json, int newestFormat) {
         try {
             JsonNode tree = MAPPER.readTree(json);
-            int format = tree.path("format").asInt();
-            if (format < 1 || format > newestFormat) {
-                throw ArchiveException.refused(
-                        name + " has format " + tree.get("format") + ". Read it with a newer Stillframe");
-            }
+            requireFormat(name, tree, newestFormat);
             return tree;
         } catch (JsonProcessingException e) {
             throw new DamagedRecord(name, "its JSON is malformed");
+        }
+    }
+
+    public static void requireFormat(String name, JsonNode tree, int newestFormat) {
+        int format = tree.path("format").asInt();
+        if (format < 1 || format > newestFormat) {
+            throw ArchiveException.refused(
+                    name + " has format " + tree.get("format") + ". Read it with a newer Stillframe");
         }
     }
 

@@ -1,6 +1,7 @@
 package io.stillframe.archive.format;
 
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Layout;
 
 /** A manifest or another small file was read, and is not what was written. The rest of the collection may be sound. */
 public final class DamagedRecord extends ArchiveException {
@@ -8,8 +9,10 @@ public final class DamagedRecord extends ArchiveException {
 
     public DamagedRecord(String name, String how) {
         super(
-                name + " is damaged: " + how
-                        + ". Replace it from a copy, or move it out of the collection to do without it",
+                name + " is damaged: " + how + ". Replace it from a copy, or "
+                        + (name.endsWith(Layout.MANIFEST_SUFFIX)
+                                ? "remove its backup with `backup delete`"
+                                : "move it out of the collection to do without it"),
                 false,
                 null);
     }

@@ -20,19 +20,26 @@ public record Identity(
         @Nullable String keyId,
         @Nullable String keyFile,
         List<EarlierKey> earlierKeys) {
-    public static final int FORMAT = 1;
+    public static final int FORMAT_FIRST = 1;
+
+    /** The collection has a log, or is about to get one. An earlier release would write past it, and so must refuse. */
+    static final int FORMAT_WITH_LOG = 2;
 
     record EarlierKey(String keyId, Key sealed) {}
 
+    public Identity withLog() {
+        return new Identity(FORMAT_WITH_LOG, id, owner, keyId, keyFile, earlierKeys);
+    }
+
     public Identity withOwner(String clusterId) {
-        return new Identity(FORMAT, id, clusterId, keyId, keyFile, earlierKeys);
+        return new Identity(format, id, clusterId, keyId, keyFile, earlierKeys);
     }
 
     public Identity withKeys(EncryptionKey present, @Nullable String presentFile, Collection<EncryptionKey> earlier) {
         List<EarlierKey> sealed = earlier.stream()
                 .map(key -> new EarlierKey(key.id(), key.sealedWith(present, Layout.IDENTITY)))
                 .toList();
-        return new Identity(FORMAT, id, owner, present.id(), presentFile, sealed);
+        return new Identity(format, id, owner, present.id(), presentFile, sealed);
     }
 
     /** The key must be this identity's. */

@@ -6,13 +6,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The key that the user gave, if any, and the collection's earlier keys, which that one opens. */
 public final class Keyring {
+    public interface EarlierKeys {
+        /** The keys that the collection had before this one. */
+        List<EncryptionKey> keysBefore(EncryptionKey key);
+    }
+
     private final @Nullable EncryptionKey given;
-    private final Identities identities;
+    private final EarlierKeys source;
     private volatile @Nullable List<EncryptionKey> earlier;
 
-    public Keyring(@Nullable EncryptionKey given, Identities identities) {
+    public Keyring(@Nullable EncryptionKey given, EarlierKeys source) {
         this.given = given;
-        this.identities = identities;
+        this.source = source;
     }
 
     @Nullable
@@ -40,30 +45,30 @@ public final class Keyring {
         }
         List<EncryptionKey> keys = earlier;
         if (keys == null) {
-            keys = identities.keysBefore(given);
+            keys = source.keysBefore(given);
             earlier = keys;
         }
         return keys.stream().filter(key -> key.id().equals(keyId)).findFirst().orElse(null);
     }
 
     /** The keys with which to check that a backup is whole. A plain one needs none, even if one is given. */
-    public Keyring forChecking(Manifest backup) {
-        return backup.encrypted() ? this : new Keyring(null, identities);
+    public Keyring forChecking(Backup backup) {
+        return backup.encrypted() ? this : new Keyring(null, source);
     }
 
     /** A plain backup is refused when a key is given, or anyone could put one in the place of an encrypted one. */
-    public boolean opens(Manifest backup) {
+    public boolean opens(Backup backup) {
         return backup.keyId() == null ? given == null : find(backup.keyId()) != null;
     }
 
     /** Null for a plain backup. Refuses one that it does not open. */
     @Nullable
-    public EncryptionKey keyOf(Manifest backup) {
+    public EncryptionKey keyOf(Backup backup) {
         requireOpens(backup);
         return find(backup.keyId());
     }
 
-    public void requireOpens(Manifest backup) {
+    public void requireOpens(Backup backup) {
         if (opens(backup)) {
             return;
         }

@@ -1,11 +1,8 @@
 package io.stillframe.archive.format;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
-import io.stillframe.archive.destination.Layout;
 import io.stillframe.protocol.Key;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,41 +23,31 @@ public record Manifest(
         long storedBytes,
         @Nullable String keyId,
         Section catalog,
-        @Nullable Key configuration) {
+        @Nullable Key configuration)
+        implements Backup {
     static final int FORMAT_FIRST = 1;
 
     /** Only for a backup that needs it. An older version would take it for the whole, and build on it. */
     public static final int FORMAT_WITH_PREFIXES = 2;
 
-    /** The earliest time that this backup gives the state at; for an incremental, with the help of others. */
-    public long firstRestorable() {
-        return kind == Kind.FULL ? asOf : from;
-    }
+    /** It counts only if the collection's log lists it. An earlier release would not ask, and so must refuse it. */
+    public static final int FORMAT_IN_LOG = 3;
 
-    public boolean encrypted() {
-        return keyId != null;
-    }
-
-    public boolean startsChain() {
-        return kind != Kind.INCREMENTAL;
-    }
-
-    /** Whether it has a later state than a backup of which only the id is known. Its own id is no proof, after --as-of. */
-    public boolean isLaterThan(String otherId) {
-        return Layout.startedBefore(otherId, id) && Layout.startedBefore(otherId, asOf);
-    }
-
-    /** The restore that leaves no state at all at this time, if there was one. */
-    public Optional<RestoreNote> restoreOfAllKeysAt(long timestamp) {
-        return restoresAt(timestamp).filter(RestoreNote::leavesNoState).findFirst();
-    }
-
-    /** Whether it leaves out the keys of a restore that had not ended by its time. */
-    public boolean leavesOutRestore() {
-        return restoresAt(asOf).findAny().isPresent();
-    }
-
-    public Stream<RestoreNote> restoresAt(long timestamp) {
-        return restoresRunning.stream().filter(restore -> restore.contains(timestamp));
+    public Manifest inLog() {
+        return new Manifest(
+                FORMAT_IN_LOG,
+                id,
+                clusterId,
+                kind,
+                from,
+                asOf,
+                restoresRunning,
+                files,
+                versions,
+                logicalBytes,
+                storedBytes,
+                keyId,
+                catalog,
+                configuration);
     }
 }

@@ -1,7 +1,6 @@
 package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.format.RoundId;
 import java.util.SplittableRandom;
 
 /** This cluster's claim to a collection. It is prepared on the loop, and made on a worker. */
@@ -19,18 +18,6 @@ public final class Claim {
     /** Returns the collection's id. It may be repeated. */
     public String makeOn(Archive archive) {
         archive.requireFitStore();
-        String collectionId = archive.ownership().claim(clusterId, takeOver, random);
-        if (takeOver) {
-            // Only now, so that every backup that still found the former owner in the identity has its folder.
-            archive.unfinished().stream().filter(id -> !isOwn(id)).forEach(archive::shutOut);
-        }
-        return collectionId;
-    }
-
-    private boolean isOwn(String backupId) {
-        RoundId round = RoundId.parse(backupId);
-        return round == null
-                ? backupId.contains(JobStore.tagOf(clusterId))
-                : round.clusterId().equals(clusterId);
+        return archive.ownership().claim(clusterId, takeOver, random);
     }
 }

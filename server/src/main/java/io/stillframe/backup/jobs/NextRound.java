@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
-import io.stillframe.archive.Contents;
 import io.stillframe.archive.IncompleteBackups;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.Configuration;
@@ -31,13 +30,10 @@ record NextRound(Round round, @Nullable Configuration configuration) {
         // Some keys may be at an unfinished round's time already, and only a round that gets as far covers them all.
         long least =
                 following.round() == null ? plan.asOf() + 1 : following.round().asOf();
-        Contents contents = archive.latestContents();
-        long newest = contents.newestAsOf(source);
         boolean promoted = following.promotion() != Promotion.NONE;
-        Optional<String> doubtAboutBackups = promoted
-                ? archive.doubtAboutNewest(contents, source, plan.asOf())
-                : archive.quickDoubtAboutNewest(contents, source, plan.asOf());
-        Optional<String> doubt = doubtAboutBackups.or(() -> doubtAboutOwner(archive, source));
+        Archive.Latest latest = archive.latest(source, plan.asOf(), !promoted);
+        long newest = latest.contents().newestAsOf(source);
+        Optional<String> doubt = latest.doubt().or(() -> doubtAboutOwner(archive, source));
         if (newest < least && doubt.isPresent()) {
             throw new StillframeException(ErrorCode.UNAVAILABLE, doubt.get());
         }
@@ -45,16 +41,16 @@ record NextRound(Round round, @Nullable Configuration configuration) {
             return Optional.empty();
         }
         boolean mayOpen = promoted && doubt.isEmpty();
-        Chain changes = archive.following(source, plan.asOf());
+        Chain changes = archive.following(source, plan.asOf(), BACKUPS_MAX, least);
         // One that an earlier release started on such backups goes on with them.
-        IncompleteBackups incomplete = archive.incomplete(contents);
+        IncompleteBackups incomplete = latest.contents().incomplete();
         Consumer<Chain> requireWhole =
                 acceptsIncomplete || plan.source().mayLackKeys() ? _ -> {} : incomplete::requireNoneIn;
         boolean changesSuffice = changes != null && changes.asOf() >= least;
         boolean changesInDoubt = changes != null && incomplete.firstIn(changes).isPresent();
         // Another try at the incrementals costs far less, so only a second failure turns to a newer full backup.
         if (!changesSuffice || changesInDoubt || following.failures() > 1) {
-            Chain chain = mayOpen ? archive.chain(null, source) : archive.quickNewestChain(source);
+            Chain chain = archive.newestChain(source, !mayOpen);
             if (chain.asOf() >= least && chain.backups().getFirst().asOf() > plan.asOf()) {
                 requireWhole.accept(chain);
                 return Optional.of(of(archive, Way.COMPARISON, chain, mayOpen));
@@ -65,9 +61,8 @@ record NextRound(Round round, @Nullable Configuration configuration) {
                     ErrorCode.UNAVAILABLE,
                     "the collection's backups do not lead on to " + Timestamps.format(Math.max(least, newest)));
         }
-        Chain part = changes.start(BACKUPS_MAX, least);
-        requireWhole.accept(part);
-        return Optional.of(of(archive, Way.CHANGES, part, mayOpen && part.asOf() >= newest));
+        requireWhole.accept(changes);
+        return Optional.of(of(archive, Way.CHANGES, changes, mayOpen && changes.asOf() >= newest));
     }
 
     private static Optional<String> doubtAboutOwner(Archive archive, String source) {

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.KeyChange;
-import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.backup.jobs.Following.Promotion;
 import io.stillframe.backup.jobs.Following.Round;
 import io.stillframe.backup.jobs.Following.Way;
@@ -102,7 +102,7 @@ final class Standby {
         return archive.ownership()
                 .keyChange()
                 .filter(_ -> job.order().collection().keyFile() != null
-                        || archive.latestContents().backups().stream().anyMatch(Manifest::encrypted));
+                        || archive.list().stream().anyMatch(BackupSummary::encrypted));
     }
 
     private Job afterKeyChange(Job job, KeyChange change) {

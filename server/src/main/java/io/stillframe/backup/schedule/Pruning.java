@@ -98,11 +98,17 @@ final class Pruning {
                         archive.prune(new Retention(clusterId, keepFrom, beingRestored(jobs), now), evidence);
                     }
                     archive.finishDeleting();
-                    archive.unfinished().stream().filter(abandoned::contains).forEach(archive::discard);
-                    Contents contents = archive.contents();
+                    if (!abandoned.isEmpty()) {
+                        archive.unfinished().stream()
+                                .filter(abandoned::contains)
+                                .forEach(archive::discard);
+                    }
+                    // Without pruning a collection grows for ever.
+                    Contents contents =
+                            schedule.keepNanos() > 0 ? archive.contents() : archive.recentContents(clusterId, now);
                     return new Findings(
                             archive.ownership().collectionId(),
-                            contents.damaged().values(),
+                            contents.warnings(),
                             schedule.keepNanos() > 0 ? archive.whyDeletesFreeNothing() : null,
                             archive.whyFilesMayBeLost(contents, schedule.keepNanos(), now));
                 })
@@ -132,10 +138,7 @@ final class Pruning {
         if (findings.whyFilesMayBeLost() != null) {
             troubles.put(id, "may lose backups: " + findings.whyFilesMayBeLost());
         }
-        findings.damaged().stream()
-                .findFirst()
-                .ifPresent(
-                        damage -> troubles.put(id, "found that " + damage + ". `backup delete` also removes its data"));
+        findings.damaged().stream().findFirst().ifPresent(damage -> troubles.put(id, "found that " + damage));
         Schedule schedule = store.find(id);
         if (schedule != null
                 && schedule.location().id() == null

@@ -9,11 +9,13 @@ import io.stillframe.runtime.Loop;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Opens collections, always on a worker. The key is read there and goes no further. */
-public record Archives(CollectionThreads threads, Function<String, Destination> destinations) {
+public record Archives(
+        CollectionThreads threads, Function<String, Destination> destinations, BooleanSupplier upgraded) {
     public Loop loop() {
         return threads.loop();
     }
@@ -51,7 +53,7 @@ public record Archives(CollectionThreads threads, Function<String, Destination> 
 
     private Archive openNow(Location location) {
         EncryptionKey key = location.keyFile() == null ? null : readKey(location.keyFile());
-        return new Archive(destinations.apply(location.uri()), key);
+        return new Archive(destinations.apply(location.uri()), key, upgraded);
     }
 
     private static EncryptionKey readKey(String file) {

@@ -50,18 +50,21 @@ class DirectoryDestinationTest extends DestinationContract {
     }
 
     @Test
-    void aDeletionByRootLeavesTheFolderOfManifestsToTheOwnerOfTheData() throws IOException {
+    void aDeletionByRootLeavesTheLogToTheOwnerOfTheData() throws IOException {
         assumeTrue(new UnixSystem().getUid() == 0, "needs root");
         Archive archive = new Archive(new DirectoryDestination(folder), null);
         archive.mark("unfinished");
         Files.setAttribute(folder.resolve("data"), "unix:uid", 62001);
         Files.setAttribute(folder.resolve("data"), "unix:gid", 62002);
 
-        archive.deleteUnfinished("unfinished", 1);
+        archive.reindex();
+        archive.deleteUnfinished("unfinished");
 
-        assertThat(Files.readAttributes(folder.resolve("manifests"), "unix:uid,gid"))
-                .containsEntry("uid", 62001)
-                .containsEntry("gid", 62002);
+        for (String name : List.of("log", "log/9999999996.3", "log/9999999996.3.copy")) {
+            assertThat(Files.readAttributes(folder.resolve(name), "unix:uid,gid"))
+                    .containsEntry("uid", 62001)
+                    .containsEntry("gid", 62002);
+        }
     }
 
     @Test

@@ -8,7 +8,7 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
 import io.stillframe.archive.RestoreProcess;
 import io.stillframe.archive.destination.FaultyProxy.Fault;
-import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.BackupSummary;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -169,7 +169,9 @@ class S3DestinationTest extends DestinationContract {
             });
             assertThat(archive.list()).isEmpty();
             try (Archive past = new Archive(new S3Past(new S3Bucket(location, clients(location)), before), null)) {
-                assertThat(past.list()).extracting(Manifest::id).containsExactly("full-100", "inc-100-150", "full-200");
+                assertThat(past.list())
+                        .extracting(BackupSummary::id)
+                        .containsExactly("full-100", "inc-100-150", "full-200");
                 assertThat(past.verify(null, Runnable::run).problems()).isEmpty();
                 assertThat(past.unfinished()).isEmpty();
                 assertThat(History.restore(past, 120L)).isEqualTo(history.stateAt(120));

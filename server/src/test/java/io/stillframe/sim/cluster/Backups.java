@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.destination.MemoryDestination;
-import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -52,7 +52,7 @@ final class Backups {
     /** The collection holds the backups that were reported complete and no others, and each one's chain is exact. */
     void checkCollection() {
         Archive archive = openCopyOf(world.destination());
-        assertThat(archive.list().stream().map(Manifest::id))
+        assertThat(archive.list().stream().map(BackupSummary::id))
                 .as("the collection's backups")
                 .containsExactlyInAnyOrderElementsOf(
                         complete.stream().map(JobInfo::id).toList());

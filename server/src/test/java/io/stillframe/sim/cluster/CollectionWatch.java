@@ -9,11 +9,11 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.destination.MemoryDestination.Operation;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.EncryptionKey;
-import io.stillframe.archive.format.Identities;
 import io.stillframe.archive.format.Identity;
-import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.archive.log.CollectionLog;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
@@ -26,7 +26,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks at a collection at every change of its manifests. Whatever is listed can be restored at that very instant, and
+ * Looks at a collection at every change of its log or its manifests. Whatever is listed can be restored at that very instant, and
  * gives the ledger's state. No plain file is written once it has a key.
  */
 final class CollectionWatch {
@@ -59,12 +59,19 @@ final class CollectionWatch {
         try {
             if (operation == Operation.PUT && files.files().containsKey(name) && filesSeen.add(name)) {
                 requireEncryptedIfKeyed(name);
-            } else if (operation != Operation.READ && name.endsWith(Layout.MANIFEST_SUFFIX)) {
+            } else if (changesBackups(operation, name)) {
                 look();
             }
         } catch (AssertionError | ArchiveException fault) {
             simulator.fail("The collection is wrong at " + operation + " " + name + ": " + fault.getMessage(), fault);
         }
+    }
+
+    /** An entry's copy changes nothing. */
+    static boolean changesBackups(Operation operation, String name) {
+        return operation != Operation.READ
+                && (name.endsWith(Layout.MANIFEST_SUFFIX)
+                        || (operation == Operation.PUT_IF_ABSENT && name.matches(Layout.LOG + "/[\\d.]+")));
     }
 
     long newestRound() {
@@ -119,9 +126,10 @@ final class CollectionWatch {
     }
 
     private void look() {
-        Contents contents = listing.latestContents();
-        List<Period> periods = withPresentKey().restorable(contents);
-        for (Manifest backup : contents.backups()) {
+        Contents contents = listing.contents();
+        assertThat(contents.warnings()).isEmpty();
+        List<Period> periods = contents.restorable();
+        for (BackupSummary backup : contents.backups()) {
             assertThat(periods)
                     .as("the periods, of which one must hold the end of %s", backup.id())
                     .anyMatch(period -> period.from() <= backup.asOf() && backup.asOf() <= period.to());
@@ -140,7 +148,7 @@ final class CollectionWatch {
     }
 
     /** As an operator would: with the key, unless the moment is from before the first encrypted full. */
-    private void restore(Contents contents, Manifest backup, long moment) {
+    private void restore(Contents contents, BackupSummary backup, long moment) {
         boolean encrypted = contents.backups().stream()
                 .anyMatch(full -> full.startsChain() && full.keyId() != null && full.firstRestorable() <= moment);
         Archive archive = encrypted ? withPresentKey() : new Archive(files, null);
@@ -159,7 +167,7 @@ final class CollectionWatch {
     }
 
     private @Nullable String presentKeyId() {
-        Identity identity = new Identities(files).newest().identity();
+        Identity identity = new CollectionLog(files).identity();
         return identity == null ? null : identity.keyId();
     }
 }

@@ -7,7 +7,7 @@ import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
-import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -216,24 +216,29 @@ public final class ContinuousScenario {
         }
     }
 
-    /** Most often at the worst moment: an incremental has checked its parent, and is about to get its manifest. */
+    /** Most often at the worst moment: an incremental has checked its parent, and is about to get its manifest or its entry. */
     private void maybeDelete(MemoryDestination.Operation operation, String name) {
-        boolean isPublishing =
-                operation == MemoryDestination.Operation.PUT_IF_ABSENT && name.endsWith(Layout.MANIFEST_SUFFIX);
-        if (!deletes || healed || !name.startsWith(Layout.MANIFESTS) || !simulator.chance(isPublishing ? 0.3 : 0.01)) {
+        boolean isWriting = CollectionWatch.changesBackups(operation, name);
+        if (!deletes
+                || healed
+                || !(isWriting || name.startsWith(Layout.LOG))
+                || !simulator.chance(isWriting ? 0.15 : 0.003)) {
             return;
         }
+        boolean isFree = !world.scheduleDestination().files().containsKey(name);
         Archive archive = watch.withPresentKey();
         List<String> newestFirst =
-                archive.list().reversed().stream().map(Manifest::id).toList();
+                archive.list().reversed().stream().map(BackupSummary::id).toList();
         int count = Math.min(newestFirst.size(), simulator.pick(List.of(1, 1, 3, Integer.MAX_VALUE)));
         try {
             archive.delete(new TreeSet<>(newestFirst.subList(0, count)), simulator.nowNanos(), Runnable::run);
             mayHaveGaps = true;
             simulator.count("deletions: done");
-        } catch (ArchiveException refusal) {
-            boolean completing = String.valueOf(refusal.getMessage()).contains("is being completed");
-            simulator.count("deletions: refused" + (completing ? " for a backup that is being completed" : ""));
+            if (count > 0 && isWriting && isFree && name.startsWith(Layout.LOG)) {
+                simulator.count("deletions: done with the number of another writer");
+            }
+        } catch (ArchiveException _) {
+            simulator.count("deletions: refused");
         }
     }
 

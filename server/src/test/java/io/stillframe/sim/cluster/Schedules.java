@@ -1,8 +1,8 @@
 package io.stillframe.sim.cluster;
 
 import io.stillframe.archive.Archive;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Kind;
-import io.stillframe.archive.format.Manifest;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.meta.Setting;
@@ -35,7 +35,7 @@ final class Schedules {
     private final long schedule;
     private final boolean continuous;
     private final Duration keep;
-    private final Map<String, Manifest> seen = new LinkedHashMap<>();
+    private final Map<String, BackupSummary> seen = new LinkedHashMap<>();
 
     /** No node's clock is ahead of this. Where wall clocks jump, one could be ahead and die unseen. */
     private long latestTime;
@@ -99,7 +99,7 @@ final class Schedules {
         }
         long saved = seen.values().stream()
                 .filter(backup -> backup.kind() == Kind.INCREMENTAL)
-                .mapToLong(Manifest::asOf)
+                .mapToLong(BackupSummary::asOf)
                 .max()
                 .orElse(0);
         long unsavedBytes = world.ledger().select(Span.ALL, Selection.changes(saved, Long.MAX_VALUE)).stream()
@@ -126,8 +126,8 @@ final class Schedules {
     }
 
     private void look(Archive archive) {
-        List<Manifest> listed = archive.list();
-        for (Manifest backup : listed) {
+        List<BackupSummary> listed = archive.list();
+        for (BackupSummary backup : listed) {
             if (seen.putIfAbsent(backup.id(), backup) == null) {
                 simulator.count("scheduled backups: " + (isRound(backup) ? "rounds" : backup.kind()));
                 Backups.checkVersions(world, archive, backup.id(), selectionOf(backup));
@@ -141,16 +141,16 @@ final class Schedules {
         }
     }
 
-    private boolean mustBeKept(Manifest backup) {
+    private boolean mustBeKept(BackupSummary backup) {
         boolean newest = seen.values().stream().noneMatch(other -> other.asOf() > backup.asOf());
         return newest || (!clocksJumped && backup.asOf() >= latestTime - keep.toNanos());
     }
 
-    private static boolean isRound(Manifest backup) {
+    private static boolean isRound(BackupSummary backup) {
         return backup.id().contains("-round");
     }
 
-    private static Selection selectionOf(Manifest backup) {
+    private static Selection selectionOf(BackupSummary backup) {
         return backup.kind() == Kind.FULL
                 ? Selection.stateAt(backup.asOf())
                 : Selection.changes(backup.from(), backup.asOf());

@@ -1,0 +1,80 @@
+# One order for a collection's changes
+
+**Problem.** In 0.6.0 six kinds of marker kept publishers, deleters and new owners apart. A publisher checked, announced,
+checked, published, checked again, and might take its manifest back. 57 of the last 225 bugs came from collections, and a
+merger outside the cluster would be one more writer. Every command also read every manifest: with 27,000 backups a listing
+took 12 s, and an incremental of one key 34 to 59 s. The options below were reasoned through, unless a number is given.
+
+## What an entry holds
+
+| Option | Why not, or why |
+|---|---|
+| Only its change, replayed from a checkpoint, as in Delta Lake | Each node that asks for the collection's id reads up to 32 files. A hole in the middle needs a rule, and a trimmed number that is created again can be replayed |
+| The whole list of backups | 6 MB every three seconds at 250,000 |
+| **The names of a checkpoint's parts, and all changes since** | Chosen. The state is one listing and one read. Entries repeat each other, about 5 kB each, and 130 bytes more for each 4,096 backups |
+
+Parts are cut by time, and a reader takes them from the newest back until it meets the full that it needs. One file for the
+checkpoint would have listed as fast, but a round would still have paid for the collection's age.
+
+## Trimming, and a stale writer
+
+A writer that slept can create a number that has been trimmed.
+
+| Option | Why not, or why |
+|---|---|
+| Never trim | Ten million files a year |
+| Replace old entries with empty files | Writes a name twice, and saves no name |
+| Trim by age | Trusts clocks, and a pause has no limit |
+| After creating N, check that N - 1 is still there | Depends on the order of deletes, which a batch does not have. Two stale writers can fool each other |
+| **Read only the highest number, and let a write count only when a new reading shows its effect** | Chosen. The number is free, but worthless. It also settles a lost answer, so there is one path for won, lost and unknown |
+
+Names count down, so that a key which may not delete still finds the newest in one request. In a folder that cannot be
+trimmed, the listing does grow.
+
+## Damage
+
+Every file is written twice. That is the only cheap way to notice that the newest entry is missing, and it costs a round what the
+marker's write and delete did. If both are lost, the manifests stand in, through the code that adopts old collections. The
+identity is still copied to `identity/`, since the earlier keys must outlast the log. If both names of the newest entries
+vanish and older ones stay, nothing shows it but data without a listing, as with a lost manifest before. A lost take-over or
+change of key is noticed by its copy.
+
+The log is not signed, since `backup delete` and the clearing up after a failed job run without the key. Removing a backup was never
+evident. A changed time is, because a summary is compared with its signed manifest before that backup is read or deleted.
+
+New backups used to avoid every damaged manifest, as all were read. Now the newest 256 and the newest full's are. Older damage
+shows as damage to data does.
+
+## What nearly went wrong
+
+- **A full disk.** The markers were empty so that a full share could be cleared. An entry is not. A deletion that cannot write
+  therefore first trims all older entries, and never writes a checkpoint.
+- **Root.** Nobody read a marker. An entry that `sudo stillframe backup delete` wrote would have been closed to the nodes, so
+  it is given to the owner of the data.
+- **Starving.** A deleter or publisher that checks millions of files loses every number to the rounds. It checks them once, and
+  repeats only what is cheap.
+- **A damaged identity** stopped restores of old collections in the first draft, which a test of the standby caught.
+
+## The upgrade
+
+| Option | Why not, or why |
+|---|---|
+| Keep the old protocol until the gate opens | Keeps all the code |
+| Write both, and import what a 0.6.0 coordinator adds | Two truths, and a deletion by 0.6.0 has no place in the order |
+| Take no backups meanwhile | An upgrade is when one wants them |
+| **Only add backups, in the old way, until the gate opens** | Chosen. It keeps the publisher's marker, about 30 lines. Rounds pile up meanwhile |
+
+`backup delete` cannot know what the owner runs, and adopting would stop the backups of a 0.6.0 cluster. So it refuses an old
+collection, and `backup reindex` is the operator's word.
+
+A 0.6.0 command reads no identity before it lists or deletes, but refuses a manifest of an unknown format. So new manifests have
+format 3, and adoption adds one that is no backup. Three real nodes went from 0.6.0 to this release under a continuous, encrypted
+schedule, with the 0.6.0 node leading again in between. There was no gap, and twelve moments equalled the cluster. Nine commands of 0.6.0 were
+then refused, and changed no file.
+
+## Left
+
+- `backup delete --without-manifest` of 0.6.0 reads no manifest, and so can still remove a running job's files. The job then
+  fails or, if it completed at that moment, its manifest is reported missing.
+- No bar stays for good. A frozen coordinator can publish a backup without any data after its deletion. That one is whole, and
+  is checked like any other.

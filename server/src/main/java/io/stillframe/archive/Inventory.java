@@ -1,0 +1,224 @@
+package io.stillframe.archive;
+
+import io.stillframe.archive.Snapshot.Source;
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.log.CollectionLog;
+import io.stillframe.archive.log.DamagedLog;
+import io.stillframe.archive.log.Entry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which backups a collection has, and the only way to change that. A writer reads a {@link Snapshot}, decides, and offers
+ * the next entry. Whether it won or not, it reads and decides again, until nothing is left to do.
+ */
+record Inventory(CollectionLog log, Manifests manifests, Importer importer) {
+    /**
+     * A view reads so many of the newest manifests, and the newest full's, so that new backups build on none that is
+     * damaged. Damage to an older one shows as damage to data does: when the backup is verified, restored or deleted.
+     */
+    static final int CHECKED_MAX = 256;
+
+    private static final int ATTEMPTS_MAX = 100;
+
+    /** Has no backups. */
+    Snapshot head() {
+        return read(_ -> List.of());
+    }
+
+    Snapshot snapshot(Scope scope) {
+        return read(entry -> log.backups(entry, scope.farEnough()));
+    }
+
+    View view(Scope scope) {
+        return view(scope, Set.of());
+    }
+
+    /** Also reads these backups' manifests. One that was read before is not read again, until it is forgotten. */
+    View view(Scope scope, Set<String> ids) {
+        return view(scope, (backups, last) -> toCheck(backups, last, ids), manifests::read);
+    }
+
+    /** Reads every manifest, and counts any that is refused as damaged, also one of an unknown format. */
+    View wholeView() {
+        return view(Scope.ALL, (backups, _) -> backups, manifests::readLeniently);
+    }
+
+    /** Repeats an attempt, which ends in {@link #offer}, until that says that the matter is settled. */
+    static void untilSettled(BooleanSupplier attempt) {
+        for (int attempts = 0; !attempt.getAsBoolean(); attempts++) {
+            requirePatience(attempts);
+        }
+    }
+
+    static void requirePatience(int attempts) {
+        if (attempts >= ATTEMPTS_MAX) {
+            throw new ArchiveException(
+                    "the collection changed " + attempts + " times during one change. Pause its schedule and try again",
+                    true,
+                    null);
+        }
+    }
+
+    /** Gives the entry, if any, that follows the snapshot's. True only if there is none, and the snapshot counts. */
+    boolean offer(Snapshot basis, @Nullable Entry next) {
+        if (basis.source() == Source.LOG_DUE) {
+            importer.beginLog(basis.entry());
+            return false;
+        }
+        if (next == null) {
+            return true;
+        }
+        basis.requireLog();
+        try {
+            log.append(basis.entry(), next);
+        } catch (DamagedLog damage) {
+            if (log.newestNumber() == basis.entry().number()) {
+                importer.beginLog(importer.read(basis.entry().number(), basis.entry(), null)
+                        .entry());
+            }
+        }
+        return false;
+    }
+
+    /** Makes the log anew from the manifests, or for the first time. */
+    void reindex() {
+        manifests.forget();
+        for (int attempts = 0; ; attempts++) {
+            requirePatience(attempts);
+            Snapshot before = snapshot(Scope.ALL);
+            long number =
+                    before.source() == Source.LOG ? importer.replaceLog(before) : importer.beginLog(before.entry());
+            Snapshot after = head();
+            if (after.source() == Source.LOG && after.entry().indexedAt() >= number) {
+                log.trimBefore(after.entry());
+                return;
+            }
+        }
+    }
+
+    private Snapshot read(Function<Entry, List<BackupSummary>> backupsOf) {
+        while (true) {
+            long number = log.newestNumber();
+            Entry newest = null;
+            String damage = null;
+            try {
+                newest = log.entry(number);
+                if (newest != null) {
+                    return new Snapshot(newest, Source.LOG, backupsOf.apply(newest), null);
+                }
+            } catch (DamagedLog failure) {
+                if (log.newestNumber() != number) {
+                    continue;
+                }
+                damage = failure.getMessage();
+            }
+            Snapshot imported = importer.read(number, newest, damage);
+            // A log that was begun meanwhile may lack a manifest that was read here.
+            if (number > 0 || log.newestNumber() == 0) {
+                return new Snapshot(
+                        imported.entry(), imported.source(), backupsOf.apply(imported.entry()), imported.damage());
+            }
+        }
+    }
+
+    private interface Choice {
+        List<BackupSummary> toCheck(List<BackupSummary> listed, @Nullable BackupSummary farthest);
+    }
+
+    private View view(Scope asked, Choice choice, Function<List<String>, Contents> reader) {
+        Set<String> unusable = new HashSet<>();
+        Set<String> missedBefore = new HashSet<>();
+        while (true) {
+            Scope scope = asked.past(unusable);
+            Snapshot snapshot = snapshot(scope);
+            manifests.keepOnly(
+                    snapshot.source() == Source.LOG
+                            ? snapshot.backups()
+                            : snapshot.entry().added());
+            BackupSummary farthest = snapshot.backups().stream()
+                    .limit(CHECKED_MAX)
+                    .filter(scope.farEnough())
+                    .findFirst()
+                    .orElse(null);
+            List<BackupSummary> checked = choice.toCheck(snapshot.backups(), farthest);
+            Contents read = reader.apply(
+                    Stream.concat(checked.stream().map(BackupSummary::id), snapshot.entry().unread().stream())
+                            .toList());
+            Map<String, BackupSummary> found =
+                    read.backups().stream().collect(Collectors.toMap(BackupSummary::id, backup -> backup));
+            List<String> missing = checked.stream()
+                    .map(BackupSummary::id)
+                    .filter(id -> !found.containsKey(id) && !read.damaged().containsKey(id))
+                    .toList();
+            // A deletion is in the log before its manifest goes, so one that is still listed afterwards is lost.
+            if (missedBefore.addAll(missing)) {
+                continue;
+            }
+            View view = viewOf(snapshot, checked, read, found, farthest == null ? Long.MIN_VALUE : farthest.asOf());
+            if (farthest == null
+                    || !(view.hidden().containsKey(farthest.id())
+                            || view.leaving().contains(farthest.id()))) {
+                return view;
+            }
+            unusable.add(farthest.id());
+        }
+    }
+
+    private View viewOf(
+            Snapshot snapshot,
+            List<BackupSummary> checked,
+            Contents read,
+            Map<String, BackupSummary> found,
+            long since) {
+        NavigableMap<String, String> damaged = new TreeMap<>(read.damaged());
+        Map<String, BackupSummary> hidden = new HashMap<>();
+        for (BackupSummary listed : checked) {
+            BackupSummary ofManifest = found.get(listed.id());
+            if (ofManifest == null || !manifests.agree(listed, ofManifest)) {
+                hidden.put(listed.id(), listed);
+                damaged.putIfAbsent(
+                        listed.id(), Manifests.faultOf(listed.id(), ofManifest).getMessage());
+            }
+        }
+        List<BackupSummary> backups = new ArrayList<>(snapshot.backups());
+        backups.removeIf(backup -> hidden.containsKey(backup.id()));
+        List<BackupSummary> healed = snapshot.entry().unread().stream()
+                .filter(found::containsKey)
+                .map(found::get)
+                .toList();
+        if (backups.addAll(healed)) {
+            backups.sort(BackupSummary.OLDEST_FIRST);
+        }
+        return new View(snapshot, new Contents(backups, damaged, read.unreadable(), snapshot.damage()), since, hidden);
+    }
+
+    private static List<BackupSummary> toCheck(
+            List<BackupSummary> listed, @Nullable BackupSummary farthest, Set<String> ids) {
+        List<BackupSummary> checked = new ArrayList<>();
+        boolean hasFull = false;
+        int newer = 0;
+        for (BackupSummary backup : listed.reversed()) {
+            if (newer++ < CHECKED_MAX
+                    || (backup.startsChain() && !hasFull)
+                    || backup.equals(farthest)
+                    || ids.contains(backup.id())) {
+                checked.add(backup);
+                hasFull |= backup.startsChain();
+            }
+        }
+        return checked;
+    }
+}

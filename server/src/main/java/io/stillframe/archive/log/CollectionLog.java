@@ -1,0 +1,211 @@
+package io.stillframe.archive.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.CheckedJson;
+import io.stillframe.archive.format.DamagedRecord;
+import io.stillframe.archive.format.EncryptionKey;
+import io.stillframe.archive.format.Identities;
+import io.stillframe.archive.format.Identity;
+import io.stillframe.archive.format.Keyring;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and extends a collection's log. Any thread may call. See journal/collection-log.md. */
+public final class CollectionLog implements Keyring.EarlierKeys {
+    /** Names count down, so that a listing's first page has the newest entry even where nothing may be deleted. */
+    private static final long NUMBER_MAX = 9_999_999_999L;
+
+    private static final Pattern NAME = Pattern.compile("(\\d{10})\\.\\d+(\\.copy)?");
+    /** An entry repeats at most so many changes. As many entries stay, so that no listing is overtaken by trimming. */
+    private static final int RECENT_MAX = 32;
+
+    private final Destination destination;
+    private final Twins twins;
+    private final Checkpoints checkpoints;
+    private final Identities identities;
+
+    public CollectionLog(Destination destination) {
+        this.destination = destination;
+        twins = new Twins(destination);
+        checkpoints = new Checkpoints(destination);
+        identities = new Identities(destination);
+    }
+
+    /** The highest number, or 0 if there is no log. */
+    public long newestNumber() {
+        return destination.listFirst(Layout.LOG).stream()
+                .mapToLong(CollectionLog::numberOf)
+                .max()
+                .orElse(0);
+    }
+
+    /**
+     * Null for 0.
+     *
+     * @throws DamagedLog also if the number is so old that it has been trimmed
+     */
+    public @Nullable Entry entry(long number) {
+        return number == 0 ? null : twins.read(nameOf(number), content -> decode(number, content));
+    }
+
+    /** The log's or, without a sound log, that of the identity's own files. Null until somebody has claimed the collection. */
+    public @Nullable Identity identity() {
+        Entry entry = newestIfSound();
+        return entry == null ? identities.newest().identity() : entry.identity();
+    }
+
+    /** The log may be ahead of the identity's own files. */
+    @Override
+    public List<EncryptionKey> keysBefore(EncryptionKey key) {
+        Identity identity = identity();
+        return identity != null && key.id().equals(identity.keyId())
+                ? identity.openEarlierKeys(key)
+                : identities.keysBefore(key);
+    }
+
+    /**
+     * The entry's backups, oldest first: from the time of the newest one that passes the test, or else all.
+     *
+     * @throws DamagedLog also if the entry is so old that its checkpoint has been trimmed
+     */
+    public List<BackupSummary> backups(Entry entry, Predicate<BackupSummary> farEnough) {
+        return checkpoints.backups(entry, farEnough);
+    }
+
+    /** Offers the entry that follows the newest. Only a new reading tells whether it counts. */
+    public void append(Entry newest, Entry next) {
+        boolean due = next.added().size() + next.removed().size() > RECENT_MAX;
+        boolean created = next.isDeletion()
+                ? createOnFullDisk(newest, next)
+                : create(due ? checkpoints.write(next, Layout.LOG) : next, Layout.LOG);
+        if (created && next.number() % RECENT_MAX == 0) {
+            trim(newest, newest.number() - RECENT_MAX);
+        }
+    }
+
+    /** The same for an entry that depends on no other. It is written only where that folder is. */
+    public void begin(Entry index, String requiredFolder) {
+        create(index.added().size() > RECENT_MAX ? checkpoints.write(index, requiredFolder) : index, requiredFolder);
+    }
+
+    /** Deletes all that this entry, which has been read as the newest, does not need. */
+    public void trimBefore(Entry newest) {
+        trim(newest, newest.number());
+    }
+
+    /** The files of the log that are damaged or missing, whether or not their twins make up for it. */
+    public List<String> faults() {
+        List<String> earlier = List.of();
+        while (true) {
+            long newest = newestNumber();
+            Entry entry = newestIfSound();
+            Stream<@Nullable String> ofEntries = Stream.concat(
+                    Stream.of(nameOf(newest))
+                            .filter(_ -> newest > 0)
+                            .map(name -> twins.faultOf(name, true, content -> decode(newest, content))),
+                    destination.listFirst(Layout.LOG).stream()
+                            .filter(name -> numberOf(name) > 0)
+                            .limit(4 * RECENT_MAX)
+                            .map(name -> twins.faultOf(
+                                    Layout.LOG + "/" + name, false, content -> decode(numberOf(name), content))));
+            List<String> faults = Stream.concat(ofEntries, entry == null ? Stream.of() : checkpoints.faultsOf(entry))
+                    .filter(Objects::nonNull)
+                    .distinct()
+                    .toList();
+            // A file that trimming took meanwhile is not missed a second time.
+            if (faults.isEmpty() || newestNumber() == newest || faults.equals(earlier)) {
+                return faults;
+            }
+            earlier = faults;
+        }
+    }
+
+    private @Nullable Entry newestIfSound() {
+        while (true) {
+            long number = newestNumber();
+            try {
+                return entry(number);
+            } catch (DamagedLog damage) {
+                if (newestNumber() == number) {
+                    return null;
+                }
+            }
+        }
+    }
+
+    /** Deleting is how a full disk is cleared, so it writes no checkpoint, and may take the room of the older entries. */
+    private boolean createOnFullDisk(Entry newest, Entry deletion) {
+        try {
+            return create(deletion, Layout.LOG);
+        } catch (ArchiveException failure) {
+            if (!failure.isRetryable() || newestNumber() != newest.number()) {
+                throw failure;
+            }
+            trimBefore(newest);
+            return create(deletion, Layout.LOG);
+        }
+    }
+
+    private boolean create(Entry entry, String requiredFolder) {
+        boolean created = twins.create(nameOf(entry.number()), CheckedJson.encode(entry), requiredFolder);
+        Identities.requireListed(newestNumber() >= entry.number());
+        return created;
+    }
+
+    private void trim(Entry read, long firstKept) {
+        String kept = prefixOf(Math.max(0, firstKept - 1));
+        try {
+            destination.delete(destination.listFirst(Layout.LOG).stream()
+                    .map(name -> Layout.LOG + "/" + name)
+                    .filter(name -> name.matches(".*/\\d{10}\\..*") && name.compareTo(kept) > 0)
+                    .toList());
+            checkpoints.trim(read);
+        } catch (ArchiveException refusal) {
+            // Nobody reads what stays, as with a key that may not delete. The next trimming tries again.
+        }
+    }
+
+    private static @Nullable Entry decode(long number, byte[] content) {
+        String name = nameOf(number);
+        try {
+            String json = CheckedJson.lines(name, content).getFirst();
+            JsonNode tree = CheckedJson.parse(name, json, Integer.MAX_VALUE);
+            // Another kind of file in its place is damage, whatever its format.
+            if (tree.path("number").asLong() != number
+                    || !Arrays.equals(content, CheckedJson.withChecksum(json).getBytes(UTF_8))) {
+                return null;
+            }
+            CheckedJson.requireFormat(name, tree, Entry.FORMAT);
+            return CheckedJson.bind(name, tree, Entry.class);
+        } catch (DamagedRecord damage) {
+            return null;
+        }
+    }
+
+    /** 0 for any other file. */
+    private static long numberOf(String name) {
+        Matcher parts = NAME.matcher(name);
+        return parts.matches() ? NUMBER_MAX - Long.parseLong(parts.group(1)) : 0;
+    }
+
+    private static String nameOf(long number) {
+        return prefixOf(number) + "." + number;
+    }
+
+    private static String prefixOf(long number) {
+        return String.format(Locale.ROOT, "%s/%010d", Layout.LOG, NUMBER_MAX - number);
+    }
+}

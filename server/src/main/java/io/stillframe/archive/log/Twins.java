@@ -1,0 +1,53 @@
+package io.stillframe.archive.log;
+
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Destination;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps each file of the log under two names, so that one that is damaged or lost costs nothing, and shows. */
+record Twins(Destination destination) {
+    static final String COPY = ".copy";
+    static final int BYTES_MAX = 16 << 20;
+
+    /** Only the first name is raced for. */
+    boolean create(String name, byte[] content, String requiredFolder) {
+        if (content.length > BYTES_MAX) {
+            throw ArchiveException.refused(name + " would be too large to read back");
+        }
+        boolean created = destination.putIfAbsent(name, content, requiredFolder);
+        if (created) {
+            destination.putIfAbsent(name + COPY, content, requiredFolder);
+        }
+        return created;
+    }
+
+    /** The decoder gives null for damaged content. */
+    <T> T read(String name, Function<byte[], @Nullable T> decoder) {
+        ArchiveException failure = new DamagedLog(name);
+        for (String twin : List.of(name, name + COPY)) {
+            byte[] content;
+            try {
+                content = destination.readExpected(twin, 0, BYTES_MAX);
+            } catch (ArchiveException unread) {
+                failure = unread;
+                continue;
+            }
+            T value = content == null ? null : decoder.apply(content);
+            if (value != null) {
+                return value;
+            }
+        }
+        throw failure;
+    }
+
+    /** What is wrong with this one name, if anything. */
+    <T> @Nullable String faultOf(String twin, boolean required, Function<byte[], @Nullable T> decoder) {
+        byte[] content = destination.readExpected(twin, 0, BYTES_MAX);
+        if (content == null) {
+            return required ? twin + " is missing" : null;
+        }
+        return decoder.apply(content) == null ? twin + " is damaged" : null;
+    }
+}
