@@ -4,7 +4,7 @@ collection="/mnt/backups/prod --key-file /etc/stillframe/backup.key"
 
 # Prints the first block of commands under a heading of the operations guide.
 printed() {
-  sed -n "/^### $*\$/,/^\`\`\`\$/p" "$root/docs/operations.md" | sed '1,/^```sh$/d; $d' | grep . ||
+  sed -n "/^###* $*\$/,/^\`\`\`\$/p" "$root"/docs/{operations,upgrading}.md | sed '1,/^```sh$/d; $d' | grep . ||
     fail "the guide has no commands under '$*'."
 }
 
