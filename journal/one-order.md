@@ -72,3 +72,42 @@ These were dropped by reasoning, and not built.
 
 The simulator runs each task whole, so no read falls between a mark and its stamp. `MarkingRaceTest` runs one node on real threads, and lets
 the range loop doze for 0.2 ms after each look at the clock. `bench/bugs/write-is-stamped-before-it-is-marked.patch` swaps the two steps.
+
+## What it costs
+
+`bench/reads`, with the two versions in turn, each with its own client. Three nodes had three cores and 1 GiB of heap each, and the load generator two cores.
+There were 200,000 keys in 48 ranges, and the data directories lay in memory. **The machine was very busy:** its load was 40 to 210 on 32 cores, and other work shared
+eight of these eleven. So CPU for each operation says more than a rate does. Cells list every run. The new build had four counters added, which gave the shares.
+
+| Traffic | Figure | 0.6.0 | Now |
+|---|---|--:|--:|
+| 20,000 gets and puts a second, skew 0.99 | Gets that wait | | 6.1%, 5.9%, 3.7% |
+| | Median get, ms | 0.52, 0.50, 0.37 | 0.65, 0.48, 0.38 |
+| | Get p99, ms | 6.8, 6.2, 4.6 | 7.0, 5.3, 5.0 |
+| | Median put, ms | 2.9, 2.6, 1.7 | 2.8, 2.1, 1.6 |
+| The same, uniform | Gets that wait | | Under 0.01% |
+| | Median get, ms | 0.41, 0.41, 0.37 | 0.46, 0.50, 0.44 |
+| Peak, skew 0.99 | Gets that wait | | 17% to 26% |
+| | Thousands a second | 179, 168, 165, 144 | 166, 161, 163, 159 |
+| Multi-gets of ten keys and 20% puts, skew 0.99 | Thousands a second | 10.3, 11.1, 19.6 | 18.4, 21.6, 26.4 |
+| | CPU an operation, µs | 283, 280, 188 | 154, 117, 131 |
+| | In one round | | 70%, 70%, 65% |
+| The same, uniform | Thousands a second | 10.6, 12.7, 11.2 | 24.2, 24.1, 25.9 |
+| | CPU an operation, µs | 182, 189, 228 | 99, 92, 101 |
+| | In one round | | 99.97% |
+| Puts on one node | Thousands a second | 86, 108, 106 | 103, 109, 112 |
+| | The range loop's CPU for each, µs | 4.7, 6.3, 6.3 | 3.5, 3.8, 4.0 |
+
+- **A get of a key that is being written waits for the rest of that write.** At skew 0.9, one run had 1.1% of gets wait. The noise of this machine was longer than a write, so the wait does not
+  show in p99 here. On a quiet one, expect the p99 of gets to approach the latency of writes once over 1% wait. The share grows with the rate and with that latency.
+- **The peak with hot keys may be lower.** The medians are 3% apart, but an earlier pair of starts gave 200 and 178 against 168 and 169. A waiting get holds its place in a closed loop for longer.
+- **Uniform gets were 0.05 to 0.09 ms slower in all three pairs,** at the same CPU, though almost none waited. A first pair differed likewise, and the gap is not explained. The new version always ran first.
+- **The range loop spends about a third less on a put.** It was never the limit here, so the rate hardly shows that.
+
+**Where a read goes on after its wait.** The first version (84816cd6) answered it on the range loop. Handing it back to its network loop changed the range loop's CPU at the peak from
+5.2 to 6.2 µs an operation to 5.2 to 5.9, which is within the noise. It was kept since the range loop then never copies or encodes the values of hot keys.
+
+## For transactions
+
+A prepared part is a write that stays in flight for longer. Three places take `sealedAt` to mean both "applied" and "final", and must tell those apart:
+`Replica.hasApplied` means the first, and a validity's end and a read of the past mean the second. `EarlierWrites` is where a get would also wait for prepared parts.
