@@ -24,6 +24,12 @@ succeeds, and puts a marker on top.
 If those two calls are denied, nothing is deleted. That stops pruning for a versioned bucket with a narrow policy until
 it gains two rights. Going on would make the lock's protection depend on a right that nobody knew to give.
 
+A bucket without Object Lock should not have to pay for that, so we looked for other proof that it has none. Amazon's user guide
+says that Object Lock cannot be turned off again. So after a denial the bucket's lock configuration is asked for, and
+`ObjectLockConfigurationNotFoundError`, and no other answer, counts as "no lock". That call takes a right too, so it helps policies
+with `s3:GetBucket*`. A key with only get, put, list and delete still has to be given one more. An upload without a checksum
+would need no right, and is refused under a default retention, but it would miss legal holds and the locks of a rule that has been removed.
+
 Pruning does not fail at a lock. It takes the newest full whose predecessors are all free, so a lock that is longer
 than `--keep` just stretches it. Folding ignores locks: it loses no moment, and a month of locked rounds would be millions of backups.
 

@@ -67,12 +67,26 @@ record S3Locks(S3Bucket bucket) {
             try {
                 return Optional.of(request.apply(s3));
             } catch (S3Exception e) {
-                if (S3Errors.saysThereIsNone(e)) {
+                if (S3Errors.saysThereIsNone(e)
+                        || (e.statusCode() == HttpStatusCode.FORBIDDEN && bucketHasNoObjectLock(s3))) {
                     return Optional.empty();
                 }
                 throw e;
             }
         });
+    }
+
+    /** Object Lock cannot be turned off, so such a bucket has no locks. It can be turned on, so this is not remembered. */
+    private boolean bucketHasNoObjectLock(S3Client s3) {
+        try {
+            s3.getObjectLockConfiguration(get -> get.bucket(bucket.name()));
+            return false;
+        } catch (S3Exception e) {
+            if (S3Errors.mayPass(e)) {
+                throw e;
+            }
+            return S3Errors.saysBucketHasNoObjectLock(e);
+        }
     }
 
     /** The lock ends by the store's clock. */

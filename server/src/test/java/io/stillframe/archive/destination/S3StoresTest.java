@@ -289,4 +289,34 @@ class S3StoresTest {
                 .isInstanceOf(SetupException.class)
                 .hasMessageContaining("s3:GetObjectRetention");
     }
+
+    @Test
+    void aVersionedBucketThatSaysItHasNoObjectLockNeedsNoRightToReadLocks() {
+        denyLocksOfFilesAndAnswerForBucket(404, "<Error><Code>ObjectLockConfigurationNotFoundError</Code></Error>");
+
+        assertThat(destination.whyLocked("manifests/a")).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            200 | <ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled></ObjectLockConfiguration>
+            200 | <ListBucketResult/>
+            404 | <html>Not found</html>
+            501 | <Error><Code>NotImplemented</Code></Error>
+            """)
+    void noOtherAnswerAboutTheBucketStandsInForALock(int status, String answer) {
+        denyLocksOfFilesAndAnswerForBucket(status, answer);
+
+        assertThatThrownBy(() -> destination.whyLocked("manifests/a"))
+                .isInstanceOf(SetupException.class)
+                .hasMessageContaining("s3:GetObjectRetention");
+    }
+
+    private void denyLocksOfFilesAndAnswerForBucket(int status, String answer) {
+        store.rule = request -> request.is("HEAD")
+                ? request.with("x-amz-version-id", "v1").answer(200, "")
+                : request.query().containsKey("object-lock")
+                        ? request.answer(status, answer)
+                        : request.refuse(403, "AccessDenied");
+    }
 }
