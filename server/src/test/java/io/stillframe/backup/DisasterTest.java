@@ -123,6 +123,31 @@ class DisasterTest extends ClusterFixture {
         assertThat(cluster.await(() -> cluster.client.get(PAYMENT)).value()).isEqualTo(new byte[] {'8'});
     }
 
+    @Test
+    void norDoesItWhileTheNodesOfItsClusterRestartInTurn() {
+        TestCluster drill = anotherCluster("drill", 1);
+        List<String> addresses = Stream.concat(drill.nodes.stream(), cluster.nodes.stream())
+                .map(TestNode::address)
+                .toList();
+        AsyncClient client = cluster.newClient(
+                _ -> ClientOptions.of(addresses).withCluster(lostCluster).withFollowRestore(followed::add));
+        cluster.await(() -> client.put(PAYMENT, VALUE));
+        drill.completed(drill.startRestore(NEWEST, ""));
+        declareSuccessor(drill);
+
+        for (TestNode node : cluster.nodes) {
+            node.process().kill();
+            for (int second = 0; second < 10; second++) {
+                assertThat(cluster.await(() -> client.get(PAYMENT)).value()).isEqualTo(VALUE);
+                pass(1);
+            }
+            node.start();
+            pass(10);
+        }
+
+        assertThat(followed).isEmpty();
+    }
+
     /** To the client and the drill, this is the same as a disaster. Only the operator knows better. */
     @Test
     void aClientThatIsCutOffFromItsClusterDoesNotLeaveItForADrill() {

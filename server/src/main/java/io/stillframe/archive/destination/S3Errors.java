@@ -30,7 +30,9 @@ final class S3Errors {
         LIST_VERSIONS("list the versions of", "s3:ListBucketVersions"),
         WRITE("write", "s3:PutObject"),
         DELETE("delete", "s3:DeleteObject"),
-        READ_RETENTION("tell whether Object Lock keeps", "s3:GetObjectRetention and s3:GetObjectLegalHold or, if the bucket has no Object Lock, s3:GetBucketObjectLockConfiguration"),
+        READ_RETENTION(
+                "tell whether Object Lock keeps",
+                "s3:GetObjectRetention and s3:GetObjectLegalHold or, if the bucket has no Object Lock, s3:GetBucketObjectLockConfiguration"),
         READ_LEGAL_HOLD("tell whether a legal hold keeps", "s3:GetObjectLegalHold"),
         READ_RULES("read the lifecycle rules for", "s3:GetLifecycleConfiguration");
 
