@@ -2,9 +2,12 @@ package io.stillframe.sim.release;
 
 import io.stillframe.environment.ServerNetwork;
 import io.stillframe.net.Connection;
+import io.stillframe.protocol.ByteReader;
+import io.stillframe.rpc.FrameKind;
 import io.stillframe.rpc.Hello;
 import io.stillframe.runtime.Loop;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -12,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The network of a node that reports the previous release. It fails the run at a frame which that release cannot read. */
 public record Wiretap(ServerNetwork network, String nodeAddress, BooleanSupplier isMember) implements ServerNetwork {
+    /** New calls whose senders expect the previous release to refuse them. So here they are refused too. */
+    private static final Set<String> PROBES = Set.of("AskLag");
+
     @Override
     public Connection connect(String address, Loop loop, Receiver receiver) {
         return network.connect(address, loop, receiver);
@@ -29,6 +35,26 @@ public record Wiretap(ServerNetwork network, String nodeAddress, BooleanSupplier
                 address.equals(nodeAddress) ? acceptor.andThen(receiver -> new Tapped(this, receiver)) : acceptor);
     }
 
+    private static boolean isProbe(byte[] frame) {
+        return frame.length > 0
+                && frame[0] == FrameKind.CALL.ordinal()
+                && PROBES.contains(atName(frame).readString());
+    }
+
+    private static byte[] withUnknownName(byte[] call) {
+        ByteReader in = atName(call);
+        byte[] renamed = call.clone();
+        renamed[in.skip(in.readInt())] = '?';
+        return renamed;
+    }
+
+    private static ByteReader atName(byte[] call) {
+        ByteReader in = new ByteReader(call);
+        in.readByte();
+        in.readVarint();
+        return in;
+    }
+
     private static final class Tapped implements Receiver {
         private final Wiretap tap;
         private final Receiver receiver;
@@ -43,6 +69,9 @@ public record Wiretap(ServerNetwork network, String nodeAddress, BooleanSupplier
         public void onFrame(byte[] frame) {
             if (hello == null) {
                 hello = Hello.read(frame);
+            } else if (!hello.opensLink() && isProbe(frame)) {
+                receiver.onFrame(withUnknownName(frame));
+                return;
             } else if (frame.length > 0 && tap.isMember.getAsBoolean()) {
                 PreviousRelease.requireKnownFrame(tap.nodeAddress, hello.opensLink(), frame);
             }
