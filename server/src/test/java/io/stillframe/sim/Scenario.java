@@ -4,10 +4,15 @@ import io.stillframe.backup.CollectionScenario;
 import io.stillframe.node.AddressScenario;
 import io.stillframe.sim.cluster.ClusterScenario;
 import io.stillframe.sim.cluster.ContinuousScenario;
+import io.stillframe.sim.cluster.Extra;
 import io.stillframe.sim.cluster.RecoveryScenario;
 import io.stillframe.sim.log.LogScenario;
 import io.stillframe.sim.raft.RaftScenario;
 import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** The simulations that a seed can be run against. */
 public enum Scenario {
@@ -21,6 +26,12 @@ public enum Scenario {
     CLUSTER,
     /** The same in zones, which fail as a whole, and with staggered starts. */
     ZONES,
+    /** A cluster whose every seed has Redis users. */
+    REDIS,
+    /** A cluster whose every seed has values of 4 MiB. */
+    LARGE,
+    /** A cluster whose every seed has a rolling upgrade. */
+    UPGRADE,
     /** Whole nodes as a standby, which is promoted and then has a prefix rolled back. */
     RECOVERY,
     /** Whole nodes and clients under continuous backup, with replacements, changes of key and deletions beside it. */
@@ -46,6 +57,15 @@ public enum Scenario {
         }
     }
 
+    /** Runs the first seeds, each of which checks the scenario's invariants, and returns what happened in them. */
+    Set<String> eventsOfFirst(int seeds) {
+        return LongStream.rangeClosed(1, seeds)
+                .parallel()
+                .boxed()
+                .flatMap(seed -> run(seed).counts().keySet().stream())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
     private void play(Simulator simulator) {
         switch (this) {
             case LOG -> new LogScenario(simulator, false).run();
@@ -56,6 +76,9 @@ public enum Scenario {
             case COLLECTION -> new CollectionScenario(simulator).run();
             case ADDRESSES -> new AddressScenario(simulator).run();
             case CLUSTER -> new ClusterScenario(simulator, false).run();
+            case REDIS -> new ClusterScenario(simulator, false, Extra.REDIS).run();
+            case LARGE -> new ClusterScenario(simulator, false, Extra.LARGE_VALUES).run();
+            case UPGRADE -> new ClusterScenario(simulator, false, Extra.UPGRADE).run();
             case ZONES -> new ClusterScenario(simulator, true).run();
         }
     }

@@ -14,6 +14,9 @@ interface Application {
 
     boolean isIdle();
 
+    /** May make a request at once, which must then come after the answer that another has just got. */
+    default void hearOfAnswer() {}
+
     /** Starts those that the seed's shape asks for. */
     static List<Application> startAll(World world) {
         Shape shape = world.shape();
@@ -21,9 +24,9 @@ interface Application {
         List<User> users = IntStream.rangeClosed(1, shape.users() - redisUsers)
                 .mapToObj(number -> new User(world, "user" + number))
                 .toList();
-        User.introduce(users);
         List<Application> all = new ArrayList<>(users);
         IntStream.rangeClosed(1, redisUsers).forEach(number -> all.add(new RedisUser(world, "redis" + number)));
+        users.forEach(user -> user.introduce(all));
         if (shape.has(Extra.LARGE_VALUES)) {
             all.add(new LargeValueUser(world));
         }

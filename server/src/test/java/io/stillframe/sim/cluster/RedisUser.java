@@ -53,6 +53,17 @@ final class RedisUser implements Application {
         return caller.link.unanswered() == 0;
     }
 
+    /** Its gateway answers from its own node's cache where it can, so it asks for many keys. */
+    @Override
+    public void hearOfAnswer() {
+        loop.execute(() -> {
+            if (!stopped && caller.link.isOpen() && caller.link.unanswered() < UNANSWERED_MAX) {
+                keys.registers.forEach(key -> caller.get(List.of(key)));
+                caller.link.flush();
+            }
+        });
+    }
+
     private RedisCaller connect() {
         String address = Shape.redisAddress(simulator.pick(world.shape().hosts()));
         return new RedisCaller(

@@ -28,7 +28,7 @@ final class User implements Application {
     private final Caller caller;
     private int largeValuesLeft;
     private boolean stopped;
-    private List<User> others = List.of();
+    private List<Application> others = List.of();
 
     User(World world, String name) {
         this.world = world;
@@ -47,10 +47,14 @@ final class User implements Application {
         caller.loop.execute(this::act);
     }
 
-    /** Lets the users tell each other of their answers at once, by a way that the cluster does not see. */
-    static void introduce(List<User> users) {
-        users.forEach(user ->
-                user.others = users.stream().filter(other -> other != user).toList());
+    /** Has it tell the others of its answers at once, by a way that the cluster does not see. */
+    void introduce(List<Application> all) {
+        others = all.stream().filter(other -> other != this).toList();
+    }
+
+    @Override
+    public void hearOfAnswer() {
+        caller.loop.execute(this::react);
     }
 
     @Override
@@ -84,12 +88,10 @@ final class User implements Application {
 
     private void maybeTellAnother() {
         if (!others.isEmpty() && simulator.chance(0.2)) {
-            User other = simulator.pick(others);
-            other.caller.loop.execute(other::react);
+            simulator.pick(others).hearOfAnswer();
         }
     }
 
-    /** A request that another user's answer may have caused, and that must come after it. */
     private void react() {
         if (!stopped && caller.outstanding() < OUTSTANDING_MAX) {
             switch (random.nextInt(4)) {

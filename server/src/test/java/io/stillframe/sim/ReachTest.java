@@ -1,0 +1,24 @@
+package io.stillframe.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** A few seeds for each thing that only some of a cluster's seeds have. */
+class ReachTest {
+    @Test
+    void pipelinesAndTransactionsThroughTheGatewayFitTheOneOrder() {
+        assertThat(Scenario.REDIS.eventsOfFirst(12))
+                .contains("Redis commands: answered", "Redis commands: UNKNOWN", "Redis EXEC: nil", "segments damaged");
+    }
+
+    @Test
+    void theLargestValuesAreReplicatedBackedUpAndRestoredThroughFaults() {
+        assertThat(Scenario.LARGE.eventsOfFirst(3)).contains("values of 4 MiB", "restore jobs: complete");
+    }
+
+    @Test
+    void nothingNewIsUsedUntilTheLastNodeIsUpgraded() {
+        assertThat(Scenario.UPGRADE.eventsOfFirst(8)).contains("nodes upgraded");
+    }
+}
