@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options with their figu
 An entry describes the code of its time. [The docs](../README.md#documentation) describe today's.
 
 Start with [the order of an export's waits](export-order.md), which is the idea that the rest serves.
-[`bugs/`](bugs) has one file for each bug found since 0.5.0: how it showed, its cause, its fix and what that cost.
+[`bugs/`](bugs/README.md) has one file for each bug found since 0.5.0: how it showed, its cause, its fix and what that cost.
 
 ## Exports and backups
 
@@ -26,6 +26,9 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Destinations that misbehave](destinations.md) | Unmounted shares, hung mounts and S3's errors |
 | [Reading a backup of many small ranges](reading-backups.md) | Checking a collection of 100,000 ranges |
 | [Proving a backup after its history has expired](lasting-proof.md) | Comparing fulls with chains, and recorded fingerprints |
+| [One order for a collection's changes](collection-log.md) | A numbered log in place of markers and take-backs |
+| [Choosing among many backups](long-chains.md) | An interval index for chains, periods and pruning |
+| [Real buckets and shares](real-buckets.md) | Proxies, locks, narrow keys and stores that lack a call |
 
 ## Restores and recovery
 
@@ -37,6 +40,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [A standby, and rolling a prefix back](standby.md) | Following a collection, promotion and `--replace` |
 | [The disaster drill on separate machines](disaster-drill.md) | Losing a whole cluster under load |
 | [Bringing back only the spans that lost their majority](lost-majorities.md) | Not built: what a design would have to settle |
+| [Reading a chain from a slow store](chain-reader.md) | Large requests, made early and side by side |
 
 ## Replication and time
 
@@ -54,6 +58,10 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Noticing a disk that was rolled back in place](old-disks.md) | Evidence that lies outside the disk |
 | [Ending the needless waits after a reboot](reboots.md) | Rejoining safely while a peer is dead |
 | [Comparing replicas](replica-audit.md) | Finding a replica that differs |
+| [Formats of log entries and receipts](log-formats.md) | Tagged fields, apart from the wire |
+| [A running hash of what replicas apply](running-hash.md) | Noticing a replica that differs within seconds |
+| [Times of day that cluster time did not show](unsettled-time.md) | Refusing what cannot be known |
+| [Nodes that move, and copies that run beside their originals](moving-nodes.md) | New addresses, readiness, and twin disks |
 
 ## Storage
 
@@ -70,6 +78,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Full disks](full-disks.md) | Staying within the free space, and the ballast |
 | [Cutting the power under the real store](power-cuts.md) | Testing the store against lost unsynced writes |
 | [Two crashes in the C library's heap](native-crash.md) | Two copies of zstd in one process |
+| [Store format 6: one migration at opening, and a deadline in the row](store-format-6.md) | Taking old formats out of the read path |
 
 ## Metadata and placement
 
@@ -80,6 +89,8 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Spreading empty ranges](spreading-ranges.md) | Why freshly split ranges stayed on three nodes |
 | [What splits and requests waited for with 1,000 nodes](wide-stalls.md) | Stalls on the metadata leader |
 | [A loop for jobs](jobs-loop.md) | Keeping jobs away from splits and route lookups |
+| [One rule for every move](zone-spread.md) | Keeping a range spread over zones |
+| [Names that stand for several addresses, or for changing ones](names.md) | One name for all nodes, and forming only one cluster |
 
 ## Requests, clients and memory
 
@@ -100,6 +111,8 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [One tree of memory budgets](memory-budgets.md) | Limits that add up to less than the heap |
 | [Does a node leak?](memory.md) | Where resident memory went |
 | [What TLS costs](tls-cost.md) | Throughput and latency with and without it |
+| [One order for all reads and writes](one-order.md) | Marks of writes in flight, and multi-gets in one round |
+| [Deadlines for writes](write-deadlines.md) | Redis commands that come late or twice |
 
 ## Measurements
 
@@ -128,3 +141,4 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Running the systemd unit](systemd.md) | The guide's commands, run on containers |
 | [Builds in a checkout](launcher-builds.md) | Rebuilding without breaking running nodes |
 | [Making a JVM command answer in half a second](command-startup.md) | Class caches, and lazy commands |
+| [Checking the one order](checking-one-order.md) | Two checkers with no excuses |
