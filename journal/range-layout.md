@@ -41,3 +41,16 @@ for ranges that have no replica here is now `AbsentRanges`.
 Each lease rule is now told in `server/src/test/resources/stories`. All eight new stories passed at once, so three rules were broken
 on purpose. The story of the stuck disk still passed: a second check, of the store's writer, took the lease away three seconds later,
 within the patience of its `put`. It now counts leases against the clock, and the three bugs are in `bench/bugs`.
+
+## The node apart from its loop, and one condition for a replica
+
+A node is to get several range loops. `RangeParts` made the log's guards, the clocks and the heartbeats together with the replicas,
+so nothing said which parts a second loop would need its own of. They are now `NodeParts` and `LoopParts`, and replicas reach the first through
+`ReplicaServices.shared()`. The one cycle was `Liveness`, whose listener walked the replicas: `NodeHealth` now watches a list of loops.
+
+This is only the boundary. `Wal`, `Outbox`, `Liveness`, `Vouching`, `Timelines` and `LogRoom` still run on the one loop, and each use of `shared()` is a place that a second loop
+must make safe. A merge needs both ranges on one loop. Placing ranges on loops by span, and closing and reopening the right-hand replica on the left one's loop
+before the merge begins, looks simplest, since a split then needs nothing. That is reasoned, and not built.
+
+`Replica` had four flags, `damaged`, `stalled`, `held` and `gone`, of whose sixteen combinations seven mean something. `ReplicaCondition` has only those.
+One thing changed: a replica that is gone now always counts as held, where it kept whichever flag it had. `CopySender` relied on that for one that was merged away.

@@ -63,7 +63,7 @@ public final class Comparisons {
     public Comparisons(ReplicaServices services, Quarantine quarantine) {
         this.node = services.node();
         this.messenger = services.messenger();
-        this.liveness = services.liveness();
+        this.liveness = services.shared().liveness();
         this.quarantine = quarantine;
     }
 

@@ -130,11 +130,11 @@ public final class CopyReceiver {
         this.node = services.node();
         this.replicas = replicas;
         this.store = store;
-        this.wal = services.wal();
+        this.wal = services.shared().wal();
         this.writer = writer;
         this.messenger = services.messenger();
-        this.liveness = services.liveness();
-        this.vouching = services.vouching();
+        this.liveness = services.shared().liveness();
+        this.vouching = services.shared().vouching();
         this.room = room;
         this.starvation = starvation;
         this.flusher = flusher;

@@ -89,7 +89,7 @@ public final class CopySender {
         this.writer = writer;
         this.scheduler = services.scheduler();
         this.messenger = services.messenger();
-        this.liveness = services.liveness();
+        this.liveness = services.shared().liveness();
         this.logHolds = logHolds;
         this.damage = damage;
         this.background = background;

@@ -65,11 +65,11 @@ final class Inbox {
             CopyReceiver copyReceiver,
             Comparisons comparisons) {
         this.replicas = replicas;
-        this.wal = services.wal();
+        this.wal = services.shared().wal();
         this.scheduler = services.scheduler();
         this.messenger = services.messenger();
-        this.liveness = services.liveness();
-        this.vouching = services.vouching();
+        this.liveness = services.shared().liveness();
+        this.vouching = services.shared().vouching();
         this.timeExchange = timeExchange;
         this.room = room;
         this.starvation = starvation;

@@ -51,6 +51,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** {@link Ranges} on one node's {@link RangeParts}. It also runs the few timers that all of its replicas share. */
@@ -58,7 +59,8 @@ public final class RangeHost implements Ranges, AutoCloseable {
     private static final Duration WITNESS_SYNC = Duration.ofSeconds(1);
     private static final Duration PEER_REVIEW = Duration.ofSeconds(30);
 
-    private final RangeParts parts;
+    private final NodeParts shared;
+    private final LoopParts parts;
     private final LocalNode node;
     private final ReplicaTable replicas;
     private final ReplicaScheduler scheduler;
@@ -70,16 +72,17 @@ public final class RangeHost implements Ranges, AutoCloseable {
     private volatile boolean diskHangs;
     private boolean soleVoter = true;
 
-    private RangeHost(RangeParts parts) {
+    private RangeHost(NodeParts shared, LoopParts parts) {
+        this.shared = shared;
         this.parts = parts;
         this.node = parts.node;
         this.replicas = parts.replicas;
         this.scheduler = parts.services.scheduler();
-        this.vouching = parts.services.vouching();
-        this.clock = parts.services.clock();
+        this.vouching = shared.services.vouching();
+        this.clock = shared.services.clock();
         ExportTrail exports = new ExportTrail(clock::now, node.loop()::nanoTime);
         this.sealedData = parts.newSealedData(exports::note);
-        this.integrity = new Integrity(parts.newSealedData(_ -> {}), parts.damage, exports);
+        this.integrity = new Integrity(parts.newSealedData(_ -> {}), shared.damage, exports);
     }
 
     /** Writes a new cluster's first replicas to an empty store, durably. */
@@ -96,7 +99,9 @@ public final class RangeHost implements Ranges, AutoCloseable {
     /** Reads the store, so it must be called off the range loop. The replicas then start on the loop. */
     public static RangeHost start(RangeHostConfig config) {
         RangeStore stored = new RangeStore(config.store(), config.environment());
-        RangeHost host = new RangeHost(new RangeParts(config, stored));
+        RandomGenerator random = config.environment().newRandom();
+        NodeParts shared = new NodeParts(config, random);
+        RangeHost host = new RangeHost(shared, new LoopParts(config, shared, random, stored));
         RangeStore.Recovered recovered = stored.recover(config.wal().rangeIds());
         recovered.states().forEach(state -> requireLogFrom(state, config.wal()));
         config.loop().execute(() -> host.begin(recovered));
@@ -113,12 +118,12 @@ public final class RangeHost implements Ranges, AutoCloseable {
     }
 
     private void begin(RangeStore.Recovered recovered) {
-        parts.diskCheck.begin();
-        clock.observe(parts.store.gcThreshold());
+        shared.diskCheck.begin();
+        clock.observe(shared.store.gcThreshold());
         scheduler.onEachRound(parts.applier::dispatch);
         parts.lifecycle.recover(recovered);
         timers.add(node.loop().repeat(Liveness.TICK, this::tick));
-        timers.add(node.loop().repeat(CatchUpPace.PERIOD, parts.catchUp::endPeriod));
+        timers.add(node.loop().repeat(CatchUpPace.PERIOD, shared.services.catchUp()::endPeriod));
         timers.add(node.loop().repeat(ApplyMeter.WINDOW, parts.applyMeter::endWindow));
         timers.add(node.loop().repeat(Flusher.TICK, parts.flusher::tick));
         timers.add(node.loop().repeat(Parcels.TICK, parts.parcels::tick));
@@ -134,9 +139,9 @@ public final class RangeHost implements Ranges, AutoCloseable {
         soleVoter = soleVoter
                 && replicas.all().stream()
                         .anyMatch(replica -> replica.descriptor().voters().size() == 1);
-        parts.services.wal().setOnlyCopy(soleVoter);
-        diskHangs = !parts.services.health().isHealthy();
-        parts.services.liveness().tick();
+        shared.services.wal().setOnlyCopy(soleVoter);
+        diskHangs = !shared.services.health().isHealthy();
+        shared.services.liveness().tick();
         parts.timelines.tick();
         vouching.tick();
         parts.comparisons.tick();
@@ -151,7 +156,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
             members.addAll(replica.raft.members().voters());
             members.addAll(replica.raft.members().learners());
         }
-        parts.services.liveness().retain(members);
+        shared.services.liveness().retain(members);
     }
 
     public CompletableFuture<Absences> absences() {
@@ -169,7 +174,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
 
     /** Whether a peer has shown that the disk was old. The node then runs on only while it is needed. Any thread. */
     public boolean hasOldDisk() {
-        return parts.diskCheck.isAccused();
+        return shared.diskCheck.isAccused();
     }
 
     /** Whether the disk has been in doubt since {@link #noteNewRangeId} was last called. */
@@ -312,14 +317,14 @@ public final class RangeHost implements Ranges, AutoCloseable {
 
     /** Until this is called, copies and catching up have no limit. Any thread may call it. */
     public void governCopies(Governor governor) {
-        parts.catchUp.follow(governor.newFlow(Urgency.COPY));
+        shared.services.catchUp().follow(governor.newFlow(Urgency.COPY));
         parts.copySender.pace.follow(governor.newFlow(Urgency.COPY));
         parts.copyReceiver.pace.follow(governor.newFlow(Urgency.COPY));
     }
 
     @Override
     public void setDiskSpace(long spareBytes, boolean full) {
-        parts.room.setDiskSpace(spareBytes, full);
+        shared.room.setDiskSpace(spareBytes, full);
     }
 
     @Override

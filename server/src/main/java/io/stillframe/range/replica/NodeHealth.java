@@ -2,6 +2,7 @@ package io.stillframe.range.replica;
 
 import io.stillframe.range.peer.Liveness;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Whether this node is fit to lead, and what its replicas do when a peer comes or goes. */
@@ -9,18 +10,20 @@ public final class NodeHealth implements Liveness.Listener {
     private static final long LOG_STUCK_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long WRITER_STUCK_NANOS = Duration.ofSeconds(5).toNanos();
 
-    public final Stopwatch writerBusy;
-
-    private final LocalNode node;
-    private final ReplicaTable replicas;
-    private final ReplicaScheduler scheduler;
+    private final int self;
+    private final List<WatchedLoop> loops = new ArrayList<>();
     private boolean refusesLeases;
 
-    public NodeHealth(LocalNode node, ReplicaTable replicas, ReplicaScheduler scheduler) {
-        this.node = node;
-        this.replicas = replicas;
-        this.scheduler = scheduler;
-        this.writerBusy = new Stopwatch(node.loop());
+    private record WatchedLoop(
+            LocalNode node, ReplicaTable replicas, ReplicaScheduler scheduler, Stopwatch writerBusy) {}
+
+    public NodeHealth(int self) {
+        this.self = self;
+    }
+
+    /** Counts a range loop, with its store writer, as a part of this node. */
+    public void watch(LocalNode node, ReplicaTable replicas, ReplicaScheduler scheduler, Stopwatch writerBusy) {
+        loops.add(new WatchedLoop(node, replicas, scheduler, writerBusy));
     }
 
     public void setRefusesLeases(boolean refuse) {
@@ -34,26 +37,33 @@ public final class NodeHealth implements Liveness.Listener {
 
     @Override
     public boolean isHealthy() {
-        return scheduler.syncing.elapsedNanos() < LOG_STUCK_NANOS && writerBusy.elapsedNanos() < WRITER_STUCK_NANOS;
+        return loops.stream()
+                .allMatch(loop -> loop.scheduler.syncing.elapsedNanos() < LOG_STUCK_NANOS
+                        && loop.writerBusy.elapsedNanos() < WRITER_STUCK_NANOS);
     }
 
     @Override
     public boolean standsAlone() {
-        List<Integer> onlySelf = List.of(node.id());
-        return replicas.all().stream()
+        List<Integer> onlySelf = List.of(self);
+        return loops.stream()
+                .flatMap(loop -> loop.replicas.all().stream())
                 .anyMatch(replica -> replica.raft.members().voters().equals(onlySelf));
     }
 
     @Override
     public void onPeerChanged(int peer, boolean restarted) {
-        for (Replica replica : replicas.all()) {
+        loops.forEach(loop -> onPeerChanged(loop, peer, restarted));
+    }
+
+    private static void onPeerChanged(WatchedLoop loop, int peer, boolean restarted) {
+        for (Replica replica : loop.replicas.all()) {
             if (restarted && replica.raft.leader() == peer) {
                 replica.raft.doubtLeader();
             }
             if (replica.raft.leader() == peer || replica.raft.members().contains(peer)) {
-                scheduler.keepTicking(replica);
+                loop.scheduler.keepTicking(replica);
                 if (replica.raft.leadership() != null) {
-                    node.listener().onRangeChanged(replica.id);
+                    loop.node.listener().onRangeChanged(replica.id);
                 }
             }
         }

@@ -38,7 +38,7 @@ record ReplicaHost(ReplicaServices services, Replica.Events events, Replica repl
 
     @Override
     public long clock() {
-        return services.clock().stamp();
+        return services.shared().clock().stamp();
     }
 
     @Override
@@ -58,12 +58,12 @@ record ReplicaHost(ReplicaServices services, Replica.Events events, Replica repl
 
     @Override
     public boolean wantsToLead() {
-        return !services.health().refusesLeases() && replica.trust() != Trust.DIFFERS;
+        return !services.shared().health().refusesLeases() && replica.trust() != Trust.DIFFERS;
     }
 
     @Override
     public boolean isLost(int member) {
-        return services.vouching().isLost(member);
+        return services.shared().vouching().isLost(member);
     }
 
     @Override
@@ -83,12 +83,12 @@ record ReplicaHost(ReplicaServices services, Replica.Events events, Replica repl
 
     @Override
     public boolean mayCatchUp(int member) {
-        return services.catchUp().allows(member);
+        return services.shared().catchUp().allows(member);
     }
 
     @Override
     public void chargeCatchUp(long bytes) {
-        services.catchUp().charge(bytes);
+        services.shared().catchUp().charge(bytes);
     }
 
     @Override

@@ -26,11 +26,11 @@ public final class AbsentRanges {
     private final EarlyProbes earlyProbes;
 
     public AbsentRanges(ReplicaServices services, Tombstones tombstones, EarlyProbes earlyProbes) {
-        this.wal = services.wal();
+        this.wal = services.shared().wal();
         this.scheduler = services.scheduler();
         this.messenger = services.messenger();
-        this.liveness = services.liveness();
-        this.vouching = services.vouching();
+        this.liveness = services.shared().liveness();
+        this.vouching = services.shared().vouching();
         this.tombstones = tombstones;
         this.earlyProbes = earlyProbes;
     }

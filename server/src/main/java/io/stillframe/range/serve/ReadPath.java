@@ -34,7 +34,7 @@ final class ReadPath {
 
     ReadPath(ReplicaServices services, ReplicaTable replicas, Reads reads, WaitingRoom room, CommitWait commitWait) {
         this.writesPatience = services.node().durationOf(WRITES_PATIENCE);
-        this.clock = services.clock();
+        this.clock = services.shared().clock();
         this.replicas = replicas;
         this.reads = reads;
         this.room = room;

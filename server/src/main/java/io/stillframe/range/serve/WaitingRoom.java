@@ -86,7 +86,7 @@ final class WaitingRoom {
             return false;
         }
         // A node that has just restarted knows no leader and cannot become one, but the range probably has one.
-        return services.liveness().mayVote() && replica.probation.isOver();
+        return services.shared().liveness().mayVote() && replica.probation.isOver();
     }
 
     /** Any thread. */
@@ -105,13 +105,13 @@ final class WaitingRoom {
     /** Any thread. */
     @Nullable
     Response refusalIfInFuture(long timestamp) {
-        if (timestamp >= 0 && timestamp - services.clock().stamp() <= Limits.CLOCK_ALLOWANCE_NANOS) {
+        if (timestamp >= 0 && timestamp - services.shared().clock().stamp() <= Limits.CLOCK_ALLOWANCE_NANOS) {
             return null;
         }
         String message = "timestamp %s is in the future; the cluster's time is %s"
                 .formatted(
                         Timestamps.format(timestamp),
-                        Timestamps.format(services.clock().now()));
+                        Timestamps.format(services.shared().clock().now()));
         return new Response.Failure(ErrorCode.FUTURE, message);
     }
 }

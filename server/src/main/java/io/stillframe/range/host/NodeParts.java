@@ -1,0 +1,65 @@
+package io.stillframe.range.host;
+
+import io.stillframe.disk.DamagedStoreException;
+import io.stillframe.environment.Environment;
+import io.stillframe.range.DamageWatch;
+import io.stillframe.range.apply.LogRoom;
+import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.range.clock.Timelines;
+import io.stillframe.range.olddisk.DiskCheck;
+import io.stillframe.range.olddisk.Vouching;
+import io.stillframe.range.peer.Liveness;
+import io.stillframe.range.peer.Outbox;
+import io.stillframe.range.peer.TimeExchange;
+import io.stillframe.range.replica.CatchUpPace;
+import io.stillframe.range.replica.NodeHealth;
+import io.stillframe.range.replica.NodeServices;
+import io.stillframe.runtime.Loop;
+import io.stillframe.storage.Store;
+import io.stillframe.wal.Wal;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** Makes the parts of the range layer that belong to the whole node. None of them is given a range loop's replicas. */
+final class NodeParts {
+    /** They mostly wait for the disk. */
+    private static final int COPY_THREADS = 4;
+
+    final Store store;
+    final DiskCheck diskCheck;
+    final DamageWatch damage;
+    final LogRoom room;
+    final Outbox outbox;
+    final TimeExchange timeExchange;
+    final NodeServices services;
+
+    /** Threads for reads of the store that are not a client's. */
+    final Executor background;
+
+    NodeParts(RangeHostConfig config, RandomGenerator random) {
+        Environment environment = config.environment();
+        Loop loop = config.loop();
+        Wal wal = config.wal();
+        int self = config.nodeId();
+        store = config.store();
+
+        ClusterClock clock = new ClusterClock(environment::steadyNanos);
+        Timelines knownTimelines = new Timelines(self, environment, clock);
+        diskCheck = new DiskCheck(wal, config.diskInDoubt(), config.listener()::onStaleDisk);
+        outbox = new Outbox(self, environment, random.nextLong(), config.peers(), diskCheck, clock, knownTimelines);
+        timeExchange = new TimeExchange(self, environment, outbox, knownTimelines);
+        NodeHealth health = new NodeHealth(self);
+        Liveness liveness = new Liveness(environment, diskCheck, outbox, clock, timeExchange, health);
+        Vouching vouching = new Vouching(self, wal, loop, diskCheck, liveness, config.listener()::onVouchedFor);
+        services = new NodeServices(wal, new CatchUpPace(), liveness, vouching, health, clock, knownTimelines);
+
+        background = environment.newBackgroundWorkers("copy", COPY_THREADS);
+        damage = new DamageWatch(environment);
+        String inTheLog = wal.skippedDamage();
+        if (inTheLog != null) {
+            // Nothing is lost, but the disk is suspect, so the node is rebuilt in its turn.
+            damage.noted(new DamagedStoreException("in its log, " + inTheLog, null));
+        }
+        room = new LogRoom(wal);
+    }
+}
