@@ -275,7 +275,7 @@ public final class DirectoryDestination implements Destination {
     }
 
     /** Unlike a rename, a link never replaces a file, also on NFS. */
-    private boolean link(Path target, Path existing) throws IOException {
+    boolean link(Path target, Path existing) throws IOException {
         try {
             Files.createLink(target, existing);
             return true;

@@ -23,6 +23,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class DirectoryDestinationTest extends DestinationContract {
@@ -32,6 +34,17 @@ class DirectoryDestinationTest extends DestinationContract {
     @Override
     Destination destination() {
         return Destinations.open(folder.resolve("new collection").toString());
+    }
+
+    /** Linux refuses a link to a folder with EPERM, which is also its answer on a file system that has no links. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aShareWithoutHardLinksIsRefusedByName() throws IOException {
+        Path unlinkable = Files.createDirectory(folder.resolve("unlinkable"));
+
+        assertThatThrownBy(() -> new DirectoryDestination(folder).link(folder.resolve("name"), unlinkable))
+                .isInstanceOf(SetupException.class)
+                .hasMessageContaining("has no hard links");
     }
 
     @Test
