@@ -11,6 +11,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A doubled slash in an S3 prefix gave a complete backup that could not be found](doubled-slash-in-s3-prefix-gives-a-backup-that-cannot-be-found.md)
 - [Every local user could read the data and the S3 secret](every-local-user-can-read-data-and-the-s3-secret.md)
 - [A store's proxy and private authority were ignored](proxy-and-private-authority-are-ignored.md)
+- [The log's newest entry was sought through every delete marker](newest-log-entry-is-sought-through-every-delete-marker.md)
 - [A proxy's password was logged](proxy-password-is-logged.md)
 - [Rounds without the right to delete exported everything again](rounds-without-the-right-to-delete-export-everything-again.md)
 

@@ -2,6 +2,7 @@ package io.stillframe.archive.destination;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -49,6 +50,14 @@ public interface Destination extends AutoCloseable {
     /** The first of those names, for the price of one request. They are all, or at least a thousand. */
     default List<String> listFirst(String folder) {
         return list(folder);
+    }
+
+    /**
+     * The first of those names that is wanted. It reads little further, where a longer listing of a versioned bucket would
+     * pass over every delete marker in the folder.
+     */
+    default Optional<String> firstName(String folder, Predicate<String> wanted) {
+        return listFirst(folder).stream().filter(wanted).findFirst();
     }
 
     /** Those that sort after this one, which need not exist. */

@@ -23,6 +23,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3Destination implements Destination {
     private static final int PRECONDITION_FAILED = 412;
     private static final int NAMES_PER_PAGE = 1_000;
+    private static final int NAMES_PER_SHORT_PAGE = 16;
 
     /** It stays, so that a later test takes one request, which is refused, and no right to delete. */
     private static final String CONDITIONS_TEST = "conditional-writes";
@@ -116,13 +117,25 @@ final class S3Destination implements Destination {
     }
 
     @Override
+    public Optional<String> firstName(String folder, Predicate<String> wanted) {
+        List<String> found = new ArrayList<>();
+        S3Listing.offer(bucket, folder, "", NAMES_PER_SHORT_PAGE, entry -> {
+            if (isListed(entry, folder) && wanted.test(entry.name())) {
+                found.add(entry.name());
+            }
+            return found.isEmpty();
+        });
+        return found.stream().findFirst();
+    }
+
+    @Override
     public List<String> listAfter(String folder, String name) {
         return names(folder, name, Integer.MAX_VALUE);
     }
 
     @Override
     public void listSizes(String folder, ObjLongConsumer<String> action) {
-        S3Listing.offer(bucket, folder, "", entry -> {
+        S3Listing.offer(bucket, folder, "", NAMES_PER_PAGE, entry -> {
             if (!entry.isFolder()) {
                 action.accept(entry.name(), entry.bytes());
             }
@@ -187,8 +200,8 @@ final class S3Destination implements Destination {
 
     private List<String> names(String folder, String after, int countMax) {
         List<String> names = new ArrayList<>();
-        S3Listing.offer(bucket, folder, after, entry -> {
-            if (!entry.isFolder() || mayHaveFolders(folder)) {
+        S3Listing.offer(bucket, folder, after, NAMES_PER_PAGE, entry -> {
+            if (isListed(entry, folder)) {
                 names.add(entry.name());
             }
             return names.size() < countMax;
@@ -196,8 +209,12 @@ final class S3Destination implements Destination {
         return names.stream().sorted().toList();
     }
 
+    private static boolean isListed(S3Listing.Entry entry, String folder) {
+        return !entry.isFolder() || mayHaveFolders(folder);
+    }
+
     private boolean hasFiles(String folder) {
-        boolean empty = S3Listing.offer(bucket, folder, "", _ -> false);
+        boolean empty = S3Listing.offer(bucket, folder, "", NAMES_PER_PAGE, _ -> false);
         if (empty) {
             findings.emptyFolders.add(folder);
         }

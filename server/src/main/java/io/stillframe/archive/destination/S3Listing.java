@@ -21,19 +21,21 @@ final class S3Listing {
     private final String prefix;
     private final Predicate<Entry> goOn;
     private final String after;
+    private final int namesPerPage;
     private String lastKey;
 
-    private S3Listing(S3Bucket bucket, String folder, String after, Predicate<Entry> goOn) {
+    private S3Listing(S3Bucket bucket, String folder, String after, int namesPerPage, Predicate<Entry> goOn) {
         this.bucket = bucket;
         this.prefix = bucket.keyOf(folder) + "/";
         this.after = after;
         this.lastKey = after.isEmpty() ? "" : prefix + after;
+        this.namesPerPage = namesPerPage;
         this.goOn = goOn;
     }
 
     /** Offers each entry that sorts after the name until one is declined, and says whether none was. */
-    static boolean offer(S3Bucket bucket, String folder, String after, Predicate<Entry> goOn) {
-        return bucket.call(Action.LIST, folder, new S3Listing(bucket, folder, after, goOn)::offerAll);
+    static boolean offer(S3Bucket bucket, String folder, String after, int namesPerPage, Predicate<Entry> goOn) {
+        return bucket.call(Action.LIST, folder, new S3Listing(bucket, folder, after, namesPerPage, goOn)::offerAll);
     }
 
     private boolean offerAll(S3Client s3) {
@@ -42,6 +44,7 @@ final class S3Listing {
             for (ListObjectsV2Response page : s3.listObjectsV2Paginator(list -> list.bucket(bucket.name())
                     .prefix(prefix)
                     .delimiter("/")
+                    .maxKeys(namesPerPage)
                     .startAfter(after.isEmpty() ? null : prefix + after))) {
                 if (!offerPage(page.contents(), page.commonPrefixes())) {
                     return false;
@@ -62,8 +65,11 @@ final class S3Listing {
         String marker = lastKey;
         while (true) {
             String from = marker;
-            ListObjectsResponse page = s3.listObjects(list ->
-                    list.bucket(bucket.name()).prefix(prefix).delimiter("/").marker(from));
+            ListObjectsResponse page = s3.listObjects(list -> list.bucket(bucket.name())
+                    .prefix(prefix)
+                    .delimiter("/")
+                    .maxKeys(namesPerPage)
+                    .marker(from));
             if (!offerPage(page.contents(), page.commonPrefixes())) {
                 return false;
             }

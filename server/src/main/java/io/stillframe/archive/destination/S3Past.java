@@ -67,6 +67,16 @@ final class S3Past implements Destination {
     }
 
     @Override
+    public Optional<String> firstName(String folder, Predicate<String> wanted) {
+        Predicate<String> named = name -> !name.isEmpty() && wanted.test(name);
+        return S3Destination.mayHaveFolders(folder)
+                ? Destination.super.firstName(folder, wanted)
+                : find(folder + "/", named).files().keySet().stream()
+                        .filter(named)
+                        .findFirst();
+    }
+
+    @Override
     public void listSizes(String folder, ObjLongConsumer<String> action) {
         find(folder + "/").files().tailMap("\0").forEach((name, file) -> action.accept(name, file.bytes()));
     }
@@ -117,6 +127,11 @@ final class S3Past implements Destination {
 
     /** What begins with this text, by the rest of its name. */
     private Found find(String start) {
+        return find(start, _ -> false);
+    }
+
+    /** May stop once it has all versions of a file that is enough. The names after that one are then incomplete. */
+    private Found find(String start, Predicate<String> enough) {
         String prefix = bucket.keyOf(start);
         SortedMap<String, Version> files = new TreeMap<>();
         SortedSet<String> folders = new TreeSet<>();
@@ -136,6 +151,13 @@ final class S3Past implements Destination {
                 page.commonPrefixes()
                         .forEach(child -> folders.add(
                                 child.prefix().substring(prefix.length()).replace("/", "")));
+                // The versions of the last name may go on in the next page.
+                if (!files.isEmpty()
+                        && files.headMap(files.lastKey()).entrySet().stream()
+                                .anyMatch(file -> enough.test(file.getKey())
+                                        && file.getValue().id() != null)) {
+                    break;
+                }
             }
             files.values().removeIf(version -> version.id() == null);
             return new Found(files, folders);

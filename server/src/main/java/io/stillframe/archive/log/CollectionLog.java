@@ -46,10 +46,10 @@ public final class CollectionLog implements Keyring.EarlierKeys {
 
     /** The highest number, or 0 if there is no log. */
     public long newestNumber() {
-        return destination.listFirst(Layout.LOG).stream()
-                .mapToLong(CollectionLog::numberOf)
-                .max()
-                .orElse(0);
+        return destination
+                .firstName(Layout.LOG, name -> numberOf(name) > 0)
+                .map(CollectionLog::numberOf)
+                .orElse(0L);
     }
 
     /**
