@@ -5,6 +5,7 @@ import contextlib
 import os
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 import time
@@ -76,6 +77,8 @@ def run_local(options):
     first_program = options.upgrade_from or options.stillframe
     if options.upgrade_from:
         events.add("old_release")
+        # A first use builds the program and its cache of classes. Amid the run, that would hold up every backup.
+        subprocess.run([options.stillframe, "--version"], check=True, stdout=subprocess.DEVNULL)
     s3.use_test_credentials()
     cluster = Cluster(first_program, options.dir, options.nodes, options.isolate, options.tls)
     with contextlib.ExitStack() as running:
