@@ -262,6 +262,55 @@ Each run caught all 29 to 33 errors that were planted in its record. No run lost
 
 A separate count took the Java client's 14,423 multi-gets in four of these records, and found each to be the state at its newest version. Before the fix, 40 of 7,233 were not.
 
+## The one order, for 0.7.0
+
+A tester, a model that had written none of [the one order](one-order.md), read its code and recorded clients. It found no wrong answer of 0.7.0.
+The machine had a load of 60 to 165, and no times were judged.
+
+### The fault test
+
+| Commit | Run | Faults | Requests | Verdict |
+|---|---|--:|--:|---|
+| 345e5865 | `--isolate --tls`: four kinds of cut, power cuts, `overlap`, `storm` | 8 | 115,484 | Passed |
+| fe6795c8 | Three nodes: kills, `staggered-start`, `reboot-then-kill` | 4 | 75,429 | Passed |
+| fe6795c8 | `--isolate`: empty, old, damaged, full and failed disks | 8 | 181,407 | **Failed: the test lost its chain.** It was ended while it waited for the next incremental, and not run again |
+
+In the third, an incremental began 50 s after the last one's time, beside a full disk. Ten seconds later it held history past the retention of 60 s, and failed as
+the manual says. The checker could then place few writes, and reported tens of thousands of violations. Cut at the last incremental, the record has 34,476 requests
+and one fault. Its only violations are four writes without a trace, which began within 40 ms of the cut. **So the other seven disk faults are unchecked.**
+
+28 of the violations were of the order of timestamps, which should need no chain. All came from one increment of 14,453. The checker finds increments by the difference
+between the versions that it has seen, and across the gap two of those happened to differ by that much. It so placed the write 0.1 s after its answer.
+
+### A checker that uses no timestamps
+
+Twelve groups of keys lie in up to twelve ranges. Every write raises its group's counter, which gives the order of that group's writes. Most also set a unique value or
+delete it, and return the old one. Redis and Java clients send gets, multi-gets, read-only transactions, scans, pipelines, conditional writes and watches, and one
+thread opens a new Java client for each multi-get. The checker looks for cycles among the writes' order, what reads saw and missed, each pipeline's order, and real time.
+It caught 0.6.0, and four planted errors: a stale get, a deleted value that came back, a watch that missed a change, and two increments with one sum. It is not in this repository.
+
+Ranges split, merged and moved their leases throughout. `history.retention` was 2 s, and 5 s in the upgrade. Slow links had 5 to 300 ms each way, to one node or two.
+
+| Nodes | Java clients | Faults | Requests | Cycles |
+|---|---|---|--:|--:|
+| 0.6.0 | 0.6.0 | 11 freezes and kills | 44,202 | **41** |
+| 0.6.0 | fe6795c8 | 14 freezes and slow links | 43,039 | **66** |
+| 345e5865 | The same | 20 kills, restarts, and freezes of one node or two | 73,725 | 0 |
+| fe6795c8 | The same | 33 slow links, freezes and kills | 140,011 | 0 |
+| fe6795c8, four of them | The same | 22 cuts from the peers, freezes, kills of one node or all, and a slow link | 32,857 | 0 |
+| fe6795c8 | 0.6.0 | 14 slow links, freezes and kills | 47,635 | 0 |
+| From 0.6.0 to fe6795c8 | fe6795c8 | 3 upgrades, and 15 cuts, slow links and freezes | 35,881 | **5,** all while two nodes or more ran 0.6.0. None in the 30,652 requests after the upgrade |
+| a18d2d1c | The same | 15 slow links, cuts, freezes and kills | 46,113 | 0 |
+
+Apart from writes with an unknown outcome, 0.7.0 gave two kinds of error. Scans that a fault had held up for longer than the retention got `TOOOLD`. Five reads got `UNAVAILABLE`
+after 20 s, each begun as all nodes were killed.
+
+Two more checks, each run once:
+
+- **Restores.** 24 runs of `restore --replace` over twelve ranges met slow links and freezes. Each of 39,964 answered `MGET`s showed the state before or after, and none went back.
+- **Reads that wait.** With commits of 200 ms, one client sent 4,800 gets a second of a key that was always being written. None failed. Its gets of another key in that range
+  took 1 ms in the median, and 273 ms at worst. The leader's peak memory went from 437 to 554 MB. A range that keeps its lease and cannot commit at all was not tried.
+
 ## Runs for 0.3.0
 
 On commit 6d2ec5b, **no run found a wrong answer, a lost write, a wrong backup or an error from a healthy node**. Both
