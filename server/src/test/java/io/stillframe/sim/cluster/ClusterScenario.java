@@ -64,6 +64,7 @@ public final class ClusterScenario {
             outages.ifPresent(Outages::onClockJump);
         });
         Reshaper reshaper = new Reshaper(world, terminal, nemesis);
+        Misreader misreader = new Misreader(world, terminal, nemesis.unsound());
         Prober prober = new Prober(world, hosts);
         Operator operator = new Operator(world, terminal, nemesis);
         WholeCheck wholeCheck = new WholeCheck(world, terminal, hosts);
@@ -72,6 +73,7 @@ public final class ClusterScenario {
             nemesis.heal();
             wholeCheck.begin();
             reshaper.stop();
+            misreader.stop(hosts);
             prober.stopReading();
             users.forEach(Application::stop);
             healed = true;
@@ -90,12 +92,13 @@ public final class ClusterScenario {
         outages.ifPresent(Outages::requireRightTime);
         schedules.ifPresent(Schedules::finish);
         operator.finish();
+        misreader.requireEqualHashes(hosts);
         restartEveryNode();
         if (zoned) {
             new ShortAbsences(world, terminal, hosts).play();
             requireService();
         }
-        replicas.requireNoMismatchFound();
+        misreader.requireNoOtherMismatchFound();
         world.history().check(Keyspace.CLIENT_SPANS);
     }
 

@@ -92,6 +92,11 @@ final class Nemesis {
     }
 
     /** Ends all faults. Wall clocks stay wrong: nothing may depend on them. */
+    /** The only host that loses data. */
+    Host unsound() {
+        return losses.unsound;
+    }
+
     void heal() {
         simulator.log(() -> "HEALED");
         stopped = true;

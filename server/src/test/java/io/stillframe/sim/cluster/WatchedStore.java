@@ -4,6 +4,7 @@ import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.PageLimits;
 import io.stillframe.mvcc.Selection;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.Store;
@@ -48,6 +49,9 @@ final class WatchedStore {
                 versions.add((Version) arguments[0]);
             } else if (method.getName().equals("ingest")) {
                 ingestedAt.put((Parcel) arguments[0], (Long) arguments[1]);
+            } else if (method.getName().equals("cachedLatest")
+                    && world.misreadingStores().contains(store)) {
+                return Misreader.misread((Key) arguments[0], batch.cachedLatest((Key) arguments[0]));
             } else if (method.getName().equals("commit")) {
                 versions.forEach(world.ledger()::add);
                 batch.commit();

@@ -9,6 +9,9 @@ import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.Simulator;
 import io.stillframe.sim.history.History;
 import io.stillframe.sim.history.Ledger;
+import io.stillframe.storage.Store;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.Set;
 
 /** What all the actors in one run share. */
@@ -19,7 +22,8 @@ record World(
         Ledger ledger,
         History history,
         MemoryDestination destination,
-        MemoryDestination scheduleDestination) {
+        MemoryDestination scheduleDestination,
+        Set<Store> misreadingStores) {
 
     static World choose(Simulator simulator) {
         return choose(simulator, Set.of());
@@ -35,7 +39,8 @@ record World(
                 ledger,
                 new History(simulator, ledger, shape.retention()),
                 new MemoryDestination(),
-                new MemoryDestination());
+                new MemoryDestination(),
+                Collections.newSetFromMap(new IdentityHashMap<>()));
     }
 
     MemoryDestination destinationAt(String uri) {
