@@ -103,7 +103,7 @@ final class Misreader {
     void requireEqualHashes(List<Host> hosts) {
         world.misreadingStores().clear();
         long deadlineNanos = simulator.nowNanos() + Terminal.PATIENCE.toNanos();
-        for (List<String> unequal; !(unequal = unequalReplicas(hosts)).isEmpty(); ) {
+        for (List<String> unequal = unequalReplicas(hosts); !unequal.isEmpty(); unequal = unequalReplicas(hosts)) {
             if (simulator.nowNanos() > deadlineNanos) {
                 throw new AssertionError("Replicas have different hashes at one index: " + unequal);
             }

@@ -91,12 +91,12 @@ final class Nemesis {
         }
     }
 
-    /** Ends all faults. Wall clocks stay wrong: nothing may depend on them. */
     /** The only host that loses data. */
     Host unsound() {
         return losses.unsound;
     }
 
+    /** Ends all faults. Wall clocks stay wrong: nothing may depend on them. */
     void heal() {
         simulator.log(() -> "HEALED");
         stopped = true;
