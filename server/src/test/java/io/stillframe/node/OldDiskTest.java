@@ -7,6 +7,7 @@ import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import io.stillframe.sim.SimDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,30 @@ class OldDiskTest {
         }
 
         assertTheNewValueIsAwaitedWithSecondOn(snapshot);
+    }
+
+    /** The growth stands for hours of traffic. The larger is as long as a leap. */
+    @ParameterizedTest(name = "by {0} changes")
+    @ValueSource(longs = {1L << 25, 1L << 36})
+    void soundDisksThatGrewWhileAPeerWasCutOffAreKept(long changes) {
+        cluster.put("k", "v");
+        List<Runnable> growths = new ArrayList<>();
+        for (TestNode node : List.of(first, second)) {
+            cluster.runFor(Duration.ofSeconds(5));
+            node.kill();
+            node.startOn(node.disk.onLogOpened((log, loop) -> growths.add(() -> loop.execute(() -> {
+                log.advancePosition(changes);
+                log.sync(() -> {});
+            }))));
+        }
+        cluster.runFor(Duration.ofSeconds(5));
+
+        third.freeze(Duration.ofSeconds(10));
+        growths.forEach(Runnable::run);
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(List.of(first.id(), second.id())).containsExactly(1, 2);
+        assertThat(cluster.get("k")).isEqualTo("v");
     }
 
     @Test

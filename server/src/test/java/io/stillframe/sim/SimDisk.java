@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class SimDisk implements NodeDisk {
     private long memo = NO_MEMO;
     private byte[] clockMemo = new byte[ClockMemo.BYTES];
     private @Nullable Store store;
+    private BiConsumer<Wal, Loop> onLogOpened = (_, _) -> {};
 
     public SimDisk(WalOptions logOptions) {
         this(logOptions, UnaryOperator.identity());
@@ -94,6 +96,12 @@ public final class SimDisk implements NodeDisk {
             log.losePower(random);
             memo = NO_MEMO;
         }
+    }
+
+    /** Hands a test the node's log, and the loop on which it may be used. */
+    public SimDisk onLogOpened(BiConsumer<Wal, Loop> listener) {
+        onLogOpened = listener;
+        return this;
     }
 
     /** Returns false if the store has no segment yet. */
@@ -166,7 +174,9 @@ public final class SimDisk implements NodeDisk {
 
     @Override
     public Wal openLog(Environment environment, Loop rangeLoop, Wal.Past past) throws IOException {
-        return Wal.open(environment, rangeLoop, log.mount(), logOptions, past);
+        Wal wal = Wal.open(environment, rangeLoop, log.mount(), logOptions, past);
+        onLogOpened.accept(wal, rangeLoop);
+        return wal;
     }
 
     @Override

@@ -23,6 +23,9 @@ public final class DiskCheck {
 
     private static final long LEAP_MIN = 1L << 32;
 
+    /** The original may have gone on meanwhile. A log can also grow so far unseen, so this alone proves nothing. */
+    private static final long SEEN_AS_LEAP = LEAP_MIN / 2;
+
     /** Leaps differ, so that of two copies that both leap, one outruns the other. */
     private static final int LEAP_SPREAD_BITS = 40;
 
@@ -76,7 +79,9 @@ public final class DiskCheck {
     public void begin() {
         if (startedInDoubt) {
             doubts.add(startPosition);
-            // Once peers have seen this, a twin of the directory that is left on another machine is old to them.
+        }
+        if (startedInDoubt || hasRunBefore()) {
+            // No two runs of one disk give the same position, so peers can tell a twin of the directory from a restart.
             wal.advancePosition(1);
             wal.sync(() -> {});
         }
@@ -160,9 +165,10 @@ public final class DiskCheck {
         return startPosition > 0;
     }
 
-    /** How far to tell the peer that this node's log is on disk. */
+    /** How far to tell the peer that this node's log is on disk. It is 0, or further than any earlier run has told. */
     public long positionFor(int node) {
-        return peer(node).vouched ? wal.durablePosition() : 0;
+        long position = wal.durablePosition();
+        return peer(node).vouched && position > startPosition ? position : 0;
     }
 
     /** Takes in how far a run of the peer remembers this node's log to have been. */
@@ -203,7 +209,7 @@ public final class DiskCheck {
     /** Notes a peer's position. The first of each of its runs, and a leap, are reported back only once they are on disk. */
     public void onPosition(int node, long incarnation, long position) {
         Peer peer = peer(node);
-        boolean leaps = position - wal.witnessed(node) > OUTRUN_BY;
+        boolean leaps = position - wal.witnessed(node) > SEEN_AS_LEAP;
         if (position == 0 || !peer.runs.accept(incarnation, position, leaps)) {
             return;
         }
