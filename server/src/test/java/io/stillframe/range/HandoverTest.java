@@ -50,6 +50,20 @@ class HandoverTest {
     }
 
     @Test
+    void aLeaseThatCrossesTheNewsOfAStopGoesBack() {
+        cluster.put("k", "v");
+        cluster.cutOff(3);
+        cluster.run(1500);
+
+        CompletableFuture<List<Route>> move = cluster.startChange("k", new RangeChange.MoveLease(2));
+        cluster.node(2).ranges.refuseLeases(true);
+        cluster.run(200);
+
+        assertThat(move).isCompleted();
+        assertThat(cluster.node(1).ranges.route(Key.of("k")).leader()).isEqualTo(1);
+    }
+
+    @Test
     void aStoppingNodeHandsOverToASlowFollowerIfThereIsNoOther() {
         cluster.put("k", "v");
         cluster.node(3).ranges.refuseLeases(true);

@@ -33,6 +33,7 @@ public final class LeaseShedder {
     private final NodeHealth health;
     private final List<CompletableFuture<Void>> waiting = new ArrayList<>();
     private IntPredicate hasFullDisk = _ -> false;
+    private long refusingSinceNanos;
 
     public LeaseShedder(LocalNode node, ReplicaTable replicas, Liveness liveness, NodeHealth health) {
         this.node = node;
@@ -43,6 +44,7 @@ public final class LeaseShedder {
 
     public void setRefusing(boolean refuse, CompletableFuture<Void> done) {
         health.setRefusesLeases(refuse);
+        refusingSinceNanos = node.loop().nanoTime();
         waiting.add(done);
         node.loop().schedule(PATIENCE, () -> done.complete(null));
         tick();
@@ -73,11 +75,15 @@ public final class LeaseShedder {
 
     /**
      * Whether the lease is on its way to a voter that is caught up and takes leases. It does not go back to one that
-     * had to {@link #abdicate}.
+     * had to {@link #abdicate}. But one that has just handed it over may only not have heard yet that this node refuses.
      */
     public boolean handOver(Replica replica, Leadership leadership) {
+        boolean refusalIsNews =
+                health.refusesLeases() && node.loop().nanoTime() - refusingSinceNanos < Liveness.PROMISE.toNanos();
         return handOverTo(
-                replica, leadership, voter -> !liveness.refusesLeases(voter) && voter != replica.raft.imposedBy());
+                replica,
+                leadership,
+                voter -> !liveness.refusesLeases(voter) && (refusalIsNews || voter != replica.raft.imposedBy()));
     }
 
     /**
