@@ -15,6 +15,11 @@ name servers that lag by up to 15 s, IP addresses that pass from one node to ano
 With only that, 9 of 200 seeds still stalled a write for just over a second. In those that were read, the next node had stopped within a second of the last one's start, when that gives no vote.
 So readiness waits that second out. A first guess, that leases are not handed to a node for 4 s after its return, was wrong: a stopping node ignores that rule.
 Two more seeds stalled when the simulator had cut those 4 s to under a second, so that wait now lasts at least as long as a promise.
+One seed in 500 still stalled at the first stop after `init`, when [a lease crossed the news of the stop](bugs/lease-that-crosses-a-stop-is-kept.md).
+
+Real processes showed two wrong guesses. Release 0.6.0 was thought to refuse the question with `ERR`, but says `UNAVAILABLE`, so each step of an upgrade waited ten seconds
+for peers that were up. The question now waits for the upgrade's end. And a node that rebooted with a full disk blamed its peers, and advised `node lost`.
+It now asks for room. It stays unready until then, since its ranges would stop with the next node.
 
 ## All nodes move at once
 
@@ -37,6 +42,7 @@ Three more rules were needed:
 - A peer does not confirm the leap while its promises to or from the former run last, since that may still hold a lease.
 - Nor does it take the new run's resignation until then. Without this, 13 of 600 seeds read an old value from a frozen original.
 - It refuses the leap if the original has gone on since the copy was made. Otherwise the copy had lost entries that a leader counted on, and never caught up.
+  That rule at first [took sound disks for copies](bugs/sound-disks-taken-for-copies-after-an-absence.md).
 
 **Cost.** One more sync and round trip after a reboot. A leader that restarts within a second frees its followers no sooner than one that stays dead.
 If peers disagree on which twin got further, both set their data aside, which is one lost disk.

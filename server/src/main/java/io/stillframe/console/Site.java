@@ -78,18 +78,18 @@ final class Site {
     }
 
     private HttpAnswer readiness(Description node, @Nullable Role role) {
+        String obstacle = catchingUp.get();
         String reason;
         if (!node.serving()) {
             reason = node.waitingFor();
         } else if (node.diskHangs()) {
             reason = "its disk";
+        } else if (obstacle != null) {
+            reason = obstacle;
         } else if (!node.awaitedNodes().isEmpty()) {
             reason = PeerWait.describe(node.awaitedNodes());
         } else {
-            reason = catchingUp.get();
-            if (reason == null) {
-                return HttpAnswer.text(OK, "ready");
-            }
+            return HttpAnswer.text(OK, "ready");
         }
         return HttpAnswer.text(SERVICE_UNAVAILABLE, role == null ? "not ready" : "not ready: waiting for " + reason);
     }

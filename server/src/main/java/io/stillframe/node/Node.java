@@ -297,8 +297,11 @@ public final class Node implements Self {
         }
         watcher.onJoined().accept(started.agent().forJobs());
         joinList = new JoinList(config, loop, caller, enrolment.resultNow().self(), open, started.agent());
-        readiness =
-                new Readiness(started.agent(), open.ranges(), open.identity().replicasToCreate());
+        readiness = new Readiness(
+                started.agent(),
+                open.ranges(),
+                () -> started.diskUse().full(),
+                open.identity().replicasToCreate());
         services.complete(started);
         Futures.withTimeout(loop, started.agent().firstNews(), FIRST_CONTACT_TIMEOUT, "finding the metadata leader")
                 .whenComplete((_, _) -> {

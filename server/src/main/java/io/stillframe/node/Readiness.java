@@ -4,7 +4,6 @@ import io.stillframe.meta.PeerWait;
 import io.stillframe.meta.agent.Agent;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
-import io.stillframe.protocol.ErrorCode;
 import io.stillframe.range.ReplicaStatus;
 import io.stillframe.range.host.RangeHost;
 import io.stillframe.range.olddisk.Absences;
@@ -14,6 +13,7 @@ import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +38,7 @@ final class Readiness {
 
     private final Agent agent;
     private final RangeHost ranges;
+    private final BooleanSupplier diskIsFull;
     private final Loop loop;
     private final long startNanos;
     private volatile @Nullable String waitingFor = "its peers";
@@ -45,9 +46,10 @@ final class Readiness {
     private boolean closed;
 
     /** Call it on the control loop. A node that {@code isNew} has nothing to return to. */
-    Readiness(Agent agent, RangeHost ranges, boolean isNew) {
+    Readiness(Agent agent, RangeHost ranges, BooleanSupplier diskIsFull, boolean isNew) {
         this.agent = agent;
         this.ranges = ranges;
+        this.diskIsFull = diskIsFull;
         loop = agent.loop();
         startNanos = loop.nanoTime();
         agent.handle(AskLag.class, Role.NODE, this::answer);
@@ -66,7 +68,9 @@ final class Readiness {
     /** Null once the node counts. Any thread may call this. */
     @Nullable
     String waitingFor() {
-        return waitingFor;
+        String obstacle = waitingFor;
+        // A full node turns its leaders' entries away, which would read as if they were missing.
+        return obstacle != null && diskIsFull.getAsBoolean() ? "room on its disk, so that it can catch up" : obstacle;
     }
 
     private CompletableFuture<Lag> answer(AskLag call) {
@@ -114,20 +118,24 @@ final class Readiness {
 
     /** Completes with the obstacle, or with nothing. */
     private CompletableFuture<List<String>> ask(int peer, boolean silent) {
+        if (!agent.isUpgraded()) {
+            // Release 0.6.0 does not know the question, so only its heartbeats can tell anything.
+            return CompletableFuture.completedFuture(silent ? awaitAnswerFrom(peer) : List.of());
+        }
         return agent.call(peer, new AskLag(agent.nodeId()), TIMEOUT).handle((lag, failure) -> {
-            // Release 0.6.0 refuses the question, and so says only that it runs.
-            boolean running = failure == null ? lag.from() == peer : Futures.codeOf(failure) == ErrorCode.ERR;
-            if (!running) {
-                return loop.nanoTime() - startNanos < PATIENCE.toNanos()
-                        ? List.of("node " + peer + " to answer")
-                        : List.of();
+            if (failure != null || lag.from() != peer) {
+                return awaitAnswerFrom(peer);
             }
             if (silent) {
                 return List.of("node " + peer + " to reach it at the address that it advertises");
             }
-            return failure == null && lag.ranges() > 0
+            return lag.ranges() > 0
                     ? List.of(lag.ranges() + " of its replicas to catch up with node " + peer)
                     : List.of();
         });
+    }
+
+    private List<String> awaitAnswerFrom(int peer) {
+        return loop.nanoTime() - startNanos < PATIENCE.toNanos() ? List.of("node " + peer + " to answer") : List.of();
     }
 }
