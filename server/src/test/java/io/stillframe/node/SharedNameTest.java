@@ -129,6 +129,28 @@ class SharedNameTest {
     }
 
     @Test
+    void sixNodesThatDnsSplitsFormOneClusterIfTheListAlsoNamesOneOfThem() {
+        start(1, 6);
+        publish(asker -> asker < 3 ? cluster.nodes.subList(0, 3) : cluster.nodes.subList(3, 6));
+        SimMachine first = cluster.nodes.getFirst().machine;
+        List<SimMachine> cutOff =
+                cluster.nodes.stream().skip(3).map(node -> node.machine).toList();
+        cluster.simulator.network().publish("db-0.db", asker -> cutOff.contains(asker) ? List.of() : List.of(first));
+        cluster.nodes.getFirst().advertised = "db-0.db:7400";
+        for (TestNode node : cluster.nodes) {
+            node.kill();
+            node.join = List.of("db-0.db:7400", NAME);
+            node.start();
+        }
+        cluster.runFor(Duration.ofSeconds(1));
+
+        cluster.nodes.forEach(node -> cluster.send(node, new Admin.Init()));
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(clusterIds()).hasSize(1);
+    }
+
+    @Test
     void aClientThatKnowsOnlyTheNameGetsPastNodesThatAreFrozenOrInNoCluster() {
         start(1, 3);
         publish(_ -> cluster.nodes);
