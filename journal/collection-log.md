@@ -78,3 +78,19 @@ then refused, and changed no file.
   fails or, if it completed at that moment, its manifest is reported missing.
 - No bar stays for good. A frozen coordinator can publish a backup without any data after its deletion. That one is whole, and
   is checked like any other.
+
+## Measured
+
+All on a machine with a load of 75 to 110 on 32 cores, in a local folder. S3 was not timed.
+
+| `bench/chains age`, median of five, in two runs | 100 backups | 250,000 |
+|---|--:|--:|
+| Listing | 56, 280 ms | 1,487, 1,328 ms |
+| Choosing and opening a chain | 89, 331 ms | 1,068, 1,185 ms |
+| The collection's part of an incremental | 104, 313 ms | 185, 186 ms |
+| Of a first round | 72, 217 ms | 125, 242 ms |
+
+So the aim of one second for the first two was missed there. The worst listing took 3.2 s. The checkpoint had 7 MB with its copies, and an entry 17 kB.
+
+With a real node and 27,000 backups, `bench/old-collection` took 1.4 s for an incremental and 2.2 s for a first round, against 1.2 and 1.4 s with 100.
+Starting the command is about 1 s of each. The adoption took 38 s with a thread for each manifest, and 7 s in one run with batches of 64.

@@ -35,13 +35,17 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Stores and reads manifests: a line of JSON, a line with its checksum and, if there is a key, one with its HMAC. */
 final class Manifests {
+    private static final int BATCH_MAX = 64;
     private static final int FAILURES_MAX = 96;
     private static final int FORGOTTEN_MIN = 4096;
 
@@ -108,9 +112,7 @@ final class Manifests {
     /** Reads the route's manifests now. Refuses if one is gone, or is not what the route was chosen for. */
     Chain open(Route route) {
         List<Manifest> backups = new ArrayList<>();
-        Parallel<Manifest> reads = new Parallel<>(destination.concurrentReads(), backups::add);
-        route.backups().forEach(backup -> reads.submit(() -> open(backup)));
-        reads.awaitAll();
+        sideBySide(route.backups(), this::open, backups::add);
         return new Chain(route, backups);
     }
 
@@ -126,10 +128,7 @@ final class Manifests {
     /** Those that are there, in the same order. */
     List<Manifest> findAll(List<String> ids) {
         List<Manifest> backups = new ArrayList<>();
-        Parallel<Optional<Manifest>> reads =
-                new Parallel<>(destination.concurrentReads(), found -> found.ifPresent(backups::add));
-        ids.forEach(id -> reads.submit(() -> Optional.ofNullable(find(id))));
-        reads.awaitAll();
+        sideBySide(ids, id -> Optional.ofNullable(find(id)), found -> found.ifPresent(backups::add));
         return backups;
     }
 
@@ -194,7 +193,16 @@ final class Manifests {
         List<BackupSummary> backups = new ArrayList<>();
         NavigableMap<String, String> damaged = new TreeMap<>();
         Set<String> unreadable = new TreeSet<>();
-        Parallel<Reading> reads = new Parallel<>(destination.concurrentReads(), reading -> {
+        List<String> unknown = new ArrayList<>();
+        for (String id : ids) {
+            BackupSummary known = remembered.get(id);
+            if (known != null) {
+                backups.add(known);
+            } else {
+                unknown.add(id);
+            }
+        }
+        sideBySide(unknown, id -> read(id, isDamage), reading -> {
             if (reading.backup() != null) {
                 backups.add(reading.backup());
             } else if (reading.damage() != null) {
@@ -204,17 +212,17 @@ final class Manifests {
                 }
             }
         });
-        for (String id : ids) {
-            BackupSummary known = remembered.get(id);
-            if (known != null) {
-                backups.add(known);
-            } else {
-                reads.submit(() -> read(id, isDamage));
-            }
-        }
-        reads.awaitAll();
         backups.sort(BackupSummary.OLDEST_FIRST);
         return new Contents(backups, damaged, unreadable);
+    }
+
+    /** Gives the results in order. Many are read in batches, since in a folder a task costs more than its read. */
+    private <T, R> void sideBySide(List<T> items, Function<T, R> reader, Consumer<R> onResult) {
+        Parallel<List<R>> reads = new Parallel<>(destination.concurrentReads(), results -> results.forEach(onResult));
+        items.stream()
+                .gather(Gatherers.windowFixed(Math.clamp(items.size() / Parallel.UNFINISHED_MAX, 1, BATCH_MAX)))
+                .forEach(batch -> reads.submit(() -> batch.stream().map(reader).toList()));
+        reads.awaitAll();
     }
 
     /** Lets go of the manifests of deleted backups, once those are many. */

@@ -16,6 +16,10 @@ public final class MixedCollections {
     /** Leaves a plain collection as it is when {@code backup change-key} of version 0.6.0 has come just before its log. */
     public static void giveFirstKey(Destination destination, String keyFile) {
         CollectionLog log = new CollectionLog(destination);
+        if (log.newestNumber() == 0) {
+            // The first claim was cut short.
+            new Archive(destination, null).reindex();
+        }
         Entry newest = log.entry(log.newestNumber());
         Identity keyed = newest.identity().withKeys(EncryptionKey.read(Path.of(keyFile)), keyFile, List.of());
         log.append(newest, newest.withIdentity(keyed));
