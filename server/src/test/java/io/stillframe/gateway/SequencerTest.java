@@ -140,7 +140,7 @@ class SequencerTest {
             });
             pipeline.send("SET a 1");
             assertThat(pipeline.replies.getFirst())
-                    .matches("-(ERR|CROSSGROUP|TOOLARGE|TOOOLD|UNAVAILABLE|OVERLOADED|UNKNOWN|NOPERM) why");
+                    .matches("-(ERR|CROSSGROUP|TOOLARGE|TOOOLD|UNAVAILABLE|OVERLOADED|UNKNOWN|NOPERM|EXPIRED) why");
         }
     }
 
