@@ -67,6 +67,21 @@ class UpgradeGateTest {
     }
 
     @Test
+    void statusNamesARunningNodeThatWasLeftOutOfTheUpgrade() {
+        found(Release.PREVIOUS);
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(cluster.status().warnings())
+                .anyMatch(warning -> warning.contains("nodes [3], which still run the previous release"));
+        TestNode last = cluster.nodes.getLast();
+        last.kill();
+        last.release = Release.CURRENT;
+        last.start();
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("upgrade"));
+    }
+
+    @Test
     void aNodeOfThePreviousReleaseCannotJoinAnUpgradedCluster() {
         found(Release.CURRENT);
         cluster.awaitServing();

@@ -40,16 +40,24 @@ final class Upgrade {
         return rows.changes().set(NUMBER, lowestReported()).commit();
     }
 
-    /** Says so once only nodes that are down keep this release from being noted. */
+    /** Names the running nodes that keep this release from being noted or, once there are none, those that are down. */
     List<String> warnings() {
+        if (reached() >= Release.CURRENT) {
+            return List.of();
+        }
         List<Integer> behind = members.all().stream()
                 .filter(member -> member.state().mayReturn())
                 .map(Member::id)
                 .filter(id -> members.figures(id).release() < Release.CURRENT)
                 .toList();
-        return reached() >= Release.CURRENT
-                        || behind.isEmpty()
-                        || behind.stream().anyMatch(members::isLive)
+        List<Integer> running = behind.stream()
+                .filter(id -> members.figures(id).release() == Release.PREVIOUS)
+                .toList();
+        if (!running.isEmpty()) {
+            return List.of("the upgrade waits for nodes " + running
+                    + ", which still run the previous release; restart them on this version");
+        }
+        return behind.isEmpty() || behind.stream().anyMatch(members::isLive)
                 ? List.of()
                 : List.of("the upgrade waits for nodes " + behind
                         + ", which are down; start them on this version, or remove them");
