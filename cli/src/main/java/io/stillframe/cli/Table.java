@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows of text in aligned columns. */
 final class Table {
-    /** One long key must not push every other row off the screen. */
-    private static final int PADDED_WIDTH_MAX = 60;
+    /** One long key must not push every other row off the screen. The id of a round must fit. */
+    private static final int PADDED_WIDTH_MAX = 80;
 
     private final List<List<String>> rows = new ArrayList<>();
 

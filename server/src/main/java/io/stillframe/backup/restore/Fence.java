@@ -52,7 +52,7 @@ public record Fence(Function<Request, CompletableFuture<Response>> sender, long 
                         ErrorCode.ERR,
                         "the keys to restore are in use, such as '"
                                 + page.versions().getFirst().key()
-                                + "'. Restore into an empty cluster or an unused prefix, or delete those keys first");
+                                + "'. Restore into an empty cluster or an unused prefix, or roll a prefix back with --replace");
             }
             return Optional.ofNullable(page.resume());
         });
