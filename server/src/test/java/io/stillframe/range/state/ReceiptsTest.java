@@ -109,6 +109,30 @@ class ReceiptsTest {
         assertThat(states.values()).allMatch(state -> state.savedBytes < 100);
     }
 
+    /** A node of 0.6.0 makes such an offer until it has heard its peers' releases. */
+    @Test
+    void aCopyWithItsReceiptsInTheOfferAppliesNoRetryTwice() {
+        form = LogForm.POSITIONAL;
+        Request.Attempt answered = attempt(7, 1, new Step.Increment(key(0), 1));
+        Request.Attempt untold = attempt(7, 2, new Step.Increment(key(0), 1));
+        Response answer = write(answered);
+        RangeState sent = states.firstEntry().getValue();
+        Sessions sessions = sent.sessions(timestamp);
+        sessions.add(new Receipt(7, 2, 0, untold.issuedAt(), new Outcome.Untold(), null), timestamp);
+
+        RangeState copied = RangeState.decodeOffer(flat(sent, sessions));
+        ranges.replace(sent, RangeState.hollow(sent.shape.descriptor()));
+        ranges.complete(copied, new byte[0]);
+        restart(BYTES_MAX);
+        form = LogForm.TAGGED;
+
+        assertThat(write(answered)).usingRecursiveComparison().isEqualTo(answer);
+        assertThat(write(untold)).isEqualTo(new Response.Redirect(null));
+        assertThat(store.latest(key(0)).isLive())
+                .as("whether a retry wrote to the copy, which was given no keys")
+                .isFalse();
+    }
+
     /** As version 0.5.0 saved it: the empty list that ends a positional state is one of all receipts. */
     private static byte[] flat(RangeState state, Sessions sessions) {
         byte[] head = new RangeState(state.shape, state.applied, new Sessions()).encode();
