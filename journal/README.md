@@ -58,6 +58,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Noticing a disk that was rolled back in place](old-disks.md) | Evidence that lies outside the disk |
 | [Ending the needless waits after a reboot](reboots.md) | Rejoining safely while a peer is dead |
 | [Comparing replicas](replica-audit.md) | Finding a replica that differs |
+| [One gate for upgrades](one-gate.md) | Refusing old nodes, and one check for all that is new |
 | [Formats of log entries and receipts](log-formats.md) | Tagged fields, apart from the wire |
 | [A running hash of what replicas apply](running-hash.md) | Noticing a replica that differs within seconds |
 | [Times of day that cluster time did not show](unsettled-time.md) | Refusing what cannot be known |

@@ -304,3 +304,20 @@ in every run of 0.6.0, which was not traced. The last column is 10 s of `workloa
 | 0.6.0 | 193,193 | 94.2 | 34.0 | 79 | 36.0 | 87 | 10,147 |
 | 0.5.0 | 229,434 | 21.1 | 24.2 | 87 | 37.7 | 90 | 19,092 |
 | 0.6.0 | 202,548 | 12.5 | 29.2 | 77 | 36.8 | 91 | 10,948 |
+
+## A backup under load, after making room
+
+`bench/backup-under-load --cores 16-18/19-21/22-24 --client-cores 25-28 --seconds 15 --export-rate 200MiB`, on a 32-core virtual machine that ran nothing
+else. Version 0.6.0 and 1f11e7ae ran in turn, 0.6.0 first. The second has the one order, tagged entries, the running hash, store format 6 and the smaller budgets, so
+this says nothing of any of them by itself. No run had an error.
+
+| | 0.6.0 | 1f11e7ae |
+|---|--:|--:|
+| Peak, thousands a second | 361, 634, 489 | 556, 548, 554 |
+| Worst window's write p99 alone, ms | 4.0, 4.2, 4.3 | 6.9, 4.1, 4.1 |
+| The same with backups | 5.3, 6.0, 5.4 | 6.3, 4.7, 5.3 |
+| Longest stall with backups, ms | 18, 16, 16 | 13, 13, 22 |
+| Restore, MB/s | 199, 212, 191 | 190, 170, 256 |
+| Seconds that the cores waited for the host | 17, 13, 4 | 9, 1, 3 |
+
+The median peak has not fallen, but it is no gain either: it lies inside 0.6.0's range, whose best run is 14% above any of the new ones, and whose runs had a busier host.
