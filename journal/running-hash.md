@@ -43,11 +43,12 @@ A dispute is also what every real difference begins as, for the milliseconds unt
 
 A leader that differs could be copied before it was noticed, and the two would outvote the replica that is right. So a copy is offered only
 once its index has been compared. There are two exceptions: no other voter can answer, or the range commits nothing without the copy.
-In both, a wrong leader means that two of three replicas are unusable.
+In both, a wrong leader means that two of three replicas are unusable. Such a copy is marked as second-hand, and
+[outvotes nobody](bugs/every-replica-of-a-range-is-said-to-differ.md). That entry also tells how an operator's choices are ordered.
 
 Three things went wrong on the way:
 
 - A copy that the range needed waited 2 s for a comparison, and a leader without a lease resigns after 1 s. The range never got its copy.
   `MembershipTest` showed it. That wait is now 150 ms.
 - The leader waited for the answer of the very voter that needed the copy (6 of the first 61 seeds). A member that is being copied is no longer awaited.
-- `range trust` used the replica's last answer, and in a range that commits nothing it has none (2 of about 100 seeds). It now uses the present hash.
+- `range trust` used the replica's last answer, and in a range that commits nothing it has none (2 of about 100 seeds). It now needs none.

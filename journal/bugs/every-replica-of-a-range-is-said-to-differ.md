@@ -1,13 +1,39 @@
 # Every replica of a range is taken out of service
 
-**Found by** the simulator, in one of 2,400 seeds, of which two in five make one node misapply writes. **It is open.**
+**Found by** the simulator, in one of 2,400 seeds, of which two in five make one node misapply writes.
 
-**How it showed.** Two ranges, born of splits during the faults, ended with three different running hashes, and never served again.
-Replicas were marked as differing only after the seed's operator had begun to end disputes. No data was thrown away.
+**How it showed.** Two ranges ended with three different running hashes, and never served again. There were two causes.
 
-**Cause.** Only one node misapplied, so a second probably had a copy of its state; that part is not confirmed. A range that commits nothing
-gets its copy [without a comparison](../running-hash.md#copies), as a new right half may. The operator then ran `range trust` for both
-other nodes at once, and each replica lost to the other's verdict. `range trust` refuses a replica that is marked as differing, so nothing leads back.
+## A wrong leader was copied
 
-**What would mend it.** A copy that was not compared should count as no witness until all voters agree. And `range trust` should be
-ordered through the range's leader, or be able to take a mark back.
+A trace of that seed confirmed the guess. Node 1 was down, node 3 needed a copy, and node 2, which misapplied, led. It sent its state at
+index 66, having been compared up to 30. Node 2 then misapplied once more, which gave the third hash.
+
+That second error was luck. Without it, the leader and its copy were a majority: in a directed test they condemned the one right replica
+and overwrote it.
+
+| Option | Why not, or why |
+|---|---|
+| No copy without a comparison, unless an operator allows it | A leader cannot know that it differs. Every range with one node down and one replica behind would stop, and one whose followers both need copies would always need an operator |
+| The copy goes, but is no witness | Chosen. It is stored as second-hand, and splits, merges and further uncompared copies pass that on. A majority of other replicas, the agreement of all voters, or an operator ends it |
+
+So the third replica's return now starts a dispute, and destroys nothing.
+
+**What remains.** Until that return, the copy holds the leader's error as the leader does. If the third replica needs a copy too by
+then, nothing is left to compare with, and the error stays. The simulator still fails a seed in which a sound node's second-hand replica is found to differ.
+
+## Choices had no order
+
+`range trust` sent a verdict straight from the chosen node. With two at once, each replica lost to the other's verdict. The command refused
+a replica that was marked as differing, so nothing led back. Losing the chosen node before it had been copied was the same dead end.
+
+| Option | Why not, or why |
+|---|---|
+| The choice is a log entry | A replica that differs applies nothing, and a range that waits for a copy commits nothing |
+| The latest timestamp wins | It must be stored on every replica, and does not order a choice against a majority's verdict |
+| The chosen replica must become leader, and verdicts carry their term | Chosen. Elections are the order, terms are stored already, and that replica has to lead anyway to be copied |
+
+A trusted leader does not make way, so the second of two choices is refused. A replica that was said to differ can be chosen, after it has
+given a trusted leader two seconds to object. The options were reasoned about, not measured.
+
+**Tests.** `RunningHashTest`: choices at once, choices amid random power cuts and partitions, the loss of the chosen node, and the uncompared copy.

@@ -76,7 +76,7 @@ public final class DifferingReplicas {
 
     private List<String> warnings() {
         DamageWatch.Needs needs = damage.needs();
-        return Stream.concat(
+        return Stream.of(
                         warning(
                                 needs.differing(),
                                 "has replicas that differ from the others, of ranges %s; each serves nothing, and is copied"
@@ -84,7 +84,11 @@ public final class DifferingReplicas {
                         warning(
                                 needs.disputed(),
                                 "serves nothing of ranges %s, whose replicas differ with no majority; start their other nodes,"
-                                        + " or choose a replica with `stillframe range trust`"))
+                                        + " or choose a replica with `stillframe range trust`"),
+                        warning(
+                                needs.secondHand(),
+                                "got its replicas of ranges %s as copies that could not be compared; they may repeat the error of another node"))
+                .flatMap(each -> each)
                 .toList();
     }
 

@@ -197,7 +197,18 @@ public final class Leadership {
 
     /** The same for a leader that must go, even if the range then stalls. */
     public boolean handOverRegardless(int node) {
-        Progress heir = heir(node);
+        return handOverAtOnce(heir(node));
+    }
+
+    /** The same, however much the heir has yet to apply. The range serves nothing until it has. */
+    public boolean handOverEvenIfBehind(int node) {
+        Progress member = progress(node);
+        boolean fit =
+                member != null && !isHandingOver() && raft.members().isVoter(node) && replicator.takesEntries(member);
+        return handOverAtOnce(fit ? member : null);
+    }
+
+    private boolean handOverAtOnce(@Nullable Progress heir) {
         if (heir != null) {
             handover = Handover.withoutTrial(heir, host.nanoTime());
             host.wake();

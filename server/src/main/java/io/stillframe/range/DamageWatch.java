@@ -26,7 +26,7 @@ public final class DamageWatch {
     private final Environment environment;
     private final CompletableFuture<String> found = new CompletableFuture<>();
 
-    private volatile Needs needs = new Needs(List.of(), List.of(), List.of(), List.of());
+    private volatile Needs needs = new Needs(List.of(), List.of(), List.of(), List.of(), List.of());
     private final Map<Long, RangeDescriptor> unreported = new ConcurrentSkipListMap<>();
 
     /**
@@ -35,9 +35,11 @@ public final class DamageWatch {
      * @param damaged the ids of those that cannot read all their keys, or differ
      * @param differing those of them that a majority's running hash has contradicted
      * @param disputed those whose ranges' hashes differ with no majority
+     * @param secondHand the disputed ones that come from a copy which no majority has confirmed
      * @param toCopy those whose leaders should be asked to copy them again
      */
-    public record Needs(List<Long> damaged, List<Long> differing, List<Long> disputed, List<Route> toCopy) {
+    public record Needs(
+            List<Long> damaged, List<Long> differing, List<Long> disputed, List<Long> secondHand, List<Route> toCopy) {
         public List<Long> unreadable() {
             Set<Long> readable = Set.copyOf(differing);
             return damaged.stream().filter(id -> !readable.contains(id)).toList();

@@ -17,11 +17,15 @@ import io.stillframe.storage.Store;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node's memory goes wrong just before a write that reads it, so that its replica applies that write differently. */
@@ -163,6 +167,130 @@ class RunningHashTest {
         assertThat(accused()).contains(3 - right, 3).doesNotContain(right);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10, 50, 300})
+    void ofSeveralChoicesAtOnceOneHolds(int millisApart) {
+        long range = startWithThreeHashes();
+        for (TestNode from : cluster.nodes) {
+            cluster.nodes.forEach(to -> cluster.simulator
+                    .network()
+                    .setExtraDelay(
+                            from.machine, to.machine, Duration.ofMillis(20).toNanos()));
+        }
+
+        Map<Integer, CompletableFuture<?>> choices = new TreeMap<>();
+        for (int node : List.of(3, 2, 1)) {
+            choices.put(node, cluster.send(nodes.get(node), new TrustReplica(range, node)));
+            cluster.runFor(Duration.ofMillis(millisApart));
+        }
+
+        cluster.eventually("the answers", () -> choices.values().stream().allMatch(CompletableFuture::isDone));
+        choices.values().removeIf(CompletableFuture::isCompletedExceptionally);
+        assertThat(choices).hasSize(1);
+        int chosen = choices.keySet().iterator().next();
+        requireAllToServe(List.of("11", "71", "501").get(chosen - 1));
+        assertThat(accused()).doesNotContain(chosen);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noChoicesAmidFaultsCondemnEveryReplicaAndOneMoreAlwaysEndsTheDispute(long seed) {
+        long range = startWithThreeHashes();
+        Random random = new Random(seed);
+
+        for (int step = 0; step < 30; step++) {
+            int id = 1 + random.nextInt(3);
+            TestNode node = nodes.get(id);
+            switch (node.isUp() ? random.nextInt(8) : -1) {
+                case -1 -> node.start();
+                case 0 -> node.cutPower();
+                case 1, 2 -> cluster.simulator.network().block(node.machine, nodes.get(1 + id % 3).machine);
+                case 3 -> cluster.simulator.network().heal();
+                default -> cluster.send(node, new TrustReplica(range, id));
+            }
+            cluster.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(1, 13))));
+        }
+        cluster.simulator.network().heal();
+        cluster.nodes.stream().filter(node -> !node.isUp()).forEach(TestNode::start);
+        cluster.runFor(Duration.ofSeconds(20));
+
+        List<Integer> left = Stream.of(1, 2, 3)
+                .filter(node -> !differs(node) && !valueOn(node).isEmpty())
+                .toList();
+        assertThat(left).isNotEmpty();
+        String value = valueOn(left.getFirst());
+        if (!serves(left.getFirst())) {
+            cluster.call(new TrustReplica(range, left.getFirst()));
+        }
+        requireAllToServe(value);
+    }
+
+    static LongStream seeds() {
+        return LongStream.range(0, 10);
+    }
+
+    @Test
+    void ifTheChosenReplicaIsLostAnotherCanBeChosenThoughItWasSaidToDiffer() {
+        long range = startWithThreeHashes();
+        cluster.result(cluster.send(nodes.get(3), new TrustReplica(range, 3)));
+        within(SOON, () -> differs(1) && differs(2));
+        nodes.get(3).kill();
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(List.of(valueOn(1), valueOn(2))).containsExactly("11", "71");
+
+        cluster.result(cluster.send(nodes.get(1), new TrustReplica(range, 1)));
+
+        assertThat(cluster.get(KEY.toString())).isEqualTo("11");
+    }
+
+    @Test
+    void aReplicaThatAMajorityContradictedCannotBeChosenWhileTheRangeIsServed() {
+        start(3);
+        long range = ranges(1).route(KEY).range().id();
+        misapplyOn(2);
+        within(SOON, () -> !serves(2));
+        nodes.get(3).kill();
+        cluster.runFor(SOON);
+
+        assertThatThrownBy(() -> cluster.result(cluster.send(nodes.get(2), new TrustReplica(range, 2))))
+                .hasMessageContaining("node 1 leads range " + range);
+
+        assertThat(cluster.get(KEY.toString())).isEqualTo("11");
+    }
+
+    /** The range needs that copy to go on at all, and nobody is there to compare the leader with. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyThatCouldNotBeComparedOutvotesNobody(boolean thenSplits) {
+        start(3);
+        long range = ranges(1).route(KEY).range().id();
+        List.of(2, 3).forEach(node -> nodes.get(node).stall("writer", Duration.ofSeconds(1)));
+        misapplyOn(1);
+        nodes.get(2).kill();
+        ranges(3).discardData(range);
+        cluster.eventually("the copy", () -> serves(3) && valueOn(3).equals("71"));
+        if (thenSplits) {
+            cluster.call(new Admin.SplitRanges(List.of(KEY)));
+        }
+        cluster.runFor(SOON);
+        nodes.get(3).cutPower();
+        nodes.get(3).start();
+
+        nodes.get(2).start();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(valueOn(2)).isEqualTo("11");
+        assertThat(accused()).isEmpty();
+        assertThat(List.of(1, 2, 3)).noneMatch(this::serves);
+        assertThat(cluster.status().warnings())
+                .filteredOn(warning -> warning.contains("could not be compared"))
+                .singleElement()
+                .asString()
+                .containsIgnoringCase("node 3");
+        cluster.call(new TrustReplica(ranges(2).route(KEY).range().id(), 2));
+        requireAllToServe("11");
+    }
+
     @Test
     void comparingBeginsOnceTheLastNodeIsUpgraded() {
         cluster = new TestCluster();
@@ -193,6 +321,24 @@ class RunningHashTest {
     private void start(int nodes) {
         cluster = TestCluster.of(nodes);
         prepare();
+    }
+
+    /** The nodes hold 11, 71 and 501. Returns the range. */
+    private long startWithThreeHashes() {
+        start(3);
+        corrupt(3, "500");
+        misapplyOn(2);
+        cluster.runFor(Duration.ofSeconds(5));
+        return ranges(1).route(KEY).range().id();
+    }
+
+    private boolean differs(int node) {
+        return !ranges(node).integrity().damage().needs().differing().isEmpty();
+    }
+
+    private void requireAllToServe(String value) {
+        cluster.eventually("the repairs", () -> List.of(1, 2, 3).stream().allMatch(node -> isSound(node, value)));
+        assertThat(cluster.get(KEY.toString())).isEqualTo(value);
     }
 
     private void prepare() {

@@ -1,9 +1,7 @@
 package io.stillframe.range.compare;
 
 import io.stillframe.environment.Knob;
-import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.RangeDescriptor;
-import io.stillframe.protocol.StillframeException;
 import io.stillframe.raft.Leadership;
 import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.peer.PeerMessage;
@@ -25,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,12 +51,21 @@ public final class Comparisons {
     /** Then it leaves its place among the copies to another, and is asked for again. */
     private static final Duration PATIENCE_OF_A_COPY = Duration.ofSeconds(10);
 
-    private record CopyWish(long index, int target, long sinceNanos, Consumer<Boolean> then) {}
+    /** What is known of a state that is to be copied. */
+    public enum Standing {
+        CONFIRMED,
+        /** No majority could be asked. The copy goes, but is no second witness for its source. */
+        UNCONFIRMED,
+        REFUSED
+    }
+
+    private record CopyWish(long index, int target, long sinceNanos, Consumer<Standing> then) {}
 
     private final LocalNode node;
     private final Messenger messenger;
     private final Liveness liveness;
     private final Quarantine quarantine;
+    private final Choices choices;
     private final SequencedMap<Replica, Comparison> unsettled = new LinkedHashMap<>();
 
     public Comparisons(ReplicaServices services, Quarantine quarantine) {
@@ -65,6 +73,7 @@ public final class Comparisons {
         this.messenger = services.messenger();
         this.liveness = services.shared().liveness();
         this.quarantine = quarantine;
+        this.choices = new Choices(node, messenger, this::onChosen);
     }
 
     /** After a start, a split or a copy. Nothing that was known of an earlier state holds for this one. */
@@ -90,6 +99,7 @@ public final class Comparisons {
     }
 
     public void onMessage(int from, Replica replica, PeerMessage.OfHash message) {
+        choices.onMessage(from, replica, message);
         if (!takesPart(replica)) {
             if (message instanceof HashQuestion) {
                 messenger.send(from, HashAnswer.abstaining(replica.id));
@@ -108,15 +118,16 @@ public final class Comparisons {
                 comparison.witness.onVerdict(from, verdict);
                 comparison.reviewCopies();
             }
+            case PeerMessage.Chosen _, PeerMessage.Objection _ -> {}
         }
     }
 
     /** Says, now or later, whether this leader's state at an index that it has applied may be copied to the target. */
-    public void vouchForCopy(Replica replica, long index, int target, Consumer<Boolean> then) {
+    public void vouchForCopy(Replica replica, long index, int target, Consumer<Standing> then) {
         if (node.logForm() == LogForm.POSITIONAL) {
-            then.accept(true);
+            then.accept(Standing.CONFIRMED);
         } else if (!takesPart(replica)) {
-            then.accept(false);
+            then.accept(Standing.REFUSED);
         } else {
             Comparison comparison = of(replica, replica.appliedIndex());
             comparison.copies.add(new CopyWish(index, target, node.loop().nanoTime(), then));
@@ -125,17 +136,16 @@ public final class Comparisons {
     }
 
     /** Ends a dispute on an operator's word that this replica is right. */
-    public void trust(Replica replica) {
-        if (replica.trust() != Trust.DISPUTED) {
-            String reason = replica.trust() == Trust.DIFFERS
-                    ? "node %d's replica of range %d is known to differ, and waits to be copied again"
-                    : "node %d knows of no dispute about range %d; see `stillframe status`";
-            throw new StillframeException(ErrorCode.ERR, reason.formatted(node.id(), replica.id));
-        }
-        tellAll(replica, new HashVerdict(replica.id, replica.appliedIndex(), replica.appliedHash(), Finding.AGREED));
+    public CompletableFuture<Void> trust(Replica replica) {
+        return choices.add(replica);
+    }
+
+    private void onChosen(Replica replica) {
+        of(replica, 0).onChosen();
     }
 
     public void tick() {
+        choices.tick();
         int visits = Math.max(VISITS_PER_TICK_MIN, unsettled.size() / TICKS_PER_TURN);
         for (int left = Math.min(visits, unsettled.size()); left > 0; left--) {
             Comparison next = unsettled.firstEntry().getValue();
@@ -168,6 +178,9 @@ public final class Comparisons {
         final List<CopyWish> copies = new ArrayList<>(0);
         private @Nullable Round round;
 
+        /** In this term, the next verdict is this leader's own hash, since an operator chose it. */
+        private long chosenTerm;
+
         /** Whether a follower has asked for a round. */
         boolean requested;
 
@@ -198,7 +211,10 @@ public final class Comparisons {
         private void goOn(boolean leads) {
             concludeRound();
             if (witness.isSettled() && round == null && !requested) {
-                unsettled.remove(replica);
+                // One that was only unopposed stays, or it would pass for confirmed.
+                if (witness.confirmedIndex() >= replica.appliedIndex()) {
+                    unsettled.remove(replica);
+                }
             } else if (leads) {
                 ask();
             } else if (replica.raft.leader() != RangeDescriptor.NO_NODE && !replica.isStalled()) {
@@ -217,6 +233,13 @@ public final class Comparisons {
             tellAll(replica, new HashQuestion(replica.id, round.index));
         }
 
+        void onChosen() {
+            chosenTerm = replica.raft.term();
+            witness.onChosen();
+            round = null;
+            ask();
+        }
+
         void onAnswer(int from, HashAnswer answer) {
             if (round != null) {
                 round.add(from, answer);
@@ -226,7 +249,11 @@ public final class Comparisons {
 
         private void concludeRound() {
             Round open = round;
-            if (open == null) {
+            if (open == null || replica.raft.leadership() == null) {
+                return;
+            }
+            if (chosenTerm == replica.raft.term()) {
+                announceChoice(open);
                 return;
             }
             List<Integer> voters = replica.descriptor().voters();
@@ -237,13 +264,27 @@ public final class Comparisons {
             List<Long> hashes = open.distinctHashesOf(voters);
             if (agreed.isPresent()) {
                 round = null;
-                tellAll(replica, new HashVerdict(replica.id, open.index, agreed.getAsLong(), Finding.AGREED));
+                announce(open, agreed.getAsLong(), Finding.AGREED);
             } else if (hashes.size() > 1) {
-                tellAll(replica, new HashVerdict(replica.id, open.index, 0, Finding.DISPUTED));
+                announce(open, 0, Finding.DISPUTED);
             } else if (hashes.size() == 1 && !awaitsAnswers(open) && hasLease()) {
                 round = null;
-                tellAll(replica, new HashVerdict(replica.id, open.index, hashes.getFirst(), Finding.UNOPPOSED));
+                announce(open, hashes.getFirst(), Finding.UNOPPOSED);
             }
+        }
+
+        /** Only once a restart would find this replica trusted, since it may be the last that is. */
+        private void announceChoice(Round open) {
+            OptionalLong own = open.hashOf(node.id());
+            if (own.isPresent() && quarantine.isSaved(replica)) {
+                chosenTerm = 0;
+                round = null;
+                announce(open, own.getAsLong(), Finding.AGREED);
+            }
+        }
+
+        private void announce(Round open, long hash, Finding finding) {
+            tellAll(replica, new HashVerdict(replica.id, replica.raft.term(), open.index, hash, finding));
         }
 
         private boolean awaitsAnswers(Round open) {
@@ -274,10 +315,13 @@ public final class Comparisons {
             }
             for (CopyWish copy : List.copyOf(copies)) {
                 boolean compared = witness.comparedIndex() >= copy.index();
-                if (compared || isStuck(copy, leadership)) {
-                    answer(copy, compared || replica.raft.members().isVoter(copy.target()));
+                if (witness.confirmedIndex() >= copy.index()) {
+                    answer(copy, Standing.CONFIRMED);
+                } else if (compared || isStuck(copy, leadership)) {
+                    boolean mayGo = compared || replica.raft.members().isVoter(copy.target());
+                    answer(copy, mayGo ? Standing.UNCONFIRMED : Standing.REFUSED);
                 } else if (node.loop().nanoTime() - copy.sinceNanos() > PATIENCE_OF_A_COPY.toNanos()) {
-                    answer(copy, false);
+                    answer(copy, Standing.REFUSED);
                 }
             }
             if (!copies.isEmpty() && round == null && !witness.awaitsIndex()) {
@@ -285,9 +329,9 @@ public final class Comparisons {
             }
         }
 
-        private void answer(CopyWish copy, boolean mayGo) {
+        private void answer(CopyWish copy, Standing standing) {
             copies.remove(copy);
-            node.loop().execute(() -> copy.then().accept(mayGo));
+            node.loop().execute(() -> copy.then().accept(standing));
         }
 
         /** A range that commits nothing may never get to the index in question. Only a voter's copy can help it. */
@@ -297,7 +341,7 @@ public final class Comparisons {
         }
 
         void refuseCopies() {
-            List.copyOf(copies).forEach(copy -> answer(copy, false));
+            List.copyOf(copies).forEach(copy -> answer(copy, Standing.REFUSED));
         }
     }
 }

@@ -9,6 +9,8 @@ import io.stillframe.range.replica.ReplicaServices;
 import io.stillframe.range.reshape.LeaseShedder;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.Trust;
+import java.util.ArrayList;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +23,9 @@ public final class Quarantine {
     private final Flusher flusher;
     private final DamageWatch damage;
     private final LeaseShedder leaseShedder;
+
+    /** Each is here once for every change of its trust that is not on disk yet. */
+    private final List<Replica> unsaved = new ArrayList<>();
 
     public Quarantine(
             ReplicaServices services,
@@ -41,13 +46,30 @@ public final class Quarantine {
         }
         replica.setTrust(trust);
         switch (trust) {
-            case TRUSTED -> LOG.info("Range {} serves again here, since a majority has its hash", replica.id);
+            case TRUSTED ->
+                LOG.info(
+                        "Range {} serves again here, since a majority has its hash or an operator chose it",
+                        replica.id);
             case DISPUTED ->
                 LOG.warn("The replicas of range {} differ. It serves nothing until a majority agrees", replica.id);
             case DIFFERS -> report(replica);
         }
         RangeState state = replica.state();
+        unsaved.add(replica);
         services.scheduler().retrySoon(() -> enforce(replica, state));
+    }
+
+    boolean isSaved(Replica replica) {
+        return !unsaved.contains(replica);
+    }
+
+    /** A majority has the replica's hash at this index, or an operator has chosen it. */
+    void confirm(Replica replica, long index) {
+        set(replica, Trust.TRUSTED);
+        if (replica.confirm(index) && !replica.isHeld()) {
+            RangeState state = replica.state();
+            writer.run(stored -> stored.confirm(state, index), () -> {});
+        }
     }
 
     void report(Replica replica) {
@@ -59,6 +81,7 @@ public final class Quarantine {
 
     private void enforce(Replica replica, RangeState state) {
         if (replica.isGone() || replica.state() != state) {
+            unsaved.remove(replica);
             return;
         }
         Trust trust = replica.trust();
@@ -66,7 +89,7 @@ public final class Quarantine {
             services.scheduler().retrySoon(() -> enforce(replica, state));
             return;
         }
-        writer.run(stored -> stored.saveTrust(state, trust), () -> flusher.whenFlushed(() -> {}));
+        writer.run(stored -> stored.saveTrust(state, trust), () -> flusher.whenFlushed(() -> unsaved.remove(replica)));
         if (trust == Trust.DIFFERS) {
             replica.stall();
             Leadership leadership = replica.raft.leadership();

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 final class Round {
     final long index;
     private final Map<Integer, Long> hashes = new TreeMap<>();
+    private final Set<Integer> secondHand = new HashSet<>();
     private final Set<Integer> abstainers = new HashSet<>();
     private boolean overtaken;
 
@@ -23,6 +24,9 @@ final class Round {
     void add(int member, HashAnswer answer) {
         if (answer.index() == index) {
             hashes.put(member, answer.hash());
+            if (answer.secondHand()) {
+                secondHand.add(member);
+            }
         } else if (answer.index() == HashAnswer.ABSTAINS) {
             abstainers.add(member);
         } else {
@@ -39,8 +43,18 @@ final class Round {
         return hashes.containsKey(member) || abstainers.contains(member);
     }
 
+    OptionalLong hashOf(int member) {
+        Long hash = hashes.get(member);
+        return hash == null ? OptionalLong.empty() : OptionalLong.of(hash);
+    }
+
+    /** A second-hand replica may only repeat its source's error, so it counts only where no voter is left to contradict it. */
     OptionalLong majority(List<Integer> voters) {
-        List<Long> all = hashesOf(voters);
+        boolean unanimous =
+                hashes.keySet().containsAll(voters) && distinctHashesOf(voters).size() == 1;
+        List<Long> all = hashesOf(voters.stream()
+                .filter(voter -> unanimous || !secondHand.contains(voter))
+                .toList());
         return all.stream()
                 .filter(hash -> 2 * Collections.frequency(all, hash) > voters.size())
                 .mapToLong(Long::longValue)

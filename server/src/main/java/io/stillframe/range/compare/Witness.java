@@ -27,6 +27,7 @@ final class Witness {
     private @Nullable HashVerdict earlyVerdict;
     private @Nullable HashAnswer lastAnswer;
     private long comparedIndex;
+    private long confirmedIndex;
     private long disputedIndex;
 
     /** Its latest answer that was a majority's. */
@@ -36,12 +37,24 @@ final class Witness {
         this.replica = replica;
         this.messenger = messenger;
         this.comparedIndex = comparedIndex;
+        this.confirmedIndex = comparedIndex;
         this.quarantine = quarantine;
     }
 
     /** Up to here its hash is a majority's, or that of every voter that could answer. */
     long comparedIndex() {
         return comparedIndex;
+    }
+
+    /** Up to here its hash is a majority's, or an operator's choice. */
+    long confirmedIndex() {
+        return confirmedIndex;
+    }
+
+    /** An operator has chosen this replica as it is now. */
+    void onChosen() {
+        disputedIndex = Math.min(disputedIndex, replica.appliedIndex());
+        agree(present());
     }
 
     /** A question about an entry that it does not have may be that of a deposed leader, and never be answered. */
@@ -72,6 +85,9 @@ final class Witness {
     }
 
     void onVerdict(int from, HashVerdict verdict) {
+        if (isOverruled(verdict)) {
+            return;
+        }
         if (verdict.finding() == Finding.DISPUTED) {
             if (agreed == null || agreed.index() < verdict.index()) {
                 disputedIndex = Math.max(disputedIndex, verdict.index());
@@ -93,15 +109,27 @@ final class Witness {
             return;
         }
         long hash = result.hashes()[result.outcomes().size() - 1 - (int) behind];
-        HashAnswer answer = new HashAnswer(replica.id, askedIndex, hash);
+        HashAnswer answer = new HashAnswer(replica.id, askedIndex, hash, replica.isSecondHand());
         HashVerdict verdict = earlyVerdict;
         lastAnswer = answer;
         askedIndex = NO_QUESTION;
         earlyVerdict = null;
         messenger.send(asker, answer);
-        if (verdict != null && verdict.index() == answer.index()) {
+        if (verdict != null && verdict.index() == answer.index() && !isOverruled(verdict)) {
             judge(answer, verdict);
         }
+    }
+
+    /** A later leader may be an operator's choice. */
+    private boolean isOverruled(HashVerdict verdict) {
+        return verdict.term() < replica.raft.term();
+    }
+
+    private void agree(HashAnswer own) {
+        agreed = own;
+        comparedIndex = Math.max(comparedIndex, own.index());
+        confirmedIndex = Math.max(confirmedIndex, own.index());
+        quarantine.confirm(replica, own.index());
     }
 
     private boolean await(int from, long index) {
@@ -121,7 +149,7 @@ final class Witness {
     }
 
     private HashAnswer present() {
-        return new HashAnswer(replica.id, replica.appliedIndex(), replica.appliedHash());
+        return new HashAnswer(replica.id, replica.appliedIndex(), replica.appliedHash(), replica.isSecondHand());
     }
 
     private void judge(HashAnswer own, HashVerdict verdict) {
@@ -129,8 +157,7 @@ final class Witness {
         if (own.hash() == verdict.hash()) {
             comparedIndex = Math.max(comparedIndex, own.index());
             if (byMajority && own.index() >= disputedIndex) {
-                agreed = own;
-                quarantine.set(replica, Trust.TRUSTED);
+                agree(own);
             }
         } else if (byMajority) {
             quarantine.set(replica, Trust.DIFFERS);

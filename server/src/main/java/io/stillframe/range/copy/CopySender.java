@@ -196,15 +196,17 @@ public final class CopySender {
             });
         }
 
-        private void offerIf(boolean sound) {
+        private void offerIf(Comparisons.Standing standing) {
             if (scheduler.isStopped()) {
                 return;
             }
-            if (sound) {
-                send(requireNonNull(source).offer);
-            } else {
+            if (standing == Comparisons.Standing.REFUSED) {
                 end(0);
+                return;
             }
+            PeerMessage.CopyOffer offer = requireNonNull(source).offer;
+            byte[] state = RangeState.endorseOffer(offer.state(), standing == Comparisons.Standing.CONFIRMED);
+            send(new PeerMessage.CopyOffer(offer.rangeId(), id, state, offer.gcThreshold()));
         }
 
         void onVerdict(PeerMessage.Verdict verdict) {

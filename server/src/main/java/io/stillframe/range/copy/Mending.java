@@ -140,6 +140,7 @@ public final class Mending {
                 damaged.stream().map(replica -> replica.id).toList(),
                 idsOf(unfit, Trust.DIFFERS),
                 idsOf(unfit, Trust.DISPUTED),
+                idsOf(unfit.stream().filter(Replica::isSecondHand).toList(), Trust.DISPUTED),
                 toCopy));
     }
 

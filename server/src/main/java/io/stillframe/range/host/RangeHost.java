@@ -281,16 +281,18 @@ public final class RangeHost implements Ranges, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> trust(long rangeId) {
-        return CompletableFuture.runAsync(
-                () -> {
-                    Replica replica = replicas.get(rangeId);
-                    if (replica == null) {
-                        throw new StillframeException(
-                                ErrorCode.ERR, "node %d has no replica of range %d".formatted(node.id(), rangeId));
-                    }
-                    parts.comparisons.trust(replica);
-                },
-                node.loop());
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            Replica replica = replicas.get(rangeId);
+                            if (replica == null) {
+                                throw new StillframeException(
+                                        ErrorCode.ERR,
+                                        "node %d has no replica of range %d".formatted(node.id(), rangeId));
+                            }
+                            return parts.comparisons.trust(replica);
+                        },
+                        node.loop())
+                .thenCompose(choice -> choice);
     }
 
     private void withReplica(long rangeId, Consumer<Replica> action) {

@@ -106,11 +106,19 @@ public final class PeerCodec {
             case HashRequest _ -> out.writeByte(30);
             case HashQuestion question -> out.writeByte(31).writeVarint(question.index());
             case HashAnswer answer ->
-                out.writeByte(32).writeVarint(answer.index()).writeLong(answer.hash());
+                out.writeByte(32)
+                        .writeVarint(answer.index())
+                        .writeLong(answer.hash())
+                        .writeBoolean(answer.secondHand());
             case HashVerdict verdict -> {
-                out.writeByte(33).writeVarint(verdict.index()).writeLong(verdict.hash());
+                out.writeByte(33)
+                        .writeVarint(verdict.term())
+                        .writeVarint(verdict.index())
+                        .writeLong(verdict.hash());
                 out.writeByte(verdict.finding().ordinal());
             }
+            case PeerMessage.Chosen chosen -> out.writeByte(34).writeBoolean(chosen.wantsLead());
+            case PeerMessage.Objection _ -> out.writeByte(35);
             case CopyOffer offer -> {
                 out.writeByte(7).writeLong(offer.copyId());
                 out.writeBytes(offer.state()).writeLong(offer.gcThreshold());
@@ -155,8 +163,10 @@ public final class PeerCodec {
             case 21 -> new RejoinGrant(id, in.readLong(), in.readVarint());
             case 30 -> new HashRequest(id);
             case 31 -> new HashQuestion(id, in.readVarint());
-            case 32 -> new HashAnswer(id, in.readVarint(), in.readLong());
-            case 33 -> new HashVerdict(id, in.readVarint(), in.readLong(), in.readEnum(FINDINGS));
+            case 32 -> new HashAnswer(id, in.readVarint(), in.readLong(), in.readBoolean());
+            case 33 -> new HashVerdict(id, in.readVarint(), in.readVarint(), in.readLong(), in.readEnum(FINDINGS));
+            case 34 -> new PeerMessage.Chosen(id, in.readBoolean());
+            case 35 -> new PeerMessage.Objection(id);
             case 10 ->
                 new CopyFile(
                         id,

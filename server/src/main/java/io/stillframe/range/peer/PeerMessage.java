@@ -68,17 +68,28 @@ public sealed interface PeerMessage {
     /** Asks for the hash at this index, once the receiver has applied it. */
     record HashQuestion(long rangeId, long index) implements OfHash {}
 
-    /** Its index is a later one if the question came too late. */
-    record HashAnswer(long rangeId, long index, long hash) implements OfHash {
+    /**
+     * Its index is a later one if the question came too late.
+     *
+     * @param secondHand whether the replica comes from a copy that no majority has confirmed
+     */
+    record HashAnswer(long rangeId, long index, long hash, boolean secondHand) implements OfHash {
         /** The index in the answer of a replica that has no data, or applies nothing. */
         public static final long ABSTAINS = 0;
 
         public static HashAnswer abstaining(long rangeId) {
-            return new HashAnswer(rangeId, ABSTAINS, 0);
+            return new HashAnswer(rangeId, ABSTAINS, 0, false);
         }
     }
 
-    record HashVerdict(long rangeId, long index, long hash, Finding finding) implements OfHash {}
+    /** What the leader of this term has found. */
+    record HashVerdict(long rangeId, long term, long index, long hash, Finding finding) implements OfHash {}
+
+    /** Tells the leader that an operator has chosen the sender's replica. Once nobody has objected, it asks for the lead. */
+    record Chosen(long rangeId, boolean wantsLead) implements OfHash {}
+
+    /** The answer of a leader whose own replica is trusted. */
+    record Objection(long rangeId) implements OfHash {}
 
     /** The order is part of the protocol. */
     enum Finding {

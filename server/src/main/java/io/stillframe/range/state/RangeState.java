@@ -26,6 +26,9 @@ public final class RangeState {
 
     Trust trust = Trust.TRUSTED;
 
+    /** The index at which it took in keys from a copy that no majority had confirmed, or 0 if one has since. */
+    long secondHandAt;
+
     private Sessions sessions;
 
     /** If present, it stands in for the sessions. */
@@ -72,6 +75,14 @@ public final class RangeState {
         return bytes.length > 0 && bytes[0] == TAGGED_OFFER
                 ? TaggedStates.readState(FieldReader.of(bytes, 1))
                 : PositionalStates.readState(new ByteReader(bytes), PositionalStates::readFlatSessions);
+    }
+
+    /** An offer as its receiver is to store it. What the sender had stored of its own standing may be out of date. */
+    public static byte[] endorseOffer(byte[] offer, boolean confirmed) {
+        RangeState state = decodeOffer(offer);
+        state.trust = Trust.TRUSTED;
+        state.secondHandAt = confirmed ? 0 : state.applied.index();
+        return state.encodeOffer();
     }
 
     /** Empty if there are none. */
@@ -175,6 +186,10 @@ public final class RangeState {
 
     public Trust trust() {
         return trust;
+    }
+
+    public long secondHandAt() {
+        return secondHandAt;
     }
 
     public LogPosition applied() {

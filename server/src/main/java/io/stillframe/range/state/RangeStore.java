@@ -163,6 +163,14 @@ public final class RangeStore {
         commit(batch -> journal.save(state, batch));
     }
 
+    /** A majority has confirmed its hash at this index. That says nothing of keys that it took in later. */
+    public void confirm(RangeState state, long index) {
+        if (state.secondHandAt <= index) {
+            state.secondHandAt = 0;
+            commit(batch -> journal.save(state, batch));
+        }
+    }
+
     /** Deletes the old state's keys, and puts a new state in its place, with no keys yet. */
     public void replace(@Nullable RangeState old, RangeState fresh) {
         commit(batch -> {

@@ -20,6 +20,7 @@ final class TaggedStates {
     private static final int PROGRESS = 4;
     private static final int SESSIONS = 5;
     private static final int TRUST = 6;
+    private static final int SECOND_HAND_AT = 7;
 
     // The fields of a descriptor or a fence.
     private static final int ID = 1;
@@ -65,6 +66,9 @@ final class TaggedStates {
         }
         writeProgress(out, PROGRESS, state);
         out.varint(TRUST, TRUSTS.numberOf(state.trust));
+        if (state.secondHandAt != 0) {
+            out.varint(SECOND_HAND_AT, state.secondHandAt);
+        }
         start = out.begin(SESSIONS);
         TaggedReceipts.writeSessions(out, sessions);
         out.end(start);
@@ -77,6 +81,7 @@ final class TaggedStates {
         Progress progress = null;
         Sessions sessions = new Sessions();
         Trust trust = Trust.TRUSTED;
+        long secondHandAt = 0;
         while (in.next()) {
             switch (in.number()) {
                 case DESCRIPTOR -> descriptor = readDescriptor(in.fields());
@@ -85,6 +90,7 @@ final class TaggedStates {
                 case PROGRESS -> progress = readProgress(in.fields());
                 case SESSIONS -> sessions = TaggedReceipts.readSessions(in.fields());
                 case TRUST -> trust = TRUSTS.constantOf(in.count());
+                case SECOND_HAND_AT -> secondHandAt = in.varint();
                 default -> in.skip();
             }
         }
@@ -96,6 +102,7 @@ final class TaggedStates {
         state.form = LogForm.TAGGED;
         state.hash = progress.hash();
         state.trust = trust;
+        state.secondHandAt = secondHandAt;
         return state;
     }
 

@@ -5,6 +5,6 @@ public enum Trust {
     TRUSTED,
     /** The range's replicas differ, and no majority agrees yet. It goes on applying. */
     DISPUTED,
-    /** A majority has contradicted it. That lasts until it has been copied again. */
+    /** A majority or an operator has contradicted it. That lasts until it has been copied again, or an operator chooses it. */
     DIFFERS
 }
