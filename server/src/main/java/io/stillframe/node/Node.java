@@ -300,6 +300,7 @@ public final class Node implements Self {
         readiness = new Readiness(
                 started.agent(),
                 open.ranges(),
+                open.links(),
                 () -> started.diskUse().full(),
                 open.identity().replicasToCreate());
         services.complete(started);

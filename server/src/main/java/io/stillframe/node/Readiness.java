@@ -8,6 +8,7 @@ import io.stillframe.range.ReplicaStatus;
 import io.stillframe.range.host.RangeHost;
 import io.stillframe.range.olddisk.Absences;
 import io.stillframe.range.peer.Liveness;
+import io.stillframe.rpc.server.PeerLinks;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
@@ -38,6 +39,7 @@ final class Readiness {
 
     private final Agent agent;
     private final RangeHost ranges;
+    private final PeerLinks links;
     private final BooleanSupplier diskIsFull;
     private final Loop loop;
     private final long startNanos;
@@ -46,9 +48,10 @@ final class Readiness {
     private boolean closed;
 
     /** Call it on the control loop. A node that {@code isNew} has nothing to return to. */
-    Readiness(Agent agent, RangeHost ranges, BooleanSupplier diskIsFull, boolean isNew) {
+    Readiness(Agent agent, RangeHost ranges, PeerLinks links, BooleanSupplier diskIsFull, boolean isNew) {
         this.agent = agent;
         this.ranges = ranges;
+        this.links = links;
         this.diskIsFull = diskIsFull;
         loop = agent.loop();
         startNanos = loop.nanoTime();
@@ -118,6 +121,9 @@ final class Readiness {
 
     /** Completes with the obstacle, or with nothing. */
     private CompletableFuture<List<String>> ask(int peer, boolean silent) {
+        if (links.isTooOld(peer)) {
+            return CompletableFuture.completedFuture(List.of("node " + peer + " to be upgraded to 0.6.0 or later"));
+        }
         if (!agent.isUpgraded()) {
             // Release 0.6.0 does not know the question, so only its heartbeats can tell anything.
             return CompletableFuture.completedFuture(silent ? awaitAnswerFrom(peer) : List.of());

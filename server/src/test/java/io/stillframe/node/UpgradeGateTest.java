@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Release;
+import io.stillframe.net.Network;
 import io.stillframe.node.NodeDisk.Item;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
@@ -13,7 +14,10 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Write;
+import io.stillframe.rpc.Hello;
+import io.stillframe.sim.SimProcess;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -116,6 +120,43 @@ class UpgradeGateTest {
                 .isInstanceOfSatisfying(
                         StillframeException.class,
                         refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.EXPIRED));
+    }
+
+    @Test
+    void aNodeWhosePeerRunsAReleaseBeforeVersion06IsNotReadyUntilThatIsUpgraded() {
+        found(Release.PREVIOUS);
+        cluster.awaitServing();
+        TestNode first = cluster.nodes.getFirst();
+        TestNode old = cluster.nodes.getLast();
+        int oldId = old.id();
+        old.kill();
+        SimProcess standIn = answerAsVersion05(old);
+        first.kill();
+        first.start();
+
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(first.node.catchingUp()).isEqualTo("node " + oldId + " to be upgraded to 0.6.0 or later");
+        standIn.kill();
+        old.start();
+        cluster.eventually("the node to be ready", first::isReady);
+    }
+
+    /** That version accepts this one's hello, and answers with one that is a byte shorter. */
+    private static SimProcess answerAsVersion05(TestNode node) {
+        byte[] hello = new Hello(Hello.PROTOCOL, new Hello.Support(2, 2), "", 0, 0, 0, false).toFrame();
+        SimProcess process = node.machine.start();
+        process.network().listen(node.address, connection -> {
+            connection.send(Arrays.copyOf(hello, hello.length - 1));
+            return new Network.Receiver() {
+                @Override
+                public void onFrame(byte[] frame) {}
+
+                @Override
+                public void onClosed(String reason) {}
+            };
+        });
+        return process;
     }
 
     private void found(int releaseOfTheThird) {

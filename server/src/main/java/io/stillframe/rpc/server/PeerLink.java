@@ -9,6 +9,8 @@ import io.stillframe.rpc.Hello;
 import io.stillframe.rpc.Silence;
 import io.stillframe.runtime.Loop;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +26,7 @@ final class PeerLink {
     private static final int REFUSED_TICKS = 10;
 
     private final String address;
+    private final Function<Hello, @Nullable String> objectionTo;
     private final Connection connection;
     private final AtomicInteger bytesSinceTick = new AtomicInteger();
     private volatile boolean warnedOfSize;
@@ -36,8 +39,10 @@ final class PeerLink {
     private int idleTicks;
     private int ticksBeforeRetry;
 
-    PeerLink(Network network, Loop loop, String address, Hello hello) {
+    /** {@code objectionTo} hears the peer's hello, and says why the link must not be used, if so. */
+    PeerLink(Network network, Loop loop, String address, Hello hello, Function<Hello, @Nullable String> objectionTo) {
         this.address = address;
+        this.objectionTo = objectionTo;
         connection = network.connect(address, loop, new Inbound());
         connection.send(hello.toFrame());
     }
@@ -85,14 +90,21 @@ final class PeerLink {
             unconfirmed = false;
             try {
                 if (frame.length > 0) {
-                    Hello.read(frame);
+                    String objection = objectionTo.apply(Hello.read(frame));
                     greeted = true;
+                    if (objection != null) {
+                        giveUp(objection);
+                    }
                 }
             } catch (StillframeException e) {
-                LOG.warn("No link to {}: {}", address, e.getMessage());
-                ticksBeforeRetry = REFUSED_TICKS;
-                close();
+                giveUp(e.getMessage());
             }
+        }
+
+        private void giveUp(@Nullable String reason) {
+            LOG.warn("No link to {}: {}", address, reason);
+            ticksBeforeRetry = REFUSED_TICKS;
+            close();
         }
 
         @Override

@@ -7,6 +7,7 @@ import io.stillframe.rpc.Self;
 import io.stillframe.rpc.Silence;
 import io.stillframe.runtime.Loop;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ public final class PeerLinks implements AutoCloseable {
     private final Self self;
     private final IntFunction<@Nullable String> addressOf;
     private final Map<Target, Dialled> links = new ConcurrentHashMap<>();
+    private final Set<Integer> tooOld = ConcurrentHashMap.newKeySet();
     private final Loop.Timer ticker;
     private volatile boolean closed;
 
@@ -46,6 +48,11 @@ public final class PeerLinks implements AutoCloseable {
         }
     }
 
+    /** Whether the node, when it last answered, ran a release that this one does not work with. Any thread may ask. */
+    public boolean isTooOld(int node) {
+        return tooOld.contains(node);
+    }
+
     @Override
     public void close() {
         closed = true;
@@ -64,8 +71,21 @@ public final class PeerLinks implements AutoCloseable {
 
     private @Nullable Dialled open(Target target) {
         String address = addressOf.apply(target.node);
-        return address == null
-                ? null
-                : new Dialled(address, new PeerLink(network, loop, address, Hello.of(self, target.node)));
+        if (address == null) {
+            return null;
+        }
+        Hello hello = Hello.of(self, target.node);
+        return new Dialled(
+                address, new PeerLink(network, loop, address, hello, answer -> objectionTo(target.node, answer)));
+    }
+
+    private @Nullable String objectionTo(int node, Hello answer) {
+        String objection = answer.objectionOf(self);
+        if (objection == null) {
+            tooOld.remove(node);
+        } else {
+            tooOld.add(node);
+        }
+        return objection;
     }
 }
