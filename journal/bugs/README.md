@@ -99,8 +99,6 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Backups and collections
 
-- **Open:** [Hung backups of large values held up a healthy one](hung-backup-of-large-values-holds-up-a-healthy-one.md)
-- **Open:** [With 1,020 nodes, four backups overloaded the metadata leader](several-backups-overload-the-metadata-leader.md)
 - [A backup or restore of a moment before a recovery was complete and empty](backup-as-of-before-a-recovery-is-empty.md)
 - [`backup delete` hid a locked backup](backup-delete-hides-a-locked-backup.md)
 - [A backup that was deleted as it published stayed listed](backup-deleted-as-it-publishes-stays-listed.md)
@@ -115,12 +113,17 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A former owner completed one more backup](former-owner-completes-a-backup-after-take-over.md)
 - [A former owner pruned after a take-over](former-owner-prunes-after-take-over.md)
 - [A full by hand beside an unreadable manifest left a gap](full-by-hand-past-an-unreadable-manifest-leaves-a-gap.md)
+- [A full disk could not be cleared while the log had one entry](full-disk-cannot-be-cleared-with-one-log-entry.md)
+- **Open:** [Hung backups of large values held up a healthy one](hung-backup-of-large-values-holds-up-a-healthy-one.md)
 - [An interrupted `backup delete` could not be repeated](interrupted-delete-cannot-be-repeated.md)
 - [Backups stopped while the metadata leader alone could not reach the store](metadata-leader-without-the-store-stops-all-backups.md)
 - [One cut link stopped all backup jobs](one-cut-link-stops-all-backups.md)
 - [One old manifest that could not be read stopped listings, restores and incrementals](one-unreadable-old-manifest-stops-everything.md)
 - [A second backup during an unmount failed the waiting one](second-backup-during-an-unmount-kills-the-waiting-one.md)
+- **Open:** [With 1,020 nodes, four backups overloaded the metadata leader](several-backups-overload-the-metadata-leader.md)
 - [One stray folder in an expired backup stopped all pruning](stray-folder-stops-pruning.md)
+- [A checkpoint that the store would not read stopped everything](unreadable-checkpoint-stops-everything.md)
+- [A whole backup was deleted as data without a manifest](whole-backup-is-deleted-as-data-without-a-manifest.md)
 
 ## Certificates and permissions
 

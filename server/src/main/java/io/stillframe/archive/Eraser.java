@@ -104,6 +104,11 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
 
     /** Erases data whose job may still run. That job can then not complete. */
     void eraseUnfinished(String id) {
+        if (hasManifestThatCounts(id) && !inventory.head().entry().erasing().contains(id)) {
+            throw ArchiveException.refused("backup " + id + " has a manifest, and was not deleted. If the log lacks it,"
+                    + " as in a copy that was made while it completed, `backup reindex` lists it. To delete it all the"
+                    + " same, remove " + Layout.manifestOf(id) + " first");
+        }
         if (!barUnlessListed(id)) {
             throw ArchiveException.refused("backup " + id + " has just been completed, and was not deleted");
         }
@@ -150,6 +155,11 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
         Set<String> ids = all.ids();
         all.entry().unread().stream().filter(this::lacksManifest).forEach(ids::remove);
         return ids;
+    }
+
+    /** Not one that an earlier release has barred. */
+    private boolean hasManifestThatCounts(String id) {
+        return manifests.find(id) != null && destination.read(Layout.barOf(id), 0, 1) == null;
     }
 
     private boolean lacksManifest(String id) {

@@ -81,7 +81,11 @@ record Importer(Destination destination, CollectionLog log, Identities identitie
 
     private long begin(long number, Entry earlier, List<BackupSummary> listed) {
         Identity identity = earlier.identity();
-        if (identity != null && identity.keyId() != null && !keys.encrypts()) {
+        // With another key no signature would be checked, and the summaries would lack what is sealed.
+        if (identity != null
+                && identity.keyId() != null
+                && !identity.keyId().equals(keys.givenId())
+                && !(keys.encrypts() && identity.hadKey(keys.givenId()))) {
             throw ArchiveException.refused("the collection's log has to be made from its manifests, which are"
                     + " encrypted with key " + identity.keyId() + ". Give its key file with --key-file");
         }

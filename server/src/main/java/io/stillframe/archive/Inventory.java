@@ -98,7 +98,7 @@ record Inventory(CollectionLog log, Manifests manifests, Importer importer) {
         manifests.forget();
         for (int attempts = 0; ; attempts++) {
             requirePatience(attempts);
-            Snapshot before = snapshot(Scope.ALL);
+            Snapshot before = asMuchAsCanBeRead();
             long number =
                     before.source() == Source.LOG ? importer.replaceLog(before) : importer.beginLog(before.entry());
             Snapshot after = head();
@@ -106,6 +106,15 @@ record Inventory(CollectionLog log, Manifests manifests, Importer importer) {
                 log.trimBefore(after.entry());
                 return;
             }
+        }
+    }
+
+    /** A checkpoint that the store fails to read may be the very thing to replace. */
+    private Snapshot asMuchAsCanBeRead() {
+        try {
+            return snapshot(Scope.ALL);
+        } catch (ArchiveException unread) {
+            return head();
         }
     }
 

@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Digests;
 import io.stillframe.archive.format.Kind;
@@ -117,6 +118,11 @@ final class Checkpoints {
                 .toList());
     }
 
+    /** Throws the store's own refusal. */
+    void requireReadable(Entry entry) {
+        entry.checkpoint().stream().limit(1).forEach(part -> destination.read(nameOf(part), 0, 1));
+    }
+
     Stream<@Nullable String> faultsOf(Entry entry) {
         return entry.checkpoint().stream()
                 .flatMap(part -> namesOf(part).map(name -> twins.faultOf(name, true, stored -> decode(part, stored))));
@@ -132,7 +138,12 @@ final class Checkpoints {
 
     private List<BackupSummary> read(Part part) {
         List<BackupSummary> known = remembered.get(part);
-        return known != null ? known : twins.read(nameOf(part), stored -> decode(part, stored));
+        try {
+            return known != null ? known : twins.read(nameOf(part), stored -> decode(part, stored));
+        } catch (SetupException refusal) {
+            // Its entry could be read. A part may be far older, and so be in an archive tier.
+            throw new DamagedLog(refusal);
+        }
     }
 
     private Part store(long number, List<BackupSummary> backups, String requiredFolder) {
@@ -145,10 +156,7 @@ final class Checkpoints {
                 Digests.sha256Hex(stored),
                 raw.length,
                 backups.getFirst().asOf());
-        if (!twins.create(nameOf(part), stored, requiredFolder)) {
-            // The name tells the content, and whoever stored that may not have lived to copy it.
-            destination.putIfAbsent(nameOf(part) + Twins.COPY, stored, requiredFolder);
-        }
+        twins.create(nameOf(part), stored, requiredFolder);
         return part;
     }
 

@@ -91,6 +91,7 @@ public final class CollectionLog implements Keyring.EarlierKeys {
         boolean created = next.isDeletion()
                 ? createOnFullDisk(newest, next)
                 : create(due ? checkpoints.write(next, Layout.LOG) : next, Layout.LOG);
+        requireListed(next);
         if (created && next.number() % RECENT_MAX == 0) {
             trim(newest, newest.number() - RECENT_MAX);
         }
@@ -98,7 +99,11 @@ public final class CollectionLog implements Keyring.EarlierKeys {
 
     /** The same for an entry that depends on no other. It is written only where that folder is. */
     public void begin(Entry index, String requiredFolder) {
-        create(index.added().size() > RECENT_MAX ? checkpoints.write(index, requiredFolder) : index, requiredFolder);
+        Entry entry = index.added().size() > RECENT_MAX ? checkpoints.write(index, requiredFolder) : index;
+        // Or a writer that may read no checkpoint would begin the log anew for ever.
+        checkpoints.requireReadable(entry);
+        create(entry, requiredFolder);
+        requireListed(entry);
     }
 
     /** Deletes all that this entry, which has been read as the newest, does not need. */
@@ -146,23 +151,44 @@ public final class CollectionLog implements Keyring.EarlierKeys {
         }
     }
 
-    /** Deleting is how a full disk is cleared, so it writes no checkpoint, and may take the room of the older entries. */
+    /**
+     * Deleting is how a full disk is cleared, so it writes no checkpoint. It may take the room of the older entries, then
+     * that of the newest one's copy, and for its own copy that of the newest.
+     */
     private boolean createOnFullDisk(Entry newest, Entry deletion) {
-        try {
-            return create(deletion, Layout.LOG);
-        } catch (ArchiveException failure) {
-            if (!failure.isRetryable() || newestNumber() != newest.number()) {
-                throw failure;
+        for (Runnable makeRoom : List.<Runnable>of(this::trimAll, () -> deleteCopyOf(newest), this::trimAll)) {
+            try {
+                return create(deletion, Layout.LOG);
+            } catch (ArchiveException failure) {
+                if (!failure.isRetryable()) {
+                    throw failure;
+                }
+                makeRoom.run();
             }
+        }
+        return create(deletion, Layout.LOG);
+    }
+
+    private void trimAll() {
+        Entry newest = newestIfSound();
+        if (newest != null) {
             trimBefore(newest);
-            return create(deletion, Layout.LOG);
+        }
+    }
+
+    private void deleteCopyOf(Entry entry) {
+        String name = nameOf(entry.number());
+        if (twins.faultOf(name, true, content -> decode(entry.number(), content)) == null) {
+            destination.deleteIfAllowed(List.of(name + Twins.COPY));
         }
     }
 
     private boolean create(Entry entry, String requiredFolder) {
-        boolean created = twins.create(nameOf(entry.number()), CheckedJson.encode(entry), requiredFolder);
+        return twins.create(nameOf(entry.number()), CheckedJson.encode(entry), requiredFolder);
+    }
+
+    private void requireListed(Entry entry) {
         Identities.requireListed(newestNumber() >= entry.number());
-        return created;
     }
 
     private void trim(Entry read, long firstKept) {

@@ -2,6 +2,7 @@ package io.stillframe.archive.log;
 
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -11,13 +12,13 @@ record Twins(Destination destination) {
     static final String COPY = ".copy";
     static final int BYTES_MAX = 16 << 20;
 
-    /** Only the first name is raced for. */
+    /** Only the first name is raced for. If it has this content already, its writer may not have got to the copy. */
     boolean create(String name, byte[] content, String requiredFolder) {
         if (content.length > BYTES_MAX) {
             throw ArchiveException.refused(name + " would be too large to read back");
         }
         boolean created = destination.putIfAbsent(name, content, requiredFolder);
-        if (created) {
+        if (created || Arrays.equals(content, destination.read(name, 0, BYTES_MAX))) {
             destination.putIfAbsent(name + COPY, content, requiredFolder);
         }
         return created;
