@@ -99,6 +99,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Backups and collections
 
+- [An adoption on a flapping share hid every backup](adoption-on-a-flapping-share-hides-every-backup.md)
 - [A backup or restore of a moment before a recovery was complete and empty](backup-as-of-before-a-recovery-is-empty.md)
 - [`backup delete` hid a locked backup](backup-delete-hides-a-locked-backup.md)
 - [A backup that was deleted as it published stayed listed](backup-deleted-as-it-publishes-stays-listed.md)

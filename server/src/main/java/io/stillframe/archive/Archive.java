@@ -116,6 +116,10 @@ public final class Archive implements AutoCloseable {
 
     /** False where no backup or schedule has ever been started, as under the mount point of a share that is not mounted. */
     public boolean exists() {
+        return exists(destination);
+    }
+
+    private static boolean exists(Destination destination) {
         return Stream.of(Layout.IDENTITY, Layout.LOG, Layout.MANIFESTS, Layout.DATA)
                 .anyMatch(folder -> !destination.listFirst(folder).isEmpty());
     }
@@ -549,7 +553,7 @@ public final class Archive implements AutoCloseable {
         return folded;
     }
 
-    /** Whether the cluster has a chain to the time that this key can extend. It reads that chain's manifests anew. */
+    /** Whether the cluster has a chain to the time that this key can extend. It reads its newest manifests anew. */
     public boolean covers(String clusterId, long timestamp) {
         Supplier<@Nullable Route> search = () -> new RestorableTimes(inventory
                         .view(chainsFrom(clusterId, timestamp))
@@ -616,7 +620,11 @@ public final class Archive implements AutoCloseable {
     }
 
     private void requireMounted() {
-        if (!exists()) {
+        requireMounted(destination);
+    }
+
+    static void requireMounted(Destination destination) {
+        if (!exists(destination)) {
             throw new ArchiveException("the collection has vanished. Check that its share is mounted", true, null);
         }
     }

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +92,7 @@ record Importer(Destination destination, CollectionLog log, Identities identitie
                     + " encrypted with key " + identity.keyId() + ". Give its key file with --key-file");
         }
         Identities.Generation generation = shutOutEarlierReleases();
-        Entry found = index(number, earlier, generation, destination.list(Layout.MANIFESTS), true);
+        Entry found = index(number, earlier, generation, listMounted(Layout.MANIFESTS), true);
         Set<String> read = found.added().stream().map(BackupSummary::id).collect(Collectors.toSet());
         List<BackupSummary> backups = new ArrayList<>(found.added());
         Set<String> unread = new TreeSet<>(found.unread());
@@ -120,7 +122,7 @@ record Importer(Destination destination, CollectionLog log, Identities identitie
     }
 
     private Identities.Generation shutOutEarlierReleases() {
-        Identities.Generation generation = identities.newest();
+        Identities.Generation generation = whileMounted(identities::newest, found -> found.identity() == null);
         for (int attempts = 0; generation.identity() != null && !generation.hasLog(); attempts++) {
             Inventory.requirePatience(attempts);
             identities.store(generation.number() + 1, generation.identity().withLog(), Layout.IDENTITY);
@@ -161,10 +163,24 @@ record Importer(Destination destination, CollectionLog log, Identities identitie
 
     /** Only the log told of a manifest that came after its backup's files had been erased. */
     private List<BackupSummary> withoutLateOnes(List<BackupSummary> backups) {
-        Set<String> folders = new HashSet<>(destination.list(Layout.DATA));
+        Set<String> folders = new HashSet<>(listMounted(Layout.DATA));
         return backups.stream()
                 .filter(backup -> folders.contains(backup.id()) || isOfEarlierRelease(backup.id()))
                 .toList();
+    }
+
+    private List<String> listMounted(String folder) {
+        return whileMounted(() -> destination.list(folder), List::isEmpty);
+    }
+
+    /** A share that is away looks empty, and a log that was made of that would hide every backup. */
+    private <T> T whileMounted(Supplier<T> reading, Predicate<T> isEmpty) {
+        T found = reading.get();
+        if (!isEmpty.test(found)) {
+            return found;
+        }
+        Archive.requireMounted(destination);
+        return reading.get();
     }
 
     private boolean isOfEarlierRelease(String id) {

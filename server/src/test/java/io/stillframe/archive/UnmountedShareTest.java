@@ -2,11 +2,13 @@ package io.stillframe.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Destinations;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.DataFileWriter;
 import io.stillframe.archive.format.Identities;
 import io.stillframe.archive.format.Keyring;
@@ -19,11 +21,16 @@ import io.stillframe.protocol.Version;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An unmounted share leaves an empty folder at its path. Every call must then wait, and leave that folder empty. */
 class UnmountedShareTest {
@@ -89,6 +96,44 @@ class UnmountedShareTest {
         archive.publish(History.full(1), file.upload(), new Random(2));
 
         assertWaitsWhileUnmounted(() -> destination.delete(List.of(Layout.manifestOf("full-1"))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 8})
+    void aShareThatIsAwayForAFewCallsOfAnAdoptionHidesNoBackup(int callsAway) {
+        for (int first = 0; ; first++) {
+            MemoryDestination share = new MemoryDestination();
+            History.random(1, 20, 20)
+                    .backUp(History.withoutLog(share, null), History.full(10), History.incremental(10, 20));
+            String id = new Archive(share, null).ownership().collectionId();
+            Map<String, byte[]> away = new HashMap<>();
+            AtomicInteger calls = new AtomicInteger(-first);
+            share.beforeEachCall((operation, _) -> {
+                int call = calls.getAndIncrement();
+                if (call == 0) {
+                    away.putAll(share.files());
+                    share.files().clear();
+                } else if (call == callsAway) {
+                    share.files().putAll(away);
+                    away.clear();
+                }
+                if (!away.isEmpty() && operation != MemoryDestination.Operation.LIST) {
+                    throw MemoryDestination.outage();
+                }
+            });
+
+            var _ = catchThrowableOfType(
+                    ArchiveException.class,
+                    () -> new Archive(share, null).markInExisting(History.CLUSTER, "round", new Random(2)));
+
+            share.files().putAll(away);
+            Archive after = new Archive(share.withoutFaults(), null);
+            assertThat(after.list()).as("from call %d", first).hasSize(2);
+            assertThat(after.ownership().collectionId()).isEqualTo(id);
+            if (calls.get() <= 0) {
+                return;
+            }
+        }
     }
 
     private void assertWaitsWhileUnmounted(Runnable call) throws IOException {
