@@ -85,6 +85,8 @@ public final class CopyReceiver {
         /** Whether another copy has been offered since the last part. Its sender may have given up, as over damage. */
         boolean rivalled;
 
+        boolean withdrawn;
+
         Copy(int sender, CopyOffer offer, RangeState state, Replica replica, Reservation memory) {
             this.memory = memory;
             this.sender = sender;
@@ -286,6 +288,14 @@ public final class CopyReceiver {
         }
     }
 
+    /** A sender refuses its own copy when it gives up. One that has all its parts is installed all the same. */
+    public void onReply(int from, CopyReply reply) {
+        Copy copy = copies.get(reply.rangeId());
+        if (copy != null && copy.sender == from && copy.offer.copyId() == reply.copyId()) {
+            copy.withdrawn = true;
+        }
+    }
+
     private @Nullable Copy find(CopyStep part) {
         Copy copy = copies.get(part.rangeId());
         return copy != null && copy.offer.copyId() == part.copyId() && copy.isCurrent() ? copy : null;
@@ -362,14 +372,14 @@ public final class CopyReceiver {
         reply(copy, Verdict.UP_TO_DATE);
     }
 
-    /** Forgets copies whose sender has fallen silent, so that another may begin. */
+    /** Forgets copies whose sender has given up or fallen silent, so that another may begin. */
     public void tick() {
         for (Copy copy : List.copyOf(copies.values())) {
             boolean alive = liveness.heldFrom(copy.sender) != Promises.NO_EPOCH;
             long silence = node.loop().nanoTime() - copy.heardNanos;
             long turnNanos = copy.rivalled ? 0 : longestTurnNanos();
             boolean silent = silence > (alive ? node.valueOf(SILENCE) + turnNanos : node.valueOf(SILENCE_OF_DEAD));
-            if (!copy.writing && (silent || !copy.isCurrent())) {
+            if (!copy.writing && (copy.withdrawn || silent || !copy.isCurrent())) {
                 forget(copy);
             }
         }

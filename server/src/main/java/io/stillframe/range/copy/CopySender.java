@@ -233,7 +233,7 @@ public final class CopySender {
 
         /** Only a leader sends copies. */
         private void leaveToSoundReplica() {
-            end(0);
+            withdraw();
             if (wish.replica().raft.leadership() == wish.leadership()) {
                 leaseShedder.handOver(wish.replica(), wish.leadership());
             }
@@ -263,11 +263,18 @@ public final class CopySender {
             }
             boolean alive = liveness.heldFrom(wish.target()) != Promises.NO_EPOCH;
             if (!isWanted(wish) || now - firstSentNanos > (alive ? node.valueOf(GIVE_UP) : node.valueOf(GIVE_UP) / 4)) {
-                end(0);
+                withdraw();
             } else {
                 lastSentNanos = now;
                 messenger.sendBulk(wish.target(), unanswered);
             }
+        }
+
+        /** The receiver would otherwise keep the copy's place, and refuse other offers, until it tires of the silence. */
+        private void withdraw() {
+            messenger.sendBulk(
+                    wish.target(), new CopyReply(wish.replica().id, id, number, PeerMessage.Verdict.REFUSED));
+            end(0);
         }
 
         private void end(long index) {

@@ -127,7 +127,10 @@ final class Inbox {
                 tombstones.find(offer.rangeId(), tombstone -> copyReceiver.onOffer(from, offer, tombstone));
             case PeerMessage.CopyOffer offer -> copyReceiver.onOffer(from, offer, Tombstone.NONE);
             case PeerMessage.CopyStep step -> copyReceiver.onPart(from, step);
-            case PeerMessage.CopyReply reply -> copySender.onReply(reply);
+            case PeerMessage.CopyReply reply -> {
+                copySender.onReply(reply);
+                copyReceiver.onReply(from, reply);
+            }
             case ForRange _ when replica == null -> absentRanges.answer(from, message);
             case ForRaft raft -> onRaftMessage(from, replica, raft.message());
             case PeerMessage.Obsolete obsolete -> onDescriptor(from, replica, obsolete.current());

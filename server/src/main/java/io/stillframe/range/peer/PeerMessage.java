@@ -149,7 +149,7 @@ public sealed interface PeerMessage {
         }
     }
 
-    /** Answers the offer or part with this number. */
+    /** Answers the offer or part with this number. From the sender, it says that the copy is given up. */
     record CopyReply(long rangeId, long copyId, long number, Verdict verdict) implements OfCopy {}
 
     enum Verdict {
