@@ -113,6 +113,12 @@ final class TimelineChange {
                 .thenCompose(_ -> askAll(before.answering(), new MeasureTimeline(charter)))
                 .thenCompose(measured -> {
                     require(measured.size() > before.answering().size() / 2, "too few nodes could measure it");
+                    // Readings go to a node's address. A process that gets none may be a twin of the node that is
+                    // there, which would be counted as bound without ever having been asked.
+                    require(
+                            measured.containsKey(cluster.nodeId()),
+                            "no readings of their clocks reach this process. Check that its address leads here, and"
+                                    + " not to a copy of its disk");
                     giveWayToRivals(charter, before);
                     return survey(before.answering(), new BindTimeline(charter));
                 })
