@@ -239,6 +239,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - **Open:** [One write of a damaged key stops a range of one replica](one-write-stops-a-lone-range.md)
 - **Open:** [A split beside a stalled replica left its right half without a majority](split-beside-a-stalled-replica.md)
 - **Open:** [A stalled replica's log grows without a limit of its own](stalled-replica-fills-the-disk.md)
+- [A copy that its sender had given up held up repairs for 30 s](abandoned-copy-holds-up-repairs.md)
 - [The comparison of replicas could report a false difference](audit-can-report-a-false-mismatch.md)
 - [A blocked log left a metadata leader that did nothing](blocked-log-output-leaves-a-dead-metadata-leader.md)
 - [Beside one cut link, a bad block on the leaseholder stopped its range](cut-link-keeps-the-lease-on-a-damaged-replica.md)
