@@ -36,4 +36,8 @@ a replica that was marked as differing, so nothing led back. Losing the chosen n
 A trusted leader does not make way, so the second of two choices is refused. A replica that was said to differ can be chosen, after it has
 given a trusted leader two seconds to object. The options were reasoned about, not measured.
 
+At first the chosen replica was trusted as soon as it led, and gave its verdict up to half a second later. In two seeds the
+range never served again; in the one that was traced, the lead went back to the wrong replica each time. The chosen replica now stays in
+dispute, and so moves no lease, until its own verdict. Only in a range that commits nothing is it trusted sooner, so that it can be copied.
+
 **Tests.** `RunningHashTest`: choices at once, choices amid random power cuts and partitions, the loss of the chosen node, and the uncompared copy.

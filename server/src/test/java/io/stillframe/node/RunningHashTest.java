@@ -12,6 +12,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import io.stillframe.range.RangeChange;
 import io.stillframe.range.Ranges;
 import io.stillframe.storage.Store;
 import java.time.Duration;
@@ -227,6 +228,19 @@ class RunningHashTest {
 
     static LongStream seeds() {
         return LongStream.range(0, 10);
+    }
+
+    @Test
+    void aChoiceHoldsThoughTheLeaseIsWantedElsewhere() {
+        long range = startWithThreeHashes();
+
+        cluster.send(nodes.get(3), new TrustReplica(range, 3));
+        for (int i = 0; i < 200; i++) {
+            ranges(3).change(range, new RangeChange.MoveLease(1));
+            cluster.runFor(Duration.ofMillis(5));
+        }
+
+        requireAllToServe("501");
     }
 
     @Test

@@ -28,7 +28,20 @@ final class Choices {
     /** Less than the call's timeout, so that the operator hears the reason. */
     private static final Duration PATIENCE = Duration.ofSeconds(8);
 
-    private record Choice(RangeState state, Trust trust, long sinceNanos, CompletableFuture<Void> done) {}
+    private final class Choice {
+        final RangeState state;
+        final boolean differed;
+        final long sinceNanos = node.loop().nanoTime();
+        final CompletableFuture<Void> done = new CompletableFuture<>();
+
+        /** The last term in which its replica has led as the chosen one. */
+        long term;
+
+        Choice(Replica replica) {
+            this.state = replica.state();
+            this.differed = replica.trust() == Trust.DIFFERS;
+        }
+    }
 
     private final LocalNode node;
     private final Messenger messenger;
@@ -48,17 +61,15 @@ final class Choices {
                     "node %d knows of no dispute about range %d; see `stillframe status`"
                             .formatted(node.id(), replica.id));
         }
-        return pending.computeIfAbsent(
-                        replica,
-                        _ -> new Choice(
-                                replica.state(), replica.trust(), node.loop().nanoTime(), new CompletableFuture<>()))
-                .done();
+        return pending.computeIfAbsent(replica, Choice::new).done;
     }
 
     void onMessage(int from, Replica replica, PeerMessage.OfHash message) {
         if (message instanceof PeerMessage.Chosen chosen) {
             onRival(from, replica, chosen);
-        } else if (message instanceof PeerMessage.Objection && replica.trust() != Trust.TRUSTED) {
+        } else if (message instanceof PeerMessage.Objection
+                && replica.raft.leader() == from
+                && replica.trust() != Trust.TRUSTED) {
             refuse(
                     replica,
                     ErrorCode.ERR,
@@ -76,7 +87,8 @@ final class Choices {
             return;
         }
         advance(replica);
-        if (replica.trust() == Trust.TRUSTED) {
+        Choice own = pending.get(replica);
+        if (replica.trust() == Trust.TRUSTED || (own != null && own.term == leadership.term())) {
             messenger.send(from, new PeerMessage.Objection(replica.id));
         } else if (chosen.wantsLead()) {
             leadership.handOverEvenIfBehind(from);
@@ -88,18 +100,19 @@ final class Choices {
         if (choice == null) {
             return;
         }
-        long waitedNanos = node.loop().nanoTime() - choice.sinceNanos();
-        boolean due = choice.trust() == Trust.DISPUTED || waitedNanos >= TIME_TO_OBJECT.toNanos();
+        long waitedNanos = node.loop().nanoTime() - choice.sinceNanos;
+        boolean due = !choice.differed || waitedNanos >= TIME_TO_OBJECT.toNanos();
         Leadership leadership = replica.raft.leadership();
-        if (replica.isGone() || replica.state() != choice.state() || hasLost(replica, choice)) {
+        if (replica.isGone() || replica.state() != choice.state || hasLost(replica, choice)) {
             refuse(replica, ErrorCode.ERR, "a majority or another choice has just decided against it");
         } else if (replica.trust() == Trust.TRUSTED) {
             pending.remove(replica);
-            choice.done().complete(null);
+            choice.done.complete(null);
         } else if (due && leadership != null && !leadership.isHandingOver()) {
-            takeEffect.accept(replica);
-            pending.remove(replica);
-            choice.done().complete(null);
+            if (choice.term != leadership.term()) {
+                choice.term = leadership.term();
+                takeEffect.accept(replica);
+            }
         } else if (waitedNanos > PATIENCE.toNanos()) {
             refuse(
                     replica,
@@ -112,17 +125,15 @@ final class Choices {
     }
 
     private static boolean hasLost(Replica replica, Choice choice) {
-        return replica.trust() == Trust.DIFFERS && choice.trust() != Trust.DIFFERS;
+        return replica.trust() == Trust.DIFFERS && (!choice.differed || choice.term != 0);
     }
 
     private void refuse(Replica replica, ErrorCode code, String reason) {
         Choice choice = pending.remove(replica);
         if (choice != null) {
-            choice.done()
-                    .completeExceptionally(new StillframeException(
-                            code,
-                            "node %d's replica was not chosen: %s; see `stillframe status`"
-                                    .formatted(node.id(), reason)));
+            choice.done.completeExceptionally(new StillframeException(
+                    code,
+                    "node %d's replica was not chosen: %s; see `stillframe status`".formatted(node.id(), reason)));
         }
     }
 }

@@ -140,7 +140,9 @@ public final class Comparisons {
         return choices.add(replica);
     }
 
+    /** It stays in dispute until its own verdict, since a trusted leader could be told to move its lease before giving that. */
     private void onChosen(Replica replica) {
+        quarantine.set(replica, Trust.DISPUTED);
         of(replica, 0).onChosen();
     }
 
@@ -181,6 +183,8 @@ public final class Comparisons {
         /** In this term, the next verdict is this leader's own hash, since an operator chose it. */
         private long chosenTerm;
 
+        private long chosenNanos;
+
         /** Whether a follower has asked for a round. */
         boolean requested;
 
@@ -197,6 +201,8 @@ public final class Comparisons {
             if (!leads) {
                 round = null;
                 requested = false;
+            } else if (chosenTerm == replica.raft.term()) {
+                pursueChoice();
             }
             reviewCopies();
             if (!takesPart(replica)) {
@@ -235,9 +241,19 @@ public final class Comparisons {
 
         void onChosen() {
             chosenTerm = replica.raft.term();
-            witness.onChosen();
+            chosenNanos = node.loop().nanoTime();
             round = null;
             ask();
+        }
+
+        /** A range that commits nothing gets to no verdict before the chosen replica has been copied. */
+        private void pursueChoice() {
+            if (node.loop().nanoTime() - chosenNanos > PATIENCE_OF_A_STUCK_RANGE.toNanos()
+                    && replica.raft.commit() < replica.log.lastIndex()
+                    && replica.trust() == Trust.DISPUTED) {
+                witness.onChosen();
+            }
+            concludeRound();
         }
 
         void onAnswer(int from, HashAnswer answer) {
@@ -273,7 +289,7 @@ public final class Comparisons {
             }
         }
 
-        /** Only once a restart would find this replica trusted, since it may be the last that is. */
+        /** Only once a restart would not find this replica condemned, since it may be the last. */
         private void announceChoice(Round open) {
             OptionalLong own = open.hashOf(node.id());
             if (own.isPresent() && quarantine.isSaved(replica)) {

@@ -8,7 +8,7 @@
  * compare it with. Otherwise the copy is <i>second-hand</i>, and counts towards no majority until one confirms it or all voters agree.
  *
  * <p>Only a leader gives verdicts, and none counts after its term. An operator's choice is the verdict of the chosen replica as
- * leader, given once it is trusted on disk. So the newest verdict always leaves a replica standing.
+ * leader, given once its disk does not say that it differs. So the newest verdict always leaves a replica standing.
  *
  * <p>Whatever gives a range a different history under the same indexes must replace the state of all its replicas.
  */
