@@ -1,5 +1,6 @@
 package io.stillframe.disk;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -7,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.destination.DirectoryDestination;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -21,14 +24,20 @@ import org.junit.jupiter.api.io.TempDir;
 
 @EnabledOnOs(OS.LINUX)
 class FoldersTest {
-    private static final int NOBODY = 65534;
+    private static final int CAPABILITY_VERSION = 0x20080522;
+
+    /** CAP_DAC_OVERRIDE and CAP_DAC_READ_SEARCH. */
+    private static final int IGNORES_PERMISSIONS = 0b110;
 
     @Test
     void aFolderThatMayNotBeListedStopsNeitherANodeNorACollectionBelowIt(@TempDir Path above) throws Throwable {
         Files.setPosixFilePermissions(above, PosixFilePermissions.fromString("-wx-wx-wx"));
-        // Root may list anything. This makes just this thread give that up, and does nothing for another user.
-        MethodHandle setFileUser = LibC.function("setfsuid", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
-        int user = (int) setFileUser.invoke(NOBODY);
+        // Root may list anything. This thread gives that up but keeps its user, so that it can still load classes.
+        MemorySegment capabilities = Arena.ofAuto().allocate(JAVA_INT, 6);
+        callOnThisThread("capget", capabilities);
+        int effective = capabilities.get(JAVA_INT, 0);
+        capabilities.set(JAVA_INT, 0, effective & ~IGNORES_PERMISSIONS);
+        callOnThisThread("capset", capabilities);
         try {
             assertThatThrownBy(() -> Folders.sync(above)).isInstanceOf(AccessDeniedException.class);
 
@@ -36,9 +45,16 @@ class FoldersTest {
             assertThat(new DirectoryDestination(above.resolve("prod")).putIfAbsent("identity/1", new byte[1]))
                     .isTrue();
         } finally {
-            setFileUser.invoke(user);
+            capabilities.set(JAVA_INT, 0, effective);
+            callOnThisThread("capset", capabilities);
             Files.setPosixFilePermissions(above, PosixFilePermissions.fromString("rwx------"));
         }
+    }
+
+    private static void callOnThisThread(String name, MemorySegment capabilities) throws Throwable {
+        MethodHandle function = LibC.function(name, FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
+        MemorySegment header = Arena.ofAuto().allocateFrom(JAVA_INT, CAPABILITY_VERSION, 0);
+        assertThat((int) function.invoke(header, capabilities)).as(name).isZero();
     }
 
     @Test
