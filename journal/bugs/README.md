@@ -219,6 +219,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A running copy of a node's directory blocked failover](cloned-node-blocks-failover.md)
 - [A crash during `init` blocked every later `init`](crash-during-init-blocks-every-later-init.md)
 - [A dead node held back an upgrade, and nothing said so](dead-node-holds-back-an-upgrade-unseen.md)
+- [A node that had skipped 0.6.0 was ready, though no peer could talk to it](node-that-skipped-a-release-is-ready.md)
 - [A forgotten node held the upgrade back unseen](a-forgotten-node-holds-the-upgrade-back-unseen.md)
 - [Dead nodes' names blocked connections between live ones](dead-nodes-names-block-connections-to-live-nodes.md)
 - [A drain of a node that held nothing yet left every range short](drain-of-an-empty-successor-leaves-ranges-short.md)
