@@ -372,3 +372,17 @@ These runs on one machine were not timed, and all passed. Those on b73c5ec inclu
 
 The first and fifth were second starts. The first starts had landed on cores crowded with other work, where one lost its
 chain of backups and the other could not fill its log in time. They were stopped and not judged.
+
+## Rolling upgrades from 0.6.0, with the collection's log
+
+`python3 -m faults local --upgrade-from ... --aged --continuous`, on four nodes. The machine's load was 60 to 115 on 32 cores. **Both runs failed, and neither was repeated.**
+
+| Commit | Seconds | Requests | Result |
+|---|--:|--:|---|
+| df7915f8 | 120 | 91,316 | It ended with two nodes upgraded, so the one order was untested. No promise was broken |
+| fc83420b | 420 | 223,386 | All four were upgraded, and the one order held 15,727 times. "A dead node's replicas are rebuilt" was reported broken |
+
+In the second, `status` called the cluster whole about 3 s after `replication.dead-after`, and 2 s later the test killed a second node, the metadata leader. The checker wants
+a sample of the metrics that shows the cluster whole, and got none: they showed 21 ranges short until the kill. The leader caches those figures for up to 15 s when they are slow
+to compute. Clients had no error with two of four nodes dead, so the replicas had been rebuilt. That points to a race in the test, which should wait for the sample. It is not
+proved, and the test is unchanged.

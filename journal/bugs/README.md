@@ -11,8 +11,6 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A doubled slash in an S3 prefix gave a complete backup that could not be found](doubled-slash-in-s3-prefix-gives-a-backup-that-cannot-be-found.md)
 - [Every local user could read the data and the S3 secret](every-local-user-can-read-data-and-the-s3-secret.md)
 - [A store's proxy and private authority were ignored](proxy-and-private-authority-are-ignored.md)
-- [The log's newest entry was sought through every delete marker](newest-log-entry-is-sought-through-every-delete-marker.md)
-- [A proxy's password was logged](proxy-password-is-logged.md)
 - [Rounds without the right to delete exported everything again](rounds-without-the-right-to-delete-export-everything-again.md)
 
 ## Keys and encryption of backups
@@ -50,7 +48,6 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - **Open:** [A promotion at once read every key twice](promotion-at-once-reads-every-key-twice.md)
 - **Open:** [A restore has no hold in its first step](restore-is-pruned-while-it-prepares.md)
 - **Open:** [A rollback filled the disk, and could not be cancelled](rollback-fills-the-disk-and-cannot-be-cancelled.md)
-- **Open:** [A standby whose manifests took over 30 s to read never got past them](standby-never-reads-many-manifests.md)
 - **Open:** [Two hung restores held up a healthy one](two-hung-restores-hold-up-a-healthy-one.md)
 - [A cancelled rollback stayed closed while its share hung](cancelled-rollback-stays-closed-on-a-hung-share.md)
 - [A damaged identity file stopped a standby from applying sound backups](damaged-identity-stops-a-standby.md)
@@ -72,6 +69,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A second `init --restore` kept the settings of the one that was cancelled](second-init-restore-keeps-the-first-ones-settings.md)
 - [A second `init --restore` reset a setting that the operator had made](second-init-restore-resets-an-operators-setting.md)
 - [A standby opened although another cluster had taken its collection over](standby-is-promoted-after-a-take-over.md)
+- [A standby whose manifests took over 30 s to read never got past them](standby-never-reads-many-manifests.md)
 - [A standby that ran as another user stopped its source's folding and pruning](standby-of-another-user-stops-pruning.md)
 
 ## Schedules and continuous backup
@@ -99,6 +97,8 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Backups and collections
 
+- **Open:** [Hung backups of large values held up a healthy one](hung-backup-of-large-values-holds-up-a-healthy-one.md)
+- **Open:** [With 1,020 nodes, four backups overloaded the metadata leader](several-backups-overload-the-metadata-leader.md)
 - [An adoption on a flapping share hid every backup](adoption-on-a-flapping-share-hides-every-backup.md)
 - [A backup or restore of a moment before a recovery was complete and empty](backup-as-of-before-a-recovery-is-empty.md)
 - [`backup delete` hid a locked backup](backup-delete-hides-a-locked-backup.md)
@@ -114,16 +114,12 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A former owner completed one more backup](former-owner-completes-a-backup-after-take-over.md)
 - [A former owner pruned after a take-over](former-owner-prunes-after-take-over.md)
 - [A full by hand beside an unreadable manifest left a gap](full-by-hand-past-an-unreadable-manifest-leaves-a-gap.md)
-- [A full disk could not be cleared while the log had one entry](full-disk-cannot-be-cleared-with-one-log-entry.md)
-- **Open:** [Hung backups of large values held up a healthy one](hung-backup-of-large-values-holds-up-a-healthy-one.md)
 - [An interrupted `backup delete` could not be repeated](interrupted-delete-cannot-be-repeated.md)
 - [Backups stopped while the metadata leader alone could not reach the store](metadata-leader-without-the-store-stops-all-backups.md)
 - [One cut link stopped all backup jobs](one-cut-link-stops-all-backups.md)
 - [One old manifest that could not be read stopped listings, restores and incrementals](one-unreadable-old-manifest-stops-everything.md)
 - [A second backup during an unmount failed the waiting one](second-backup-during-an-unmount-kills-the-waiting-one.md)
-- **Open:** [With 1,020 nodes, four backups overloaded the metadata leader](several-backups-overload-the-metadata-leader.md)
 - [One stray folder in an expired backup stopped all pruning](stray-folder-stops-pruning.md)
-- [A checkpoint that the store would not read stopped everything](unreadable-checkpoint-stops-everything.md)
 - [A whole backup was deleted as data without a manifest](whole-backup-is-deleted-as-data-without-a-manifest.md)
 
 ## Certificates and permissions
@@ -214,13 +210,12 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Identity, names and joining
 
-- **Open:** [A corrected `--dir` left the metadata group without a leader](corrected-directory-leaves-no-metadata-leader.md)
+- [A forgotten node held the upgrade back unseen](a-forgotten-node-holds-the-upgrade-back-unseen.md)
 - [Clients went round in circles after a node took another's address](clients-loop-on-a-reused-address.md)
 - [A running copy of a node's directory blocked failover](cloned-node-blocks-failover.md)
+- [A corrected `--dir` left the metadata group without a leader](corrected-directory-leaves-no-metadata-leader.md)
 - [A crash during `init` blocked every later `init`](crash-during-init-blocks-every-later-init.md)
 - [A dead node held back an upgrade, and nothing said so](dead-node-holds-back-an-upgrade-unseen.md)
-- [A node that had skipped 0.6.0 was ready, though no peer could talk to it](node-that-skipped-a-release-is-ready.md)
-- [A forgotten node held the upgrade back unseen](a-forgotten-node-holds-the-upgrade-back-unseen.md)
 - [Dead nodes' names blocked connections between live ones](dead-nodes-names-block-connections-to-live-nodes.md)
 - [A drain of a node that held nothing yet left every range short](drain-of-an-empty-successor-leaves-ranges-short.md)
 - [A former member joined any cluster that called it](former-member-joins-any-cluster-that-calls.md)
@@ -240,21 +235,27 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - **Open:** [One write of a damaged key stops a range of one replica](one-write-stops-a-lone-range.md)
 - **Open:** [A split beside a stalled replica left its right half without a majority](split-beside-a-stalled-replica.md)
 - **Open:** [A stalled replica's log grows without a limit of its own](stalled-replica-fills-the-disk.md)
-- [A copy that its sender had given up held up repairs for 30 s](abandoned-copy-holds-up-repairs.md)
 - [The comparison of replicas could report a false difference](audit-can-report-a-false-mismatch.md)
 - [A blocked log left a metadata leader that did nothing](blocked-log-output-leaves-a-dead-metadata-leader.md)
 - [Beside one cut link, a bad block on the leaseholder stopped its range](cut-link-keeps-the-lease-on-a-damaged-replica.md)
 - [The runbook for a damaged majority stopped ranges that were being served](damage-runbook-stops-rebuilt-ranges.md)
 - [A read of a bad block handed the lease to a full disk](damaged-leader-hands-its-range-to-a-full-disk.md)
+- [A damaged leader never made way for a draining node, so its range was never mended](damaged-leader-keeps-its-lease-beside-a-draining-node.md)
 - [A damaged node discarded its data beside a useless replica](damaged-node-rebuilt-beside-a-dead-one.md)
+- [Every replica of a range is taken out of service](every-replica-of-a-range-is-said-to-differ.md)
 - [Damage in flushed log still cost a node at once, in two ways](flushed-log-damage-still-stops-the-cluster.md)
+- [A full disk could not be cleared while the log had one entry](full-disk-cannot-be-cleared-with-one-log-entry.md)
 - [With two full followers, one gave up a sound replica](full-follower-gives-up-a-replica-beside-another.md)
 - [A follower that had filled its disk never recovered](full-follower-never-recovers-after-deletes.md)
 - [A node with a hung disk, or that nobody could call, counted as whole](hung-disk-counts-as-whole-for-ever.md)
+- [A damaged replica of an idle range was never mended](lease-returns-to-a-damaged-replica.md)
 - [A cluster's only node was told to discard its data](lone-node-told-to-discard-its-data.md)
 - [A lost log was taken for a new one](lost-log-is-taken-for-a-new-one.md)
+- [The log's newest entry was sought through every delete marker](newest-log-entry-is-sought-through-every-delete-marker.md)
 - [Old damage in the log was taken to explain new damage](old-log-damage-explained-new-damage.md)
+- [A proxy's password was logged](proxy-password-is-logged.md)
 - [`/readyz` stayed ready on a node whose disk hung](readyz-stays-ready-on-a-hung-disk.md)
+- [Sound disks were taken for copies after a peer's absence](sound-disks-taken-for-copies-after-an-absence.md)
 - [RocksDB's list of tables: a torn write was damage, and damage a torn write](torn-manifest-sets-a-sound-store-aside.md)
 - [Two bad blocks in different ranges stopped the whole cluster](two-bad-blocks-stop-the-whole-cluster.md)
 - [Damage across an idle log's last two batches passed for a torn write](wiped-end-of-an-idle-log.md)
@@ -293,8 +294,14 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Other
 
+- [A copy that its sender had given up held up repairs for 30 s](abandoned-copy-holds-up-repairs.md)
 - [The metrics charged every write ten seconds for its arrival](arrival-stage-shows-ten-seconds.md)
+- [A copy and its original both voted behind one name](copy-and-original-both-vote-behind-one-name.md)
 - [`fetchAllRoutes` never completed if its client was closed](fetch-of-all-routes-outlives-its-client.md)
 - [Small traps in the Java client's interface](java-client-small-traps.md)
+- [A lease that crossed the news of a stop was kept](lease-that-crosses-a-stop-is-kept.md)
+- [A node that had skipped 0.6.0 was ready, though no peer could talk to it](node-that-skipped-a-release-is-ready.md)
 - [`put KEY -hello` exited with 0 and wrote nothing](put-of-a-dash-h-value-exits-0-unwritten.md)
 - [One seed sometimes gave another run](same-seed-gives-another-run.md)
+- [An original that no peer reached kept replacing cluster time](unreachable-original-keeps-replacing-cluster-time.md)
+- [A checkpoint that the store would not read stopped everything](unreadable-checkpoint-stops-everything.md)

@@ -25,6 +25,21 @@ class AbandonedCopyTest {
     }
 
     @Test
+    void aSenderThatMeetsDamageAlsoMakesWayForANodeThatIsDraining() {
+        cluster.put("k", "v");
+        cluster.node(1).store.flush();
+        assertThat(cluster.node(1).storeDisk.damageSegment(cluster.simulator.random()))
+                .isTrue();
+        cluster.node(2).ranges.refuseLeases(true);
+        cluster.node(3).ranges.refuseLeases(true);
+        cluster.run(2_000);
+
+        cluster.startChange("k", new RangeChange.AddReplica(4));
+
+        awaitKeyOnNode4();
+    }
+
+    @Test
     void aSenderWhosePartsWereLostStartsAfresh() {
         cluster.put("k", "v");
         AtomicBoolean sent = new AtomicBoolean();

@@ -235,7 +235,7 @@ public final class CopySender {
         private void leaveToSoundReplica() {
             withdraw();
             if (wish.replica().raft.leadership() == wish.leadership()) {
-                leaseShedder.handOver(wish.replica(), wish.leadership());
+                leaseShedder.abdicate(wish.replica(), wish.leadership());
             }
         }
 
