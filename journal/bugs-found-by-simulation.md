@@ -286,3 +286,17 @@ because a simulated task is never interrupted. `ErasureOrderTest` lets the write
 After warm-up, on a busy shared machine, a cluster seed took 0.22 to 0.33 CPU-seconds for about 25 simulated seconds. A
 Raft seed took 0.017, and a log seed 0.008. With the second store, the comparison of replicas, schedules, drains and
 overload, 3,000 cluster seeds took 0.43 each, on far more crowded cores. We did not measure which of those matters most.
+
+## Under the check of one order
+
+These are `cluster` seeds, with damaged segments, large values, Redis users, upgrades and a node that misapplies writes. None failed the check of the order.
+
+| Commit | Seeds | Failed | Cause |
+|---|---|--:|---|
+| 1f11e7ae | 1 to 4,000 | 1 | 854: [a damaged leader beside a draining node](bugs/damaged-leader-keeps-its-lease-beside-a-draining-node.md) |
+| 7cb2da1d | 4,001 to 6,000 | 13 | Disputes that never ended, from a fix of that hour. Ten were replayed with 143c61e3: nine passed, and 4612 was the bug above |
+| 0d2a7b23 | 1 to 2,000, and 4,001 to 5,000 | 2 | 4612, and 4684 |
+| 268c322e | 1 to 5,000 | 1 | 4684 |
+
+**Seed 4684 is open.** Node 4 misapplies writes, and node 1 is then found to differ too, after a dispute of range 6. That fits a
+[copy that was not compared](running-hash.md#copies), but was not traced.
