@@ -10,6 +10,7 @@ import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
 import io.stillframe.sim.SimDisk;
 import io.stillframe.storage.SavedFiles;
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.reflect.Proxy;
@@ -132,11 +133,14 @@ final class SavedCluster implements AutoCloseable {
         }
     }
 
-    Path largestFile(int number) throws IOException {
-        try (Stream<Path> paths = Files.walk(folder.resolve("node-" + number + "/data/store"))) {
-            return paths.max(Comparator.comparingLong(path -> path.toFile().length()))
-                    .orElseThrow();
-        }
+    /** RocksDB may delete a table meanwhile, at which {@code Files.walk} would throw. */
+    Path largestFile(int number) {
+        Path store = folder.resolve("node-" + number + "/data/store");
+        return Stream.of(store, store.resolve("history"))
+                .flatMap(directory -> Stream.of(directory.toFile().listFiles()))
+                .max(Comparator.comparingLong(File::length))
+                .orElseThrow()
+                .toPath();
     }
 
     @Override
