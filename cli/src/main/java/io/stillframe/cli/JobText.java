@@ -3,6 +3,7 @@ package io.stillframe.cli;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.KeyChanges;
 import io.stillframe.protocol.Timestamps;
 import java.util.List;
 
@@ -13,7 +14,7 @@ final class JobText {
     /** The progress of an unfinished job, or the receipt of a finished one. */
     static String details(JobInfo job) {
         Table table = new Table()
-                .field("Job", job.job() + " (" + job.kind() + ")")
+                .field("Job", job.job() + " (" + job.kind() + (job.dryRun() ? ", dry run)" : ")"))
                 .field("State", job.state())
                 .field("Error", job.error())
                 .field(
@@ -30,6 +31,12 @@ final class JobText {
                 .field("Fingerprint", job.fingerprint())
                 .field("Versions", Text.count(job.versions()))
                 .field("Data", sizes(job));
+        KeyChanges changes = job.changes();
+        if (changes != null) {
+            table.field(job.dryRun() ? "Keys to add" : "Keys added", Text.count(changes.added()))
+                    .field(job.dryRun() ? "Keys to change" : "Keys changed", Text.count(changes.changed()))
+                    .field(job.dryRun() ? "Keys to delete" : "Keys deleted", Text.count(changes.deleted()));
+        }
         if (!job.state().isFinal()) {
             table.field("Progress", Text.percent(job.progress()) + ", " + pace(job))
                     .field("Waiting for", job.waitingFor())

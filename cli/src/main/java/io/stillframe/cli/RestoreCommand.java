@@ -29,6 +29,13 @@ final class RestoreCommand extends ClusterAction {
     @Option(names = "--prefix", paramLabel = "P", description = "Restore only the keys that start with P.")
     Key prefix = Key.EMPTY;
 
+    @Option(
+            names = "--into",
+            paramLabel = "Q",
+            description = "Give the keys the prefix Q in place of P. No live key may start with Q.")
+    @Nullable
+    Key into;
+
     @Option(names = "--cluster", paramLabel = "ID", description = CollectionOptions.CLUSTER_HELP)
     @Nullable
     String clusterId;
@@ -41,6 +48,11 @@ final class RestoreCommand extends ClusterAction {
             description = "Roll the live keys under --prefix back, all at once. Later writes are lost.")
     boolean replace;
 
+    @Option(
+            names = "--dry-run",
+            description = "With --replace, only count the keys that it would add, change and delete.")
+    boolean dryRun;
+
     @Mixin
     IncompleteOption incomplete;
 
@@ -51,6 +63,13 @@ final class RestoreCommand extends ClusterAction {
     void run() throws InterruptedException {
         if (follow && replace) {
             throw badUsage("--follow and --replace cannot be combined.");
+        }
+        if (into != null && (follow || replace)) {
+            throw badUsage(
+                    "--into restores beside the live keys, so it cannot be combined with --follow or --replace.");
+        }
+        if (dryRun && !replace) {
+            throw badUsage("--dry-run counts what --replace would change, so it needs --replace.");
         }
         StartRestore restore = new StartRestore(
                 Remote.newRequestId(),
@@ -64,7 +83,9 @@ final class RestoreCommand extends ClusterAction {
         if (follow) {
             call = new JobCalls.StartStandby(restore);
         } else if (replace) {
-            call = new JobCalls.ReplaceKeys(restore);
+            call = dryRun ? new JobCalls.DryRunReplace(restore) : new JobCalls.ReplaceKeys(restore);
+        } else if (into != null) {
+            call = new JobCalls.RestoreInto(restore, into);
         }
         JobWatch.answer(this, cluster().call(call), detach);
     }

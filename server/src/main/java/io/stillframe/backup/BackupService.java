@@ -178,6 +178,8 @@ public final class BackupService implements AutoCloseable {
         cluster.forwardToLeader(JobCalls.StartStandby.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.PromoteJob.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.ReplaceKeys.class, Role.ADMIN);
+        cluster.forwardToLeader(JobCalls.DryRunReplace.class, Role.ADMIN);
+        cluster.forwardToLeader(JobCalls.RestoreInto.class, Role.ADMIN);
         cluster.forwardToLeader(FindOrigin.class, Role.READ);
         cluster.forwardToLeader(RecoveryCalls.ListSavedUnsettled.class, Role.ADMIN);
         cluster.forwardToLeader(RecoveryCalls.DeclareSuccessor.class, Role.ADMIN);

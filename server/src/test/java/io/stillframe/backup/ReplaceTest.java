@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.KeyChanges;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.protocol.ErrorCode;
@@ -170,6 +171,50 @@ class ReplaceTest extends ClusterFixture {
     }
 
     @Test
+    void theReceiptCountsEachChangeOnceThoughPowerCutsRepeatWork() {
+        JobInfo job = startSlowly();
+        for (int cut = 0; cut < 3; cut++) {
+            pass(1);
+            cluster.nodes.forEach(TestNode::cutPower);
+            cluster.nodes.forEach(TestNode::start);
+            long saved = cluster.show(job).doneBytes();
+            cluster.until(job, shown -> shown.doneBytes() > saved);
+        }
+
+        assertThat(cluster.completed(job).changes()).isEqualTo(new KeyChanges(20, 70, 3));
+        assertThat(cluster.contents()).isEqualTo(rolledBack());
+    }
+
+    @Test
+    void aDryRunCountsTheChangesOfOneMomentWhileTheKeysAreServedAndBackedUp() {
+        cluster.set("history.retention", "2s");
+        JobInfo job = startDryRun();
+        cluster.call(new JobCalls.PauseJob(job.job()));
+        cluster.write(List.of(key(100), key(195), key(199)), 10);
+        pass(30);
+        assertExact(cluster.completed(cluster.startFull()));
+        cluster.call(new JobCalls.ResumeJob(job.job()));
+
+        JobInfo ended = cluster.hurry(job);
+
+        assertThat(ended.changes()).isEqualTo(new KeyChanges(20, 70, 3));
+        assertThat(ended.dryRun()).isTrue();
+        assertThat(cluster.contents()).isEqualTo(cluster.acknowledged.contentsAt(Long.MAX_VALUE));
+    }
+
+    @Test
+    void aCancelledDryRunHasWrittenNothingAndHoldsNothing() {
+        JobInfo job = startDryRun();
+
+        cluster.call(new JobCalls.CancelJob(job.job()));
+
+        assertThat(cluster.ended(job).changes()).isNull();
+        assertThat(cluster.status().protections())
+                .noneMatch(held -> held.owner().equals("job " + job.job()));
+        assertExact(cluster.completed(cluster.startIncremental()));
+    }
+
+    @Test
     void aMissingOrMistypedPrefixDeletesNothing() {
         assertThatThrownBy(() -> cluster.startReplace(full.asOf(), "")).hasMessageContaining("needs a --prefix");
         assertThatThrownBy(() -> cluster.startReplace(full.asOf(), TENANT + "z"))
@@ -181,6 +226,13 @@ class ReplaceTest extends ClusterFixture {
         TestCluster target = anotherCluster(name, 1);
         target.completed(target.startRestore(asOf, ""));
         return target.contents();
+    }
+
+    private JobInfo startDryRun() {
+        cluster.set("restore.rate", "1KiB");
+        JobCalls.StartRestore restore =
+                new JobCalls.StartRestore(cluster.newRequestId(), TestCluster.URI, null, full.asOf(), Key.of(TENANT));
+        return cluster.until(cluster.call(new JobCalls.DryRunReplace(restore)), shown -> shown.doneBytes() > 0);
     }
 
     private JobInfo startSlowly() {

@@ -98,6 +98,12 @@ public final class JobCalls {
     /** Rolls the live keys under a prefix back to the backup's. */
     public record ReplaceKeys(StartRestore restore) implements Call<JobInfo> {}
 
+    /** Counts what {@link ReplaceKeys} would change, and changes nothing. */
+    public record DryRunReplace(StartRestore restore) implements Call<JobInfo> {}
+
+    /** Restores the keys with this prefix in place of their own. */
+    public record RestoreInto(StartRestore restore, Key into) implements Call<JobInfo> {}
+
     /** Hashes the cluster's keys and values. The completed job carries the result. */
     public record StartFingerprint(long requestId, long asOf) implements Call<JobInfo> {}
 

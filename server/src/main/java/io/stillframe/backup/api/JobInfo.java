@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param lagSeconds for a standby that follows, the age of the state that it holds
  * @param needsKey whether it is a standby that cannot go on without its collection's new key
  * @param mayLackKeys whether nodes of version 0.4.0 may have exported this backup, or the full that this restore reads
+ * @param changes for a replacement, what it has done so far; null if it was given up, or a node did not count
+ * @param dryRun whether it only counts those
  */
 public record JobInfo(
         long job,
@@ -50,4 +52,6 @@ public record JobInfo(
         @Nullable Long schedule,
         @Nullable Double lagSeconds,
         boolean needsKey,
-        boolean mayLackKeys) {}
+        boolean mayLackKeys,
+        @Nullable KeyChanges changes,
+        boolean dryRun) {}

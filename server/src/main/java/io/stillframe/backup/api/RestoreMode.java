@@ -7,5 +7,12 @@ public enum RestoreMode {
     /** Loads such a span, and keeps it closed and up to date with the collection until it is promoted. */
     FOLLOW,
     /** Turns a span's live keys into those of the backup. */
-    REPLACE
+    REPLACE,
+    /** Counts what {@link #REPLACE} would change. It writes nothing, and closes no key. */
+    DRY_RUN;
+
+    /** Whether it expects live keys, and compares them with the backup's. */
+    public boolean compares() {
+        return this == REPLACE || this == DRY_RUN;
+    }
 }

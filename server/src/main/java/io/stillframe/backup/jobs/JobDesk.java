@@ -10,6 +10,7 @@ import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.work.Extent;
 import io.stillframe.backup.work.ExtentSet;
 import io.stillframe.backup.work.Location;
+import io.stillframe.backup.work.Renaming;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
@@ -20,6 +21,7 @@ import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Answers operators' calls about jobs. */
 final class JobDesk {
@@ -51,6 +53,8 @@ final class JobDesk {
         leader.handle(JobCalls.StartRestore.class, call -> start(orderFor(call, RestoreMode.FILL)));
         leader.handle(JobCalls.StartStandby.class, call -> start(orderFor(call.restore(), RestoreMode.FOLLOW)));
         leader.handle(JobCalls.ReplaceKeys.class, call -> start(orderFor(call.restore(), RestoreMode.REPLACE)));
+        leader.handle(JobCalls.DryRunReplace.class, call -> start(orderFor(call.restore(), RestoreMode.DRY_RUN)));
+        leader.handle(JobCalls.RestoreInto.class, call -> start(orderFor(call)));
         leader.handle(JobCalls.PromoteJob.class, call -> promote(find(call.job()), call.atOnce()));
         leader.handle(JobCalls.RestoreCluster.class, this::restoreCluster);
         leader.handle(JobCalls.StartFingerprint.class, call -> start(orderFor(call)));
@@ -81,12 +85,30 @@ final class JobDesk {
                 Order.BY_OPERATOR);
     }
 
+    private Order orderFor(JobCalls.RestoreInto call) {
+        if (call.into().isEmpty() || call.into().length() > Limits.KEY_BYTES_MAX) {
+            throw new StillframeException(
+                    ErrorCode.ERR, "--into needs a prefix of 1 to " + Limits.KEY_BYTES_MAX + " bytes");
+        }
+        return orderFor(
+                call.restore(), RestoreMode.FILL, new Renaming(call.restore().prefix(), call.into()));
+    }
+
     private Order orderFor(JobCalls.StartRestore call, RestoreMode mode) {
+        return orderFor(call, mode, null);
+    }
+
+    private Order orderFor(JobCalls.StartRestore call, RestoreMode mode, @Nullable Renaming renaming) {
+        if ((renaming != null || mode == RestoreMode.DRY_RUN) && !term.cluster().isUpgraded()) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "--into and --dry-run need every node to run this release. Finish the upgrade first");
+        }
         if (mode == RestoreMode.FOLLOW && call.asOf() != JobCalls.NEWEST) {
             throw new StillframeException(
                     ErrorCode.ERR, "--follow goes on to the newest state, so it takes no --as-of");
         }
-        if (mode == RestoreMode.REPLACE && call.prefix().isEmpty()) {
+        if (mode.compares() && call.prefix().isEmpty()) {
             throw new StillframeException(
                     ErrorCode.ERR,
                     "--replace needs a --prefix. For all keys, form a new cluster with `init --restore`");
@@ -97,7 +119,7 @@ final class JobDesk {
         Location location = Location.parse(call.uri(), call.keyFile())
                 .knownToAll(term.cluster().isUpgraded())
                 .withCluster(call.cluster());
-        Span span = Span.ofPrefix(call.prefix());
+        Span span = Span.ofPrefix(renaming == null ? call.prefix() : renaming.to());
         return new Order(
                 call.requestId(),
                 JobKind.RESTORE,
@@ -107,7 +129,8 @@ final class JobDesk {
                 span,
                 Order.BY_OPERATOR,
                 mode,
-                call.acceptIncomplete());
+                call.acceptIncomplete(),
+                renaming);
     }
 
     private static Order orderFor(JobCalls.StartFingerprint call) {

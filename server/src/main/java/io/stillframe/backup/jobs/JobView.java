@@ -3,6 +3,7 @@ package io.stillframe.backup.jobs;
 import io.stillframe.archive.format.Fingerprint;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Totals;
 import java.util.concurrent.TimeUnit;
@@ -52,7 +53,9 @@ final class JobView {
                 schedule == Order.BY_OPERATOR ? null : (Long) schedule,
                 lagSeconds(job),
                 job.phase() == Phase.FOLLOWING && job.following().needsKey(),
-                mayLackKeys(job.plan()));
+                mayLackKeys(job.plan()),
+                job.order().mode().compares() && (outcome == null || job.succeeds()) ? totals.changes() : null,
+                job.order().mode() == RestoreMode.DRY_RUN);
     }
 
     private static boolean mayLackKeys(Plan plan) {

@@ -1,9 +1,11 @@
 package io.stillframe.backup.jobs;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.work.Location;
+import io.stillframe.backup.work.Renaming;
 import io.stillframe.protocol.Span;
 import io.stillframe.runtime.Invariants;
 import java.util.Objects;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param schedule the schedule that asked, or {@link #BY_OPERATOR}
  * @param mode matters only for a restore
  * @param acceptsIncomplete whether a restore may read backups that may lack keys
+ * @param renaming for a restore under another prefix. The span is then that of the new one
  */
 public record Order(
         long requestId,
@@ -28,7 +31,8 @@ public record Order(
         Span span,
         long schedule,
         RestoreMode mode,
-        boolean acceptsIncomplete) {
+        boolean acceptsIncomplete,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Renaming renaming) {
     public static final long BY_OPERATOR = 0;
 
     /** The rows of version 0.3.0 have no mode. */
@@ -44,7 +48,7 @@ public record Order(
             boolean withHistory,
             Span span,
             long schedule) {
-        this(requestId, kind, location, asOf, withHistory, span, schedule, RestoreMode.FILL, false);
+        this(requestId, kind, location, asOf, withHistory, span, schedule, RestoreMode.FILL, false, null);
     }
 
     public static Order scheduled(long schedule, JobKind kind, Location location) {
@@ -71,7 +75,8 @@ public record Order(
                 span,
                 schedule,
                 mode,
-                acceptsIncomplete);
+                acceptsIncomplete,
+                renaming);
     }
 
     public boolean restoresAllKeys() {

@@ -2,7 +2,6 @@ package io.stillframe.backup.jobs;
 
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobKind;
-import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Protection;
@@ -70,9 +69,9 @@ public final class Protections {
         };
     }
 
-    /** Whether the restore may yet have to put back values that it has overwritten, or a backup to read them. */
+    /** Whether the restore may yet have to put back values that it has overwritten, or a backup or its own comparison to read them. */
     private static boolean mayGoBack(Job restore) {
-        return restore.order().mode() == RestoreMode.REPLACE
+        return restore.order().mode().compares()
                 ? restore.plan() instanceof RestorePlan plan && plan.baseline() != null && !restore.hasEnded()
                 : restore.phase() == Phase.FOLLOWING && restore.following().round() != null;
     }

@@ -49,7 +49,7 @@ record RestoreFences(Term term, ReadTimes times, Job job, PhaseRun run) {
      */
     CompletableFuture<Long> check() {
         run.waitFor("the check that no key is in use");
-        if (job.order().mode() == RestoreMode.REPLACE) {
+        if (job.order().mode().compares()) {
             return term.cluster().now();
         }
         Fence fence = current();

@@ -46,6 +46,11 @@ record RestorePlan(
         return new RestorePlan(source, asOf, closure.fenced(start.at()), bytes, start, visibleAt, following);
     }
 
+    /** For a dry run, which closes nothing. */
+    RestorePlan comparingWith(long timestamp, long bytes) {
+        return new RestorePlan(source, asOf, closure, bytes, new Baseline(timestamp, false), visibleAt, following);
+    }
+
     RestorePlan withVisibleAt(long timestamp) {
         return new RestorePlan(source, asOf, closure, expectedBytes, baseline, OptionalLong.of(timestamp), following);
     }

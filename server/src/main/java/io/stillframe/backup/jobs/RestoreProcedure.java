@@ -61,11 +61,18 @@ final class RestoreProcedure implements Procedure {
 
     @Override
     public CompletableFuture<Job> step(Job job, PhaseRun run) {
+        if (isDryRun(job) && !job.phase().isSteerable()) {
+            return completedFuture(job.in(Phase.ENDED)); // It was given up, and has nothing to undo.
+        }
         RestoreFences fences = new RestoreFences(term, times, job, run);
         return switch (job.phase()) {
             case PREPARING -> prepare(job, run, fences);
-            case FENCING -> splitAndFence(job, run, fences);
-            case WORKING -> fences.seal().thenCompose(_ -> load(job, run, fences.current()));
+            case FENCING -> isDryRun(job) ? beginDryRun(job) : splitAndFence(job, run, fences);
+            case WORKING ->
+                isDryRun(job)
+                        ? run.work(workOf(job, fences.current()))
+                                .thenApply(outcome -> job.with(outcome).in(Phase.ENDED))
+                        : fences.seal().thenCompose(_ -> load(job, run, fences.current()));
             case FOLLOWING ->
                 standby.step(job, run)
                         .thenCompose(next ->
@@ -140,14 +147,8 @@ final class RestoreProcedure implements Procedure {
     private CompletableFuture<Job> splitAndFence(Job job, PhaseRun run, RestoreFences fences) {
         boolean replaces = job.order().mode() == RestoreMode.REPLACE;
         run.waitFor("the ranges to be split and fenced");
-        int nodes = Math.max(
-                1, (int) term.leader().nodes().stream().filter(NodeStatus::live).count());
-        long bytesMax = term.leader().settings().get(Setting.RANGE_MAX_SIZE) / 2;
-        return term.archives()
-                .call(
-                        job.order().collection(),
-                        archive -> Strays.readUnlessStray(
-                                archive, expectedAt(job), () -> RestoreSource.divide(archive, job, nodes, bytesMax)))
+        int nodes = liveNodes();
+        return divide(job, nodes)
                 .thenCompose(division -> (replaces
                                 ? CompletableFuture.allOf()
                                 : ranges.begin(job, run, division, nodes))
@@ -158,12 +159,52 @@ final class RestoreProcedure implements Procedure {
                                 .in(Phase.WORKING)));
     }
 
+    private static boolean isDryRun(Job job) {
+        return job.order().mode() == RestoreMode.DRY_RUN;
+    }
+
+    private CompletableFuture<Job> beginDryRun(Job job) {
+        return divide(job, liveNodes())
+                .thenCompose(division -> term.cluster()
+                        .now()
+                        .thenApply(now -> job.with(
+                                        job.restore().comparingWith(now, RestoreSlice.bytesOf(division.slices())))
+                                .in(Phase.WORKING)));
+    }
+
+    private int liveNodes() {
+        return Math.max(
+                1, (int) term.leader().nodes().stream().filter(NodeStatus::live).count());
+    }
+
+    private CompletableFuture<RestoreRanges.Division> divide(Job job, int nodes) {
+        long bytesMax = term.leader().settings().get(Setting.RANGE_MAX_SIZE) / 2;
+        return term.archives()
+                .call(
+                        job.order().collection(),
+                        archive -> Strays.readUnlessStray(
+                                archive, expectedAt(job), () -> RestoreSource.divide(archive, job, nodes, bytesMax)));
+    }
+
+    private static Work workOf(Job job, Fence fence) {
+        return job.order().mode().compares()
+                ? new Work.Replace(
+                        fence.token(),
+                        expectedAt(job),
+                        job.chain(),
+                        job.asOf(),
+                        job.restore().baselineAt(),
+                        isDryRun(job))
+                : new Work.Load(
+                        fence.token(),
+                        expectedAt(job),
+                        job.chain(),
+                        job.asOf(),
+                        job.order().renaming());
+    }
+
     private CompletableFuture<Job> load(Job job, PhaseRun run, Fence fence) {
-        Location location = expectedAt(job);
-        Work work = job.order().mode() == RestoreMode.REPLACE
-                ? new Work.Replace(fence.token(), location, job.chain(), job.asOf())
-                : new Work.Load(fence.token(), location, job.chain(), job.asOf());
-        return run.work(work)
+        return run.work(workOf(job, fence))
                 .thenCompose(outcome -> job.order().mode() == RestoreMode.FOLLOW
                         ? completedFuture(job.in(Phase.FOLLOWING))
                         : afterLastWrite(job.with(outcome), Phase.FINISHING));

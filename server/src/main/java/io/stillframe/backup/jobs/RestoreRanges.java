@@ -2,14 +2,18 @@ package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.RestoreSlice;
 import io.stillframe.archive.format.RangeStarts;
+import io.stillframe.backup.work.Renaming;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.runtime.Futures;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -37,7 +41,30 @@ final class RestoreRanges {
      *
      * @param slices of about equal size, and at most half of what a range may hold
      */
-    record Division(List<RestoreSlice> slices, RangeStarts ofSource) {}
+    record Division(List<RestoreSlice> slices, RangeStarts ofSource) {
+        /** A new prefix may put keys into one group, which no range's start may divide. */
+        Division renamed(Renaming renaming, Span target) {
+            List<RestoreSlice> renamed = new ArrayList<>();
+            Span rest = target;
+            long bytes = 0;
+            for (RestoreSlice slice : slices) {
+                Key cut = renaming.boundaryFor(slice.span().start());
+                if (rest.start().isBefore(cut)) {
+                    renamed.add(new RestoreSlice(rest.withEnd(cut), bytes));
+                    rest = rest.withStart(cut);
+                    bytes = 0;
+                }
+                bytes += slice.bytes();
+            }
+            renamed.add(new RestoreSlice(rest, bytes));
+            Map<Key, RangeStarts.Start> starts = new TreeMap<>();
+            for (RangeStarts.Start start : ofSource.starts()) {
+                starts.computeIfAbsent(
+                        renaming.boundaryFor(start.key()), key -> new RangeStarts.Start(key, start.pinned()));
+            }
+            return new Division(renamed, new RangeStarts(List.copyOf(starts.values())).within(target));
+        }
+    }
 
     record Pending(Key packedStarts) {}
 

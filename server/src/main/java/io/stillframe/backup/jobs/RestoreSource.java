@@ -4,8 +4,9 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.archive.RestoreSlice;
 import io.stillframe.archive.format.Configuration;
+import io.stillframe.archive.format.VersionSource;
 import io.stillframe.backup.api.JobCalls;
-import io.stillframe.backup.api.RestoreMode;
+import io.stillframe.backup.work.Renaming;
 import io.stillframe.mvcc.VersionView;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Span;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 record RestoreSource(Chain chain, @Nullable Configuration configuration, boolean mayLackKeys) {
     private static final long SLICE_BYTES_MIN = 4 << 20;
 
+    /** A key beyond this that grows too long is found only by the load, which then takes its rows back. */
+    private static final long RENAMING_TRIED_BYTES = 64 << 20;
+
     /** Refuses a restore that would bring back nothing under its prefix, or that cannot fit. */
     static RestoreSource choose(Archive archive, Order order, RestoreSpace space) {
         Archive.State state = archive.state(
@@ -24,26 +28,37 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration, boolean
                 order.collection().cluster(),
                 order.acceptsIncomplete());
         Chain chain = state.chain();
+        Renaming renaming = Renaming.orNone(order.renaming());
+        Span saved = renaming.sourceOf(order.span());
         if (!order.restoresAllKeys()) {
-            requireSomeKey(archive, chain, order.span());
+            requireSomeKey(archive, chain, saved);
+        }
+        if (renaming.lengthens()) {
+            VersionSource rows = renaming.read(order.span(), span -> archive.liveKeys(chain, span));
+            for (long bytes = 0; bytes < RENAMING_TRIED_BYTES && rows.hasNext(); ) {
+                bytes += rows.take().logicalBytes();
+            }
         }
         // A replacement may have to write every key, and those that it overwrites stay as history.
-        RestoreSpace needed = order.mode() == RestoreMode.REPLACE ? space.besideFullMinority() : space;
-        needed.require(archive, chain, order.span());
+        RestoreSpace needed = order.mode().compares() ? space.besideFullMinority() : space;
+        needed.require(archive, chain, saved);
         return new RestoreSource(chain, archive.configurationOf(chain), state.mayLackKeys());
     }
 
     /** Cuts the job's span into a few slices for each node, unless they would be too large or small. */
     static RestoreRanges.Division divide(Archive archive, Job job, int nodes, long bytesMax) {
         Chain chain = archive.chain(job.chain(), job.asOf());
-        Span span = job.order().span();
+        Renaming renaming = Renaming.orNone(job.order().renaming());
+        Span span = renaming.sourceOf(job.order().span());
         long spanBytes = span.equals(Span.ALL)
                 ? chain.logicalBytes()
                 : RestoreSlice.bytesOf(archive.slices(chain, span, bytesMax));
         long sliceBytes =
                 Math.min(Math.max(spanBytes / RestoreRanges.LOADED_PER_NODE / nodes, SLICE_BYTES_MIN), bytesMax);
         return new RestoreRanges.Division(
-                archive.slices(chain, span, sliceBytes), archive.rangesOf(chain).within(span));
+                        archive.slices(chain, span, sliceBytes),
+                        archive.rangesOf(chain).within(span))
+                .renamed(renaming, job.order().span());
     }
 
     private static void requireSomeKey(Archive archive, Chain chain, Span span) {

@@ -15,6 +15,7 @@ import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.OpenCollection;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.backup.work.Work;
+import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Timestamps;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Invariants;
@@ -150,7 +151,8 @@ final class Standby {
         Location location = job.order().collection();
         Work work = switch (round.way()) {
             case CHANGES -> new Work.Update(fence.token(), location, round.chain(), plan.asOf());
-            case COMPARISON -> new Work.Replace(fence.token(), location, round.chain(), round.asOf());
+            case COMPARISON ->
+                new Work.Replace(fence.token(), location, round.chain(), round.asOf(), Request.LATEST, false);
             case REVERSAL -> new Work.Revert(fence.token(), plan.baselineAt());
             case UNPLANNED -> throw Invariants.broken("only a planned round is applied");
         };

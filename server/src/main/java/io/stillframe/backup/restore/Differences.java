@@ -1,5 +1,6 @@
 package io.stillframe.backup.restore;
 
+import io.stillframe.backup.api.KeyChanges;
 import io.stillframe.backup.work.Totals;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
@@ -44,13 +45,20 @@ final class Differences implements RestoreRows {
         List<Version> kept = wanted.takeBefore(resume);
         SortedMap<Key, Version> changes = new TreeMap<>();
         kept.forEach(row -> changes.put(row.key(), row));
+        long changed = 0;
+        long deleted = 0;
         for (Version row : stored.takeBefore(resume)) {
             Version target = changes.putIfAbsent(row.key(), Version.absent(row.key()));
-            if (target != null && Arrays.equals(target.value(), row.value())) {
+            if (target == null) {
+                deleted++;
+            } else if (Arrays.equals(target.value(), row.value())) {
                 changes.remove(row.key());
+            } else {
+                changed++;
             }
         }
-        return new Chunk(List.copyOf(changes.values()), Totals.of(kept, 0), resume);
+        KeyChanges counted = new KeyChanges(changes.size() - changed - deleted, changed, deleted);
+        return new Chunk(List.copyOf(changes.values()), Totals.of(kept, 0).with(counted), resume);
     }
 
     private static final class Side {

@@ -7,10 +7,12 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.archive.ReadAheadShares;
+import io.stillframe.archive.format.VersionSource;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.backup.work.Assignment;
 import io.stillframe.backup.work.Blocking;
 import io.stillframe.backup.work.Location;
+import io.stillframe.backup.work.Renaming;
 import io.stillframe.backup.work.Strays;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.backup.work.Work;
@@ -109,12 +111,15 @@ public final class Loader {
                 load,
                 ahead,
                 archive -> archive.chain(load.chain(), load.asOf()),
-                (blocking, archive, chain, extent) -> new BackupFeed(
-                        loop,
-                        extent,
-                        span -> new ParcelFeed(courier, blocking, rest -> archive.liveKeys(chain, rest, ahead), span),
-                        span -> new LogFeed(
-                                fence, new BackupRows(blocking, () -> archive.liveKeys(chain, span, ahead)))));
+                (blocking, archive, chain, extent) -> {
+                    Function<Span, VersionSource> rows = span ->
+                            Renaming.orNone(load.renaming()).read(span, saved -> archive.liveKeys(chain, saved, ahead));
+                    return new BackupFeed(
+                            loop,
+                            extent,
+                            span -> new ParcelFeed(courier, blocking, rows, span),
+                            span -> new LogFeed(fence, new BackupRows(blocking, () -> rows.apply(span))));
+                });
     }
 
     /** A round changes a few rows in every range, which is what a log is good at. */
@@ -137,8 +142,12 @@ public final class Loader {
                 replace,
                 ahead,
                 archive -> archive.chain(replace.chain(), replace.asOf()),
-                (blocking, archive, chain, span) ->
-                        toward(new BackupRows(blocking, () -> archive.liveKeys(chain, span, ahead)), fence, span));
+                (blocking, archive, chain, span) -> {
+                    RestoreRows changes = new Differences(
+                            new BackupRows(blocking, () -> archive.liveKeys(chain, span, ahead)),
+                            StoredRows.at(fence, span, replace.over()));
+                    return new LogFeed(fence, replace.dryRun() ? changes.onlyCounted() : changes);
+                });
     }
 
     public Worker start(Work.Revert revert, Assignment assignment) {

@@ -16,6 +16,11 @@ interface RestoreRows {
     /** The next rows, of about this many bytes. */
     CompletableFuture<Chunk> next(int bytes);
 
+    /** The same progress, with nothing to write. */
+    default RestoreRows onlyCounted() {
+        return bytes -> next(bytes).thenApply(chunk -> new Chunk(List.of(), chunk.restored(), chunk.resume()));
+    }
+
     /**
      * Every row before {@code resume}. Only a null {@code resume} ends the span.
      *

@@ -2,6 +2,7 @@ package io.stillframe.backup.work;
 
 import io.stillframe.mvcc.Selection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a node does with each extent that it is given. */
 public sealed interface Work {
@@ -19,13 +20,25 @@ public sealed interface Work {
     record Hash(long asOf) implements Work {}
 
     /** Writes the state of a chain of backups behind a fence. */
-    record Load(long fence, Location location, List<String> chain, long asOf) implements Work, FromCollection {}
+    record Load(
+            long fence,
+            Location location,
+            List<String> chain,
+            long asOf,
+            @Nullable Renaming renaming) implements Work, FromCollection {}
 
     /** Writes the newest version of each key that some incrementals have changed after a time, deletes included. */
     record Update(long fence, Location location, List<String> chain, long after) implements Work, FromCollection {}
 
-    /** Makes the keys behind a fence those of a chain of backups, whatever they are now. */
-    record Replace(long fence, Location location, List<String> chain, long asOf) implements Work, FromCollection {}
+    /**
+     * Makes the keys behind a fence those of a chain of backups.
+     *
+     * @param over the time of the keys that it compares with, or {@code Request.LATEST}. Given one after which only this
+     *     work has written them, it counts the same changes however often it is repeated
+     * @param dryRun whether only to count. That needs no fence
+     */
+    record Replace(long fence, Location location, List<String> chain, long asOf, long over, boolean dryRun)
+            implements Work, FromCollection {}
 
     /** Makes the keys behind a fence what they were in this cluster at a timestamp. */
     record Revert(long fence, long asOf) implements Work {}
