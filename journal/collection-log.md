@@ -43,7 +43,7 @@ The log is not signed, since `backup delete` and the clearing up after a failed 
 evident. A changed time is, because a summary is compared with its signed manifest before that backup is read or deleted.
 
 New backups used to avoid every damaged manifest, as all were read. Now the newest 256 and the newest full's are. Older damage
-shows as damage to data does.
+shows as damage to data does. That was [a step back, and was mended](bugs/backups-built-on-an-old-bad-manifest.md).
 
 ## What nearly went wrong
 

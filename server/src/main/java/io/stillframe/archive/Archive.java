@@ -246,7 +246,7 @@ public final class Archive implements AutoCloseable {
         return publisher(spec, true).publish(lists, unlisted, random);
     }
 
-    /** Every backup. Of their manifests it reads only {@linkplain Inventory#CHECKED_MAX the newest}. */
+    /** Every backup. Of their manifests it reads only {@linkplain Inventory#CHECKED_MAX some}. */
     public Contents contents() {
         return freshView(Scope.ALL).contents();
     }
@@ -566,6 +566,11 @@ public final class Archive implements AutoCloseable {
         }
         manifests.forget(remembered.ids());
         return search.get() != null;
+    }
+
+    /** Checks the manifests of a few backups that are later than the time or, if there are none, of the oldest. */
+    public ManifestScrub scrub(String clusterId, long after) {
+        return ManifestScrub.step(inventory, chainsFrom(clusterId, Long.MAX_VALUE), clusterId, after);
     }
 
     /** Deletes the files of backups whose deletion was cut short. */

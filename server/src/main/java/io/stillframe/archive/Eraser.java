@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,15 +37,21 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
     /**
      * @param ids in an order in which it may stop anywhere
      * @param replacements the backups that take their place. They have been read back, which may be hours ago
+     * @param links the rest of the chains on whose word they go. Only their manifests are checked
      */
-    record Deletion(List<String> ids, Collection<BackupSummary> replacements) {
+    record Deletion(List<String> ids, Collection<BackupSummary> replacements, Collection<BackupSummary> links) {
         static final Deletion NONE = new Deletion(List.of(), List.of());
+
+        Deletion(List<String> ids, Collection<BackupSummary> replacements) {
+            this(ids, replacements, List.of());
+        }
     }
 
     /** Deletes what is chosen, and gives the ids. The choice is made anew after every change of the collection. */
     List<String> delete(Scope scope, Function<View, Deletion> choice) {
         Set<String> deleted = new LinkedHashSet<>();
         Set<String> checked = new HashSet<>();
+        Set<BackupSummary> withFiles = new HashSet<>();
         for (int attempts = 0; ; attempts++) {
             Inventory.requirePatience(attempts);
             View view = inventory.view(scope, checked);
@@ -56,11 +63,17 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
             if (batch.isEmpty()) {
                 return List.copyOf(deleted);
             }
-            List<BackupSummary> unchecked = chosen.replacements().stream()
-                    .filter(backup -> checked.add(backup.id()))
+            List<BackupSummary> unchecked =
+                    chosen.replacements().stream().filter(withFiles::add).toList();
+            List<String> unread = Stream.concat(
+                            batch.stream(),
+                            Stream.concat(unchecked.stream(), chosen.links().stream())
+                                    .map(BackupSummary::id))
+                    .filter(checked::add)
                     .toList();
             // The log is not signed, so the choice counts only once it has been made beside these manifests.
-            if (checked.addAll(batch) || !unchecked.isEmpty()) {
+            if (!unread.isEmpty() || !unchecked.isEmpty()) {
+                manifests.forget(unread);
                 unchecked.forEach(this::requireFilesOf);
                 continue;
             }

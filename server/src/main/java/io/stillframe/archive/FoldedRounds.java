@@ -64,13 +64,14 @@ record FoldedRounds(Destination destination, Keyring keys, Holds holds, Eraser e
         long heldFrom = holds.oldest(clusterId, endedBy).map(Holds.Hold::from).orElse(Long.MAX_VALUE);
         List<String> folded = new ArrayList<>();
         Set<BackupSummary> replacements = new LinkedHashSet<>();
-        replaced(rounds, view.dependable(), keys, clusterId, endedBy, heldFrom).forEach((id, wider) -> {
+        RestorableTimes dependable = view.dependable();
+        replaced(rounds, dependable, keys, clusterId, endedBy, heldFrom).forEach((id, wider) -> {
             if ((listed.contains(id) || hasFiles.computeIfAbsent(id, this::hasFiles)) && evidence.askFor(wider)) {
                 folded.add(id);
                 replacements.addAll(wider);
             }
         });
-        return new Deletion(folded.reversed(), replacements);
+        return new Deletion(folded.reversed(), replacements, dependable.linksTo(replacements));
     }
 
     /** An earlier one may be listed without the view's knowing. */

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 record Inventory(CollectionLog log, Manifests manifests, Importer importer) {
     /**
-     * A view reads so many of the newest manifests, and the newest full's, so that new backups build on none that is
-     * damaged. Damage to an older one shows as damage to data does: when the backup is verified, restored or deleted.
+     * A view reads so many of the newest manifests. It also reads all that a restore of the newest state would, so that
+     * new backups build on none that is damaged. The others are left to the {@link ManifestScrub}.
      */
     static final int CHECKED_MAX = 256;
 
@@ -48,12 +48,13 @@ record Inventory(CollectionLog log, Manifests manifests, Importer importer) {
 
     /** Also reads these backups' manifests. One that was read before is not read again, until it is forgotten. */
     View view(Scope scope, Set<String> ids) {
-        return view(scope, (backups, last) -> toCheck(backups, last, ids), manifests::read);
+        return view(
+                scope, (snapshot, farthest, unusable) -> toCheck(snapshot, farthest, ids, unusable), manifests::read);
     }
 
     /** Reads every manifest, and counts any that is refused as damaged, also one of an unknown format. */
     View wholeView() {
-        return view(Scope.ALL, (backups, _) -> backups, manifests::readLeniently);
+        return view(Scope.ALL, (snapshot, _, _) -> snapshot.backups(), manifests::readLeniently);
     }
 
     /** Repeats an attempt, which ends in {@link #offer}, until that says that the matter is settled. */
@@ -144,7 +145,7 @@ record Inventory(CollectionLog log, Manifests manifests, Importer importer) {
     }
 
     private interface Choice {
-        List<BackupSummary> toCheck(List<BackupSummary> listed, @Nullable BackupSummary farthest);
+        List<BackupSummary> toCheck(Snapshot snapshot, @Nullable BackupSummary farthest, Set<String> unusable);
     }
 
     private View view(Scope asked, Choice choice, Function<List<String>, Contents> reader) {
@@ -162,7 +163,7 @@ record Inventory(CollectionLog log, Manifests manifests, Importer importer) {
                     .filter(scope.farEnough())
                     .findFirst()
                     .orElse(null);
-            List<BackupSummary> checked = choice.toCheck(snapshot.backups(), farthest);
+            List<BackupSummary> checked = choice.toCheck(snapshot, farthest, unusable);
             Contents read = reader.apply(
                     Stream.concat(checked.stream().map(BackupSummary::id), snapshot.entry().unread().stream())
                             .toList());
@@ -177,12 +178,14 @@ record Inventory(CollectionLog log, Manifests manifests, Importer importer) {
                 continue;
             }
             View view = viewOf(snapshot, checked, read, found, farthest == null ? Long.MIN_VALUE : farthest.asOf());
-            if (farthest == null
-                    || !(view.hidden().containsKey(farthest.id())
-                            || view.leaving().contains(farthest.id()))) {
+            // A chain goes round these if it can, and the scope past them.
+            boolean foundMore = unusable.addAll(view.hidden().keySet());
+            foundMore |= unusable.addAll(view.leaving());
+            if (!foundMore
+                    || ((farthest == null || !unusable.contains(farthest.id()))
+                            && Set.copyOf(checked).containsAll(choice.toCheck(snapshot, farthest, unusable)))) {
                 return view;
             }
-            unusable.add(farthest.id());
         }
     }
 
@@ -215,17 +218,16 @@ record Inventory(CollectionLog log, Manifests manifests, Importer importer) {
     }
 
     private static List<BackupSummary> toCheck(
-            List<BackupSummary> listed, @Nullable BackupSummary farthest, Set<String> ids) {
+            Snapshot snapshot, @Nullable BackupSummary farthest, Set<String> named, Set<String> unusable) {
+        List<BackupSummary> listed = snapshot.backups();
+        Set<String> ids = new HashSet<>(named);
+        ids.addAll(unusable);
+        ids.addAll(snapshot.entry().suspects());
+        Line.newestChains(listed, unusable).forEach(backup -> ids.add(backup.id()));
         List<BackupSummary> checked = new ArrayList<>();
-        boolean hasFull = false;
-        int newer = 0;
         for (BackupSummary backup : listed.reversed()) {
-            if (newer++ < CHECKED_MAX
-                    || (backup.startsChain() && !hasFull)
-                    || backup.equals(farthest)
-                    || ids.contains(backup.id())) {
+            if (checked.size() < CHECKED_MAX || backup.equals(farthest) || ids.contains(backup.id())) {
                 checked.add(backup);
-                hasFull |= backup.startsChain();
             }
         }
         return checked;

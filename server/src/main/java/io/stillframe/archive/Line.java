@@ -5,8 +5,11 @@ import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.Window;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * costs one search. Any thread may call.
  */
 final class Line {
+    record Name(String clusterId, boolean encrypted) {}
+
     private final List<BackupSummary> allIncrementals;
     private final StartIndex fulls;
     private final StartIndex incrementals;
@@ -31,6 +36,29 @@ final class Line {
         fulls = new StartIndex(allFulls);
         incrementals = new StartIndex(allIncrementals);
         covered = coveredFrom(allFulls);
+    }
+
+    /** For each line among the backups, its newest full and the incrementals that lead on from that, without the unusable. */
+    static List<BackupSummary> newestChains(List<BackupSummary> oldestFirst, Set<String> unusable) {
+        Map<Name, List<BackupSummary>> later = new HashMap<>();
+        Set<Name> done = new HashSet<>();
+        List<BackupSummary> links = new ArrayList<>();
+        for (BackupSummary backup : oldestFirst.reversed()) {
+            Name line = new Name(backup.clusterId(), backup.encrypted());
+            if (done.contains(line) || unusable.contains(backup.id())) {
+                continue;
+            }
+            List<BackupSummary> newestFirst = later.computeIfAbsent(line, _ -> new ArrayList<>());
+            if (backup.startsChain()) {
+                done.add(line);
+                links.add(backup);
+                links.addAll(
+                        follow(new StartIndex(List.copyOf(newestFirst.reversed())), backup.asOf(), Long.MAX_VALUE));
+            } else {
+                newestFirst.add(backup);
+            }
+        }
+        return links;
     }
 
     /** Exactly the moments that {@link #chainTo} has a chain for. */

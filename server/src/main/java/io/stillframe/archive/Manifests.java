@@ -132,6 +132,21 @@ final class Manifests {
         return backups;
     }
 
+    /** Those whose manifests are gone, damaged or not as listed. One that the store refuses or fails to read is not among them. */
+    List<BackupSummary> faulty(List<BackupSummary> listed) {
+        List<BackupSummary> faulty = new ArrayList<>();
+        sideBySide(listed, backup -> Optional.of(backup).filter(this::isFaulty), found -> found.ifPresent(faulty::add));
+        return faulty;
+    }
+
+    private boolean isFaulty(BackupSummary listed) {
+        BackupSummary known = remembered.get(listed.id());
+        Reading reading = known == null ? read(listed.id(), _ -> true) : new Reading(listed.id(), known, null);
+        return reading.damage() == null
+                ? reading.backup() == null || !agree(listed, reading.backup())
+                : reading.damage() instanceof DamagedRecord;
+    }
+
     BackupSummary summaryOf(Manifest backup) {
         return BackupSummary.of(backup, keys);
     }

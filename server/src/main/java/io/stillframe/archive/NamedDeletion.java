@@ -23,8 +23,8 @@ record NamedDeletion(Holds holds, Eraser eraser, Set<String> ids, long now) {
                     .filter(ids::contains)
                     .toList();
             order.stream().filter(unlocked::add).forEach(this::requireUnlocked);
-            Set<BackupSummary> replacements = order.isEmpty() ? Set.of() : replacements(view);
-            return evidence.askFor(replacements) ? new Deletion(order, replacements) : Deletion.NONE;
+            Deletion deletion = order.isEmpty() ? Deletion.NONE : plan(order, view);
+            return evidence.askFor(deletion.replacements()) ? deletion : Deletion.NONE;
         });
     }
 
@@ -35,8 +35,8 @@ record NamedDeletion(Holds holds, Eraser eraser, Set<String> ids, long now) {
         }
     }
 
-    /** The backups that take the place of those that go. Refuses if anything would be cut off. */
-    private Set<BackupSummary> replacements(View view) {
+    /** Finds the backups that take the place of those that go. Refuses if anything would be cut off. */
+    private Deletion plan(List<String> order, View view) {
         Contents contents = view.contents();
         // One that the store cannot read may be sound, and so counts like any other.
         RestorableTimes before = new RestorableTimes(Stream.concat(
@@ -71,7 +71,13 @@ record NamedDeletion(Holds holds, Eraser eraser, Set<String> ids, long now) {
         List.copyOf(replacements).stream()
                 .filter(BackupSummary::mayLackKeys)
                 .forEach(doubtful -> replacements.add(soundFullAfter(doubtful, after)));
-        return replacements;
+        Set<BackupSummary> links = after.linksTo(going);
+        going.stream()
+                .flatMap(backup -> nextFull(backup, after).stream())
+                .distinct()
+                .flatMap(full -> Stream.ofNullable(after.chainAround(full)))
+                .forEach(around -> links.addAll(around.backups()));
+        return new Deletion(order, replacements, links);
     }
 
     private BackupSummary soundFullAfter(BackupSummary doubtful, RestorableTimes after) {
@@ -101,11 +107,14 @@ record NamedDeletion(Holds holds, Eraser eraser, Set<String> ids, long now) {
      * damaged, the way back is through the backup that goes.
      */
     private static Optional<BackupSummary> fullLeftAloneBy(BackupSummary going, RestorableTimes after) {
+        return nextFull(going, after).filter(full -> after.chainAround(full) == null);
+    }
+
+    private static Optional<BackupSummary> nextFull(BackupSummary going, RestorableTimes after) {
         return after.backupsOf(going.clusterId()).stream()
                 .filter(BackupSummary::startsChain)
                 .filter(full -> full.asOf() >= going.asOf() || full.asOf() > going.firstRestorable())
-                .findFirst()
-                .filter(full -> after.chainAround(full) == null);
+                .findFirst();
     }
 
     private void requireNotHeld(BackupSummary backup, RestorableTimes timeline) {

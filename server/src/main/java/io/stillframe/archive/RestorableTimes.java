@@ -8,7 +8,9 @@ import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.Window;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,10 +40,8 @@ final class RestorableTimes {
 
     private final List<BackupSummary> backups;
 
-    private record LineName(String clusterId, boolean encrypted) {}
-
     /** Each is indexed when it is first asked for. */
-    private final Map<LineName, Line> lines = new ConcurrentHashMap<>();
+    private final Map<Line.Name, Line> lines = new ConcurrentHashMap<>();
 
     RestorableTimes(List<BackupSummary> backups) {
         this.backups = backups.stream().sorted(BackupSummary.OLDEST_FIRST).toList();
@@ -233,6 +233,19 @@ final class RestorableTimes {
         return line(clusterId, encrypted).chainTo(asOf);
     }
 
+    /** All that the chains to these backups' times are made of. */
+    Set<BackupSummary> linksTo(Collection<BackupSummary> ends) {
+        Set<BackupSummary> links = new LinkedHashSet<>();
+        for (BackupSummary end :
+                ends.stream().sorted(BackupSummary.OLDEST_FIRST.reversed()).toList()) {
+            Route chain = links.contains(end) ? null : chainTo(end);
+            if (chain != null) {
+                links.addAll(chain.backups());
+            }
+        }
+        return links;
+    }
+
     /** The backups that give the state at a full's time without it, or null if there are none. */
     @Nullable
     Route chainAround(BackupSummary full) {
@@ -247,7 +260,7 @@ final class RestorableTimes {
 
     private Line line(String clusterId, boolean encrypted) {
         return lines.computeIfAbsent(
-                new LineName(clusterId, encrypted),
+                new Line.Name(clusterId, encrypted),
                 _ -> new Line(backupsOf(clusterId).stream()
                         .filter(backup -> backup.encrypted() == encrypted)
                         .toList()));

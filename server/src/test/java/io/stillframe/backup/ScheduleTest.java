@@ -303,6 +303,24 @@ class ScheduleTest extends ClusterFixture {
         assertThat(archive.chain(null).ids()).hasSizeGreaterThan(4);
     }
 
+    @Test
+    void aLostManifestEarlyInALongChainBringsAFullAndStaysReported() {
+        cluster.call(new CreateSchedule(1, URI, null, "0 0 29 2 *", "* * * * * *", 0));
+        while (archive.list().size() < 270) {
+            pass(30);
+        }
+        String lost = archive.list().get(1).id();
+
+        destination.files().remove("manifests/" + lost + ".manifest");
+        pass(20);
+
+        assertThat(archive.chain(null).ids()).hasSizeBetween(2, 20);
+        assertThat(archive.contents().damaged()).containsOnlyKeys(lost);
+        assertThat(cluster.status().warnings())
+                .filteredOn(warning -> warning.contains(lost))
+                .hasSize(1);
+    }
+
     private ScheduleInfo create(Duration keep) {
         return cluster.call(new CreateSchedule(1001, URI, null, NIGHTLY, HOURLY, keep.toNanos()));
     }

@@ -80,6 +80,24 @@ final class Checkpoints {
         return List.copyOf(newestFirst.reversed());
     }
 
+    List<BackupSummary> backupsAfter(Entry entry, long asOf, int count) {
+        List<Part> parts = entry.checkpoint();
+        for (int index = 0; index < Math.max(1, parts.size()); index++) {
+            if (index + 1 < parts.size() && parts.get(index + 1).firstAsOf() <= asOf) {
+                continue;
+            }
+            List<BackupSummary> later =
+                    changed(entry, index, parts.isEmpty() ? List.of() : read(parts.get(index))).stream()
+                            .filter(backup -> backup.asOf() > asOf)
+                            .toList();
+            if (!later.isEmpty()) {
+                long last = later.get(Math.min(count, later.size()) - 1).asOf();
+                return later.stream().filter(backup -> backup.asOf() <= last).toList();
+            }
+        }
+        return List.of();
+    }
+
     /** Stores the parts that the entry's recent changes touch, and gives the entry with those. */
     Entry write(Entry entry, String requiredFolder) {
         List<Part> before = entry.checkpoint();

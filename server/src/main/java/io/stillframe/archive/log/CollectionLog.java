@@ -85,6 +85,11 @@ public final class CollectionLog implements Keyring.EarlierKeys {
         return checkpoints.backups(entry, farEnough);
     }
 
+    /** The first few of the entry's backups that are later than the time, oldest first. It never parts those of one time. */
+    public List<BackupSummary> backupsAfter(Entry entry, long asOf, int count) {
+        return checkpoints.backupsAfter(entry, asOf, count);
+    }
+
     /** Offers the entry that follows the newest. Only a new reading tells whether it counts. */
     public void append(Entry newest, Entry next) {
         boolean due = next.added().size() + next.removed().size() > RECENT_MAX;

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param erasing the ids whose files are being deleted. None of them is listed, or may be published
  * @param unread the ids of manifests that could not be read when the log was made from them, so that their times are unknown
  * @param leaving the backups that version 0.6.0 was about to delete then. Nothing new may depend on them
+ * @param suspects the listed backups whose manifests were found damaged or missing. Readers check those for themselves
  */
 public record Entry(
         int format,
@@ -35,7 +36,8 @@ public record Entry(
         List<Removal> removed,
         List<String> erasing,
         List<String> unread,
-        List<String> leaving) {
+        List<String> leaving,
+        List<String> suspects) {
     static final int FORMAT = 1;
 
     /** A file of the checkpoint. It has the backups from its {@code firstAsOf} until the next part's. */
@@ -62,6 +64,7 @@ public record Entry(
         erasing = List.copyOf(erasing);
         unread = List.copyOf(unread);
         leaving = List.copyOf(leaving);
+        suspects = List.copyOf(suspects);
     }
 
     /** The entry that begins a log, or begins it anew, with what the manifests say. */
@@ -85,7 +88,8 @@ public record Entry(
                 List.of(),
                 erasing,
                 unread,
-                leaving);
+                leaving,
+                List.of());
     }
 
     public Entry publishing(BackupSummary backup) {
@@ -127,7 +131,25 @@ public record Entry(
                 removed,
                 erasing,
                 unread,
-                leaving);
+                leaving,
+                suspects);
+    }
+
+    public Entry suspecting(List<String> ids) {
+        return new Entry(
+                FORMAT,
+                number + 1,
+                "suspects",
+                identity,
+                identityNumber,
+                indexedAt,
+                checkpoint,
+                added,
+                removed,
+                erasing,
+                unread,
+                leaving,
+                ids);
     }
 
     boolean isDeletion() {
@@ -148,7 +170,8 @@ public record Entry(
                 List.of(),
                 erasing,
                 unread,
-                leaving);
+                leaving,
+                suspects);
     }
 
     private Entry next(
@@ -165,7 +188,8 @@ public record Entry(
                 minus,
                 barred,
                 without(unread, gone),
-                without(leaving, gone));
+                without(leaving, gone),
+                without(suspects, gone));
     }
 
     private static <T> List<T> plus(List<T> first, List<T> second) {

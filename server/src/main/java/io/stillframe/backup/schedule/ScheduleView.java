@@ -93,8 +93,9 @@ final class ScheduleView {
             if (trouble != null) {
                 warnings.add(schedule + " " + trouble);
             }
+            surveys.damage(schedule).ifPresent(damage -> warnings.add(schedule + " found that " + damage));
         }
-        return warnings;
+        return warnings.stream().distinct().toList();
     }
 
     /** Null for a cluster that has never had a schedule or taken another's place, since nothing has stopped there. */

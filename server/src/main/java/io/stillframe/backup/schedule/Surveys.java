@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Cover;
 import io.stillframe.archive.KeyChange;
+import io.stillframe.archive.ManifestScrub;
 import io.stillframe.archive.Period;
+import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.jobs.Coordinator;
@@ -18,10 +20,13 @@ import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads a schedule's collection whenever its row is {@linkplain ScheduleStore#doubt in doubt}, and makes the row agree:
@@ -29,13 +34,14 @@ import org.jspecify.annotations.Nullable;
  * backup by hand needs a rule of its own. Until the collection answers, the row and its hold stay as they are.
  */
 final class Surveys {
+    private static final Logger LOG = LoggerFactory.getLogger(Surveys.class);
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(2);
 
     /** Long enough for a daily look at {@code status}. */
     private static final Duration GAP_NAMED_FOR = Duration.ofHours(25);
 
     /** Has no cover if the location must change first, or the schedule has no chain to keep. */
-    private record Findings(Location location, @Nullable Cover cover) {}
+    private record Findings(Location location, @Nullable Cover cover, ManifestScrub scrub) {}
 
     private final Term term;
     private final Coordinator coordinator;
@@ -46,6 +52,7 @@ final class Surveys {
     private final Set<Long> withLoss = new HashSet<>();
     private final Set<Long> askedForFull = new HashSet<>();
     private final Map<Long, Period> gaps = new HashMap<>();
+    private final Map<Long, ManifestScrub> scrubs = new HashMap<>();
 
     Surveys(Term term, Coordinator coordinator, ScheduleStore store, HeldHistory held, ContinuousSchedules continuous) {
         this.term = term;
@@ -71,8 +78,9 @@ final class Surveys {
         String clusterId = term.cluster().clusterId();
         long oldest = coordinator.times().firstUsable(term.leader().gcThreshold());
         long saved = store.reachOf(schedule).saved();
+        ManifestScrub last = scrubs.computeIfAbsent(id, _ -> new ManifestScrub(anyTimeOf(schedule), List.of()));
         term.archives()
-                .call(schedule.location(), archive -> survey(archive, schedule, clusterId, oldest))
+                .call(schedule.location(), archive -> survey(archive, schedule, clusterId, oldest, last))
                 .thenAccept(findings -> adopt(schedule, saved, findings))
                 .exceptionallyCompose(failure -> {
                     // A refusal lasts, and the next run will report it.
@@ -98,8 +106,30 @@ final class Surveys {
                         + Timestamps.toInstant(gap.to()) + " can be restored");
     }
 
+    /** What is wrong with the newest manifest that is known to be bad. */
+    Optional<String> damage(Schedule schedule) {
+        return Optional.ofNullable(scrubs.get(schedule.id()))
+                .flatMap(scrub -> scrub.damage().stream().findFirst());
+    }
+
+    /** Where a term's scrub begins, so that short terms do not all check the same manifests. */
+    private long anyTimeOf(Schedule schedule) {
+        return schedule.createdAt() + term.random().nextLong(Math.max(1, term.time() - schedule.createdAt()));
+    }
+
+    /** A scrub that fails, as on a full share, must not keep the schedule from mending its chain. The next goes on. */
+    private static ManifestScrub scrubAfter(ManifestScrub last, Archive archive, String clusterId) {
+        try {
+            return archive.scrub(clusterId, last.reached());
+        } catch (ArchiveException failure) {
+            LOG.info("Could not check a collection's old manifests: {}", failure.getMessage());
+            return last;
+        }
+    }
+
     /** Runs on a worker. */
-    private static Findings survey(Archive archive, Schedule schedule, String clusterId, long oldestRetained) {
+    private static Findings survey(
+            Archive archive, Schedule schedule, String clusterId, long oldestRetained, ManifestScrub last) {
         Location location = schedule.location();
         String id = archive.ownership().collectionId();
         // A lost identity is written again with a new id. The schedule's own backup shows that it is the same
@@ -109,23 +139,24 @@ final class Surveys {
                 && archive.list().stream()
                         .anyMatch(backup ->
                                 backup.clusterId().equals(clusterId) && backup.asOf() == schedule.lastSuccess())) {
-            return new Findings(location.withId(id), null);
+            return new Findings(location.withId(id), null, last);
         }
         DestinationCheck.requireCollection(archive, location);
         Optional<KeyChange> change = archive.ownership().keyChange().filter(KeyChange::atHand);
         if (change.isPresent()) {
-            return new Findings(location.withKeyFile(requireNonNull(change.get().keyFile())), null);
+            return new Findings(location.withKeyFile(requireNonNull(change.get().keyFile())), null, last);
         }
         // A new schedule follows the backups that are there.
         boolean isNew = schedule.lastSuccess() == 0;
         if (isNew && schedule.incremental() == null) {
-            return new Findings(location, null);
+            return new Findings(location, null, last);
         }
         archive.ownership().requireMayWrite(clusterId);
         Cover cover = archive.cover(clusterId, oldestRetained, schedule.heldFrom());
         // A share that went away meanwhile would look like a collection without backups.
         DestinationCheck.requireCollection(archive, location);
-        return new Findings(location, isNew && !cover.followable() ? null : cover);
+        return new Findings(
+                location, isNew && !cover.followable() ? null : cover, scrubAfter(last, archive, clusterId));
     }
 
     private void adopt(Schedule asked, long savedBefore, Findings findings) {
@@ -133,6 +164,7 @@ final class Surveys {
         if (schedule == null || term.leader().ended().isDone()) {
             return;
         }
+        scrubs.put(schedule.id(), findings.scrub());
         if (!schedule.location().equals(asked.location())
                 || schedule.lastSuccess() != asked.lastSuccess()
                 || schedule.coveredTo() != asked.coveredTo()
