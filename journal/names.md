@@ -34,16 +34,32 @@ The old rule was that only the list's lowest address forms a cluster. That needs
 | The lowest address behind the name forms it | Two nodes can each be the lowest that they see |
 | Refuse every shared name | Safe, but it is the usual way to run on Kubernetes |
 | A majority of the records | Majorities of two different sets need not overlap |
-| An option for the number of nodes | Decides every case, but is one more thing to get wrong. Not built |
-| Every record answers, at least three nodes, and a round of claims | Chosen |
+| An option for the number of nodes | Rejected at first, as one more thing to get wrong. Added later: see below |
+| Every record answers, at least three nodes, and a round of claims | Chosen at first. The claims remain |
 
 Two nodes can both finish their claims only if they have no node in common: the second to reach a common node hears of the first, and must then ask it.
 Each marks itself as claiming before it asks anybody, so at least one sees the other's mark.
-With up to five nodes, any two sets of three overlap. Six nodes that DNS splits cleanly in two cannot be told from two clusters.
-No message passes between the halves, and each sees just what a sound cluster of three sees, so a rule that refused them would refuse that too.
-Only the operator can supply the missing fact, and one node's own name in the list does that without a new option (`SharedNameTest`).
+With up to five nodes, any two sets of three overlap. Six nodes that DNS split cleanly in two still formed two clusters.
 
-Claims are kept in memory. To lose one, the common node must restart before it has heard of the cluster, while that cluster's nodes are missing from the others' records or silent.
-A name that shows a node only itself cannot be told from an alias of a lone node, so `init` is refused for both.
+### Groups that DNS splits
+
+No message passes between the halves, and each sees just what a sound cluster of three sees, so a rule that refuses them refuses that too.
+We first concluded that this could not be refused, and gave advice in the manual. The proof was right and the conclusion wrong: the sound cluster can be refused as well,
+until the operator supplies the missing fact. No release has promised that a shared name works. The manual of 0.6.0 tells of a list of addresses.
+
+| Option | Verdict |
+|---|---|
+| Wait for the records to settle | A split can last for any time |
+| Demand one node's own name in the list | Works, and stays. But it needs a restart of every node after the refusal, and some platforms give a node no name |
+| `node start --nodes N` | The same restart, and a number that goes stale in every node's options |
+| `init --nodes N`, and a majority answers | Two majorities may share one node, which keeps its claims in memory. If it restarts between the two, both succeed |
+| `init --nodes N`, and exactly N answer | Chosen. Whoever formed a cluster first is among them, and has that on its disk. A number that is too low is caught whenever DNS shows more. Every record had to answer already |
+
+The rule of three nodes is gone, so one or two nodes behind an alias can form a cluster again, with `--nodes`.
+A list of one alias needs the number even if it shows one node, since DNS may show each group one record (`SharedNameTest`).
+
+What is left is a list that names nodes one by one, `db1,db2,db3`, where every name leads to one machine here and to another there. The manual of 0.6.0 promises that such a list
+forms a cluster by a plain `init`, and each half is exactly that. It is also how a test and a production cluster run from one set of files, where two clusters are right.
+The same holds for IP addresses in two private networks. So it is an assumption in the guarantees, as is a true number.
 
 `init` also calls each founder at the address that it advertises. A bare IPv6 address was only one way to found a cluster whose nodes cannot call each other.

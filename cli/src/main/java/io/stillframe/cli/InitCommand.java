@@ -11,6 +11,14 @@ import picocli.CommandLine.Option;
 @Command(name = "init", description = "Form a new cluster from started nodes. Repeating it changes nothing.")
 final class InitCommand extends ClusterAction {
     @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description =
+                    "How many nodes you have started, all of which must answer. Needed if one name in --join stands for many.")
+    @Nullable
+    Integer nodes;
+
+    @Option(
             names = "--restore",
             paramLabel = "URI",
             description = "Serve nothing until this collection has been restored. Its cluster's settings come back,"
@@ -48,14 +56,21 @@ final class InitCommand extends ClusterAction {
             throw badUsage(
                     "--key-file, --as-of, --cluster, --follow, --accept-incomplete and --detach go with --restore URI.");
         }
-        Admin.Formed formed = cluster().callAnyNode(new Admin.Init());
+        Admin.Formed formed = cluster().callAnyNode(new Admin.Init(statedNodes()));
         answer(
                 formed,
                 () -> "Cluster " + formed.clusterId() + (formed.alreadyFormed() ? " was already" : " is") + " formed.");
     }
 
+    private int statedNodes() {
+        if (nodes != null && nodes < 1) {
+            throw badUsage("--nodes must be at least 1.");
+        }
+        return nodes == null ? 0 : nodes;
+    }
+
     private void formAndRestore(String uri) throws InterruptedException {
-        cluster().callAnyNode(new Admin.InitForRestore());
+        cluster().callAnyNode(new Admin.InitForRestore(statedNodes()));
         // An age means another timestamp each time, so the request's id must show that this is a repeat.
         long requestId = asOf instanceof Moment.Ago ago ? ago.age().toNanos() : Remote.newRequestId();
         RestoreCluster restore = new RestoreCluster(

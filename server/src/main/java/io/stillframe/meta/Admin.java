@@ -12,11 +12,23 @@ import org.jspecify.annotations.Nullable;
 public final class Admin {
     private Admin() {}
 
-    /** Forms a cluster from the node's join list, unless there is one, and answers once it serves. */
-    public record Init() implements Call<Formed> {}
+    /**
+     * Forms a cluster from the node's join list, unless there is one, and answers once it serves.
+     *
+     * @param nodes how many nodes an operator has started, all of which must answer; 0 if not stated
+     */
+    public record Init(int nodes) implements Call<Formed> {
+        public Init() {
+            this(0);
+        }
+    }
 
     /** The same, but a cluster that it forms serves nothing until a restore of all keys is complete. */
-    public record InitForRestore() implements Call<Formed> {}
+    public record InitForRestore(int nodes) implements Call<Formed> {
+        public InitForRestore() {
+            this(0);
+        }
+    }
 
     public record Formed(String clusterId, boolean alreadyFormed) {}
 

@@ -107,9 +107,9 @@ final class Enrolment {
         }
     }
 
-    record FormCluster() implements Call<Admin.Formed> {}
+    record FormCluster(int nodes) implements Call<Admin.Formed> {}
 
-    record FormGatedCluster() implements Call<Admin.Formed> {}
+    record FormGatedCluster(int nodes) implements Call<Admin.Formed> {}
 
     Enrolment(NodeConfig config, Loop loop, RpcCaller caller, NodeFiles files, NodeFiles.Saved saved) {
         this.config = config;
@@ -177,17 +177,18 @@ final class Enrolment {
     }
 
     /** Tries for a moment, since a node that has just begun to listen may still be remembered as unreachable. */
-    CompletableFuture<Admin.Formed> init(boolean gated) {
-        return Futures.retry(loop, INIT_PATIENCE, POLL_PAUSE, Futures::isTransient, () -> initOnce(gated));
+    CompletableFuture<Admin.Formed> init(boolean gated, int nodes) {
+        return Futures.retry(loop, INIT_PATIENCE, POLL_PAUSE, Futures::isTransient, () -> initOnce(gated, nodes));
     }
 
-    private CompletableFuture<Admin.Formed> initOnce(boolean gated) {
+    private CompletableFuture<Admin.Formed> initOnce(boolean gated, int nodes) {
         if (decided || config.join().isEmpty()) {
-            return form(gated);
+            return form(gated, nodes);
         }
         return existingCluster(probeAll(config.join()), answers -> {
             Roll first = Collections.min(answers, Comparator.comparing(Roll::name));
-            return caller.call(first.first(), gated ? new FormGatedCluster() : new FormCluster(), CALL_TIMEOUT)
+            return caller.call(
+                            first.first(), gated ? new FormGatedCluster(nodes) : new FormCluster(nodes), CALL_TIMEOUT)
                     .exceptionallyCompose(failure -> Futures.failed(
                             Futures.codeOf(failure),
                             first.first() + ", which forms the cluster for this join list: "
@@ -195,13 +196,14 @@ final class Enrolment {
         });
     }
 
-    CompletableFuture<Admin.Formed> form(boolean gated) {
+    CompletableFuture<Admin.Formed> form(boolean gated, int nodes) {
         if (decided) {
             return enrolled.thenApply(_ ->
                     new Admin.Formed(Objects.requireNonNull(identity.founding()).clusterId(), true));
         }
         if (forming.isDone()) {
-            forming = existingCluster(noticed.thenCompose(_ -> probeEveryone()), answers -> found(answers, gated));
+            forming =
+                    existingCluster(noticed.thenCompose(_ -> probeEveryone()), answers -> found(answers, gated, nodes));
         }
         return forming;
     }
@@ -235,9 +237,9 @@ final class Enrolment {
                 .orElseGet(() -> ifNone.apply(answers)));
     }
 
-    private CompletableFuture<Admin.Formed> found(List<Roll> answers, boolean gated) {
+    private CompletableFuture<Admin.Formed> found(List<Roll> answers, boolean gated, int nodes) {
         if (decided) {
-            return form(gated);
+            return form(gated, nodes);
         }
         if (wasMemberBefore) {
             return Futures.failed(
@@ -248,11 +250,11 @@ final class Enrolment {
         int release = Formation.standings(answers).mapToInt(Standing::release).reduce(config.release(), Math::min);
         String clusterId = Identity.randomName(random);
         return formation
-                .attempt(answers, founders -> {
+                .attempt(answers, nodes, founders -> {
                     Founding founding = new Founding(clusterId, founders, gated, release);
                     enrol(founders.getFirst().id(), founding, founding.firstView());
                 })
-                .thenCompose(_ -> form(gated))
+                .thenCompose(_ -> form(gated, nodes))
                 .thenApply(formed ->
                         new Admin.Formed(formed.clusterId(), !formed.clusterId().equals(clusterId)));
     }

@@ -20,13 +20,13 @@ import java.util.stream.Stream;
  * <p>A majority of the list must have said that they are in no cluster. If the entry that sorts first is one node's own
  * address, only that node ever forms one, and that settles it.
  *
- * <p>Otherwise the entry may be a name that many nodes share, and each may see another part of its records. Then every
- * node behind it must answer, and there must be three. The node that would form the cluster <em>claims</em> them all,
- * and each tells it of earlier claimants. It goes ahead only if those answer too, and nobody is claiming or in a
- * cluster. So two can both succeed only if they have no node in common. See {@code journal/names.md}.
+ * <p>Otherwise the entry may be a name that many nodes share, and each may see another part of its records. The node that
+ * would form the cluster <em>claims</em> all that it sees, and each tells it of earlier claimants. It goes ahead only if
+ * those answer too, and nobody is claiming or in a cluster. So two can both succeed only if they have no node in common.
+ * No view of DNS rules that out. An operator must say how many nodes there are, or list them one by one, if only by
+ * aliases. See {@code journal/names.md}.
  */
 final class Formation {
-    private static final int NODES_BEHIND_ONE_NAME_MIN = 3;
     private static final int CLAIMANTS_MAX = 64;
 
     private final Candidate self;
@@ -56,8 +56,12 @@ final class Formation {
         claimantsByToken.put(claimant.token(), claimant);
     }
 
-    /** Takes the answers of the join list and of others, none of them in a cluster. Gives {@code decide} the founders, or fails. */
-    CompletableFuture<Void> attempt(List<Roll> rolls, Consumer<List<Member>> decide) {
+    /**
+     * Takes the answers of the join list and of others, none of them in a cluster. Gives {@code decide} the founders, or fails.
+     *
+     * @param nodes how many there are by an operator's word, or 0
+     */
+    CompletableFuture<Void> attempt(List<Roll> rolls, int nodes, Consumer<List<Member>> decide) {
         List<Roll> listed = rolls.stream()
                 .filter(roll -> join.contains(roll.name()))
                 .sorted(Comparator.comparing(Roll::name))
@@ -74,7 +78,12 @@ final class Formation {
         Candidate.requireOwnTokens(candidates);
         boolean shared = !listed.isEmpty() && !listed.getFirst().isOneNodes();
         if (shared) {
-            requireAllBehind(listed.getFirst(), candidates.size());
+            requireAllBehind(listed.getFirst());
+        }
+        if (nodes != 0) {
+            requireExactly(nodes, candidates.size());
+        } else if (shared) {
+            requireAliases(listed);
         }
         List<Member> founders = Candidate.founders(candidates);
         Runnable found = () -> decide.accept(founders);
@@ -96,18 +105,35 @@ final class Formation {
         }
     }
 
-    private void requireAllBehind(Roll first, int nodes) {
+    private static void requireAllBehind(Roll first) {
         if (!first.isWhole()) {
             throw refusal("every node behind a name in the join list must be running, but these do not answer: "
                     + first.describeSilence());
         }
-        int needed = join.stream().distinct().count() == 1 ? NODES_BEHIND_ONE_NAME_MIN : 2;
-        if (nodes < needed) {
+    }
+
+    /** A majority would not do, since the one node that two of them share forgets its claimants when it restarts. */
+    private static void requireExactly(int nodes, int answering) {
+        if (answering != nodes) {
+            throw refusal("--nodes says %d, but the join list leads to %d. %s"
+                    .formatted(
+                            nodes,
+                            answering,
+                            answering < nodes
+                                    ? "Start the others, and wait for their DNS records"
+                                    : "Count every node that has been started with this list"));
+        }
+    }
+
+    /** Passes a list that names several nodes one by one, though not as they advertise themselves. */
+    private static void requireAliases(List<Roll> listed) {
+        long named = standings(listed).map(Standing::node).distinct().count();
+        if (named < 2 || listed.stream().anyMatch(roll -> roll.nodes().size() > 1)) {
             throw refusal(
-                    ("the join list leads to only %d of the %d nodes that are needed, and nodes that %s does not show yet"
-                                    + " could form a second cluster. Start more nodes and wait for their DNS records, or give --join the"
-                                    + " addresses that the nodes advertise")
-                            .formatted(nodes, needed, first.name()));
+                    ("%s of the join list may stand for more nodes than DNS shows here, and those could form a second cluster."
+                                    + " Say how many nodes you have started, with `init --nodes N`, or give --join the addresses that"
+                                    + " the nodes advertise")
+                            .formatted(listed.getFirst().name()));
         }
     }
 

@@ -207,10 +207,10 @@ public final class Node implements Self {
 
     private void listen() {
         server.onCall(Admin.Describe.class, Role.READ, _ -> CompletableFuture.completedFuture(describe()))
-                .onCall(Admin.Init.class, Role.ADMIN, _ -> init(false))
-                .onCall(Admin.InitForRestore.class, Role.ADMIN, _ -> init(true))
-                .onCall(Enrolment.FormCluster.class, Role.NODE, _ -> form(false))
-                .onCall(Enrolment.FormGatedCluster.class, Role.NODE, _ -> form(true))
+                .onCall(Admin.Init.class, Role.ADMIN, call -> init(false, call.nodes()))
+                .onCall(Admin.InitForRestore.class, Role.ADMIN, call -> init(true, call.nodes()))
+                .onCall(Enrolment.FormCluster.class, Role.NODE, call -> form(false, call.nodes()))
+                .onCall(Enrolment.FormGatedCluster.class, Role.NODE, call -> form(true, call.nodes()))
                 .onCall(
                         Enrolment.Probe.class,
                         Role.NODE,
@@ -226,13 +226,13 @@ public final class Node implements Self {
         return started.answer(probe);
     }
 
-    private CompletableFuture<Admin.Formed> form(boolean gated) {
-        return enrolment.thenComposeAsync(it -> it.form(gated), loop);
+    private CompletableFuture<Admin.Formed> form(boolean gated, int nodes) {
+        return enrolment.thenComposeAsync(it -> it.form(gated, nodes), loop);
     }
 
-    private CompletableFuture<Admin.Formed> init(boolean gated) {
+    private CompletableFuture<Admin.Formed> init(boolean gated, int nodes) {
         CompletableFuture<Admin.Formed> usable = enrolment
-                .thenComposeAsync(it -> it.init(gated), loop)
+                .thenComposeAsync(it -> it.init(gated, nodes), loop)
                 .thenCompose(formed -> serving.thenCompose(_ -> awaitLeaders())
                         .thenCompose(_ -> services.resultNow().agent().firstTimeline())
                         .thenApply(_ -> formed));

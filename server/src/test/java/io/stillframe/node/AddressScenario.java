@@ -93,7 +93,7 @@ public final class AddressScenario {
     private void form() {
         pods.forEach(pod -> pod.start(TestNode.emptyDisk()));
         cluster.runFor(dnsLagMax.plusSeconds(1));
-        cluster.call(new Admin.Init());
+        cluster.call(new Admin.Init(pods.size()));
         cluster.awaitServing();
         List<Key> keys = List.of(Key.of("a"), Key.of("b"), Key.of("c"));
         cluster.call(new Admin.SplitRanges(keys));

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One name in {@code --join} stands for all nodes, as a headless service's does. */
 class SharedNameTest {
@@ -34,7 +35,7 @@ class SharedNameTest {
         start(1, 4);
         publish(_ -> cluster.nodes);
 
-        cluster.nodes.forEach(node -> cluster.send(node, new Admin.Init()));
+        cluster.nodes.forEach(node -> cluster.send(node, new Admin.Init(4)));
         cluster.awaitServing();
 
         assertThat(clusterIds()).hasSize(1);
@@ -47,8 +48,8 @@ class SharedNameTest {
         cluster.simulator.network().publish("db", List::of);
 
         for (TestNode node : cluster.nodes) {
-            assertThatThrownBy(() -> cluster.result(cluster.send(node, new Admin.Init())))
-                    .hasMessageContaining("only 1 of the 3 nodes");
+            assertThatThrownBy(() -> cluster.result(cluster.send(node, new Admin.Init(3))))
+                    .hasMessageContaining("--nodes says 3, but the join list leads to 1");
         }
         assertThat(clusterIds()).isEmpty();
     }
@@ -59,7 +60,7 @@ class SharedNameTest {
         publish(_ -> cluster.nodes);
         cluster.nodes.getLast().kill();
 
-        assertThatThrownBy(() -> cluster.call(new Admin.Init())).hasMessageContaining("db:7400 (at n5:7400)");
+        assertThatThrownBy(() -> cluster.call(new Admin.Init(5))).hasMessageContaining("db:7400 (at n5:7400)");
     }
 
     @Test
@@ -71,7 +72,7 @@ class SharedNameTest {
         last.advertised = "mistyped:7400";
         last.start();
 
-        assertThatThrownBy(() -> cluster.call(new Admin.Init())).hasMessageContaining("advertises, mistyped:7400");
+        assertThatThrownBy(() -> cluster.call(new Admin.Init(3))).hasMessageContaining("advertises, mistyped:7400");
         assertThat(clusterIds()).isEmpty();
     }
 
@@ -84,16 +85,16 @@ class SharedNameTest {
         }
         cluster.simulator.network().publish("db", _ -> records);
 
-        cluster.call(new Admin.Init());
+        cluster.call(new Admin.Init(3));
 
         cluster.awaitAllOn(1, 2, 3);
     }
 
-    /** Any two sets of three among five nodes share one, so nothing that DNS says may give two clusters. */
     @ParameterizedTest
     @MethodSource("seeds")
-    void fiveNodesFormOneClusterWhateverPartOfTheRecordsEachSees(int seed) {
-        start(seed, 5);
+    void nodesFormOneClusterWhateverPartOfTheRecordsEachSees(int seed) {
+        int count = 5 + seed % 5;
+        start(seed, count);
         Simulator simulator = cluster.simulator;
         List<TestNode> nodes = cluster.nodes;
         List<List<TestNode>> views =
@@ -105,9 +106,9 @@ class SharedNameTest {
         cluster.runFor(Duration.ofSeconds(1));
 
         for (int round = 0; round < 30; round++) {
-            nodes.forEach(node -> cluster.send(node, new Admin.Init()));
+            nodes.forEach(node -> cluster.send(node, new Admin.Init(simulator.pick(List.of(0, count)))));
             cluster.runFor(Duration.ofNanos(simulator.between(Duration.ofMillis(1), Duration.ofSeconds(1))));
-            views.set(simulator.random().nextInt(5), someOf(nodes));
+            views.set(simulator.random().nextInt(count), someOf(nodes));
             if (simulator.chance(0.2)) {
                 TestNode one = simulator.pick(nodes);
                 someOf(nodes).stream()
@@ -123,9 +124,63 @@ class SharedNameTest {
         cluster.runFor(Duration.ofSeconds(10));
 
         assertThat(clusterIds()).hasSizeLessThan(2);
-        cluster.call(new Admin.Init());
+        cluster.call(new Admin.Init(count));
         cluster.awaitServing();
         assertThat(clusterIds()).hasSize(1);
+    }
+
+    /** With one record for each group, the others of the group make themselves known by asking. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void groupsThatDnsSplitsFormNothingUntilTheySeeEachOther(int recordsShown) {
+        start(1, 6);
+        publish(asker -> cluster.nodes.subList(asker / 3 * 3, asker / 3 * 3 + recordsShown));
+        cluster.runFor(Duration.ofSeconds(1));
+
+        for (TestNode node : cluster.nodes) {
+            assertThatThrownBy(() -> cluster.result(cluster.send(node, new Admin.Init())))
+                    .hasMessageContaining("init --nodes N");
+            assertThatThrownBy(() -> cluster.result(cluster.send(node, new Admin.InitForRestore())))
+                    .hasMessageContaining("init --nodes N");
+            assertThatThrownBy(() -> cluster.result(cluster.send(node, new Admin.InitForRestore(6))))
+                    .hasMessageContaining("--nodes says 6, but the join list leads to 3");
+        }
+        assertThat(clusterIds()).isEmpty();
+
+        publish(_ -> cluster.nodes);
+        cluster.nodes.forEach(node -> cluster.send(node, new Admin.Init(6)));
+        cluster.awaitServing();
+        assertThat(clusterIds()).hasSize(1);
+    }
+
+    @Test
+    void initIsRefusedIfMoreNodesAnswerThanWereStated() {
+        start(1, 4);
+        publish(_ -> cluster.nodes);
+
+        assertThatThrownBy(() -> cluster.call(new Admin.Init(3))).hasMessageContaining("leads to 4");
+        assertThat(clusterIds()).isEmpty();
+    }
+
+    @Test
+    void aNameForEachZoneNeedsTheNumberOfNodesToo() {
+        start(1, 4);
+        listNames(List.of(cluster.nodes.subList(0, 1), cluster.nodes.subList(1, 4)));
+
+        assertThatThrownBy(() -> cluster.call(new Admin.Init())).hasMessageContaining("init --nodes N");
+        cluster.call(new Admin.Init(4));
+
+        cluster.awaitServing();
+        assertThat(clusterIds()).hasSize(1);
+    }
+
+    @Test
+    void aMajorityOfNodesThatAreListedOneByOneUnderAliasesNeedsNoNumber() {
+        start(1, 3);
+        listNames(cluster.nodes.stream().map(List::of).toList());
+        cluster.nodes.getLast().kill();
+
+        assertThat(cluster.call(new Admin.Init()).alreadyFormed()).isFalse();
     }
 
     @Test
@@ -154,7 +209,7 @@ class SharedNameTest {
     void aClientThatKnowsOnlyTheNameGetsPastNodesThatAreFrozenOrInNoCluster() {
         start(1, 3);
         publish(_ -> cluster.nodes);
-        cluster.call(new Admin.Init());
+        cluster.call(new Admin.Init(3));
         cluster.put("k", "v");
         for (int i = 0; i < 3; i++) {
             TestNode useless = cluster.add("");
@@ -178,6 +233,23 @@ class SharedNameTest {
         for (int i = 0; i < nodes; i++) {
             TestNode node = cluster.add("");
             node.join = List.of(NAME);
+            node.start();
+        }
+    }
+
+    /** Restarts the nodes with a join list that has a name for each group. */
+    private void listNames(List<List<TestNode>> groups) {
+        List<String> join = new ArrayList<>();
+        for (List<TestNode> group : groups) {
+            String host = "db" + join.size();
+            cluster.simulator
+                    .network()
+                    .publish(host, _ -> group.stream().map(node -> node.machine).toList());
+            join.add(host + ":7400");
+        }
+        for (TestNode node : cluster.nodes) {
+            node.kill();
+            node.join = join;
             node.start();
         }
     }
