@@ -42,7 +42,7 @@ class Nemesis:
     def run(self, stop):
         for kind in self._order():
             if stop.wait(random.uniform(1, 3)):
-                return
+                break
             victims = [] if kind in DRILLS + destinations.FAULTS else self._victims(kind)
             sound = [node for node in self._cluster.nodes if node not in victims or kind not in DATA_LOSSES]
             ids = self._cluster.ids_of(sound)
@@ -61,10 +61,17 @@ class Nemesis:
                 raise Failed(f"one of the nodes {ids} gave up sound data after {kind}")
             if kind == "restart":
                 stop.wait(AFTER_RESTART_SECONDS)
+        self._require_upgrade()
 
     def run_once_aged(self, stop):
         self._cluster.await_collection()
         self.run(stop)
+
+    def _require_upgrade(self) -> None:
+        if old := [node.folder.name for node in self._old_nodes()]:
+            raise Failed(f"the run ended before {old} were upgraded: give it more --seconds")
+        if waits := [warning for warning in self._cluster.status()["warnings"] if "the upgrade waits" in warning]:
+            raise Failed(f"every node runs the new build, but {waits[0]}")
 
     def _inject(self, kind, victims):
         start = time.monotonic()
