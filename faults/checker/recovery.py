@@ -21,14 +21,15 @@ def check(events: Events, ledger: Ledger, findings: Findings) -> None:
     for tried in events["intrusion"]:
         findings.expect(Promise.OWNER, tried["paused"] == [True] and "--take-over" in (tried["error"] or ""),
                         lambda: f"{tried}")
-    for listing in events["restorable"]:
-        gaps = [(earlier[1], later[0]) for earlier, later in itertools.pairwise(listing["periods"])]
+    for number, listing in enumerate(events["restorable"]):
+        gaps = [(earlier[1], later[0]) for earlier, later in itertools.pairwise(listing["periods"])
+                if not _is_ahead_of_the_rounds(later, listing, events["restorable"][number + 1:])]
         findings.expect(Promise.CONTINUOUS, not gaps, lambda: f"at {listing['end']:.1f} it lacks {gaps}")
         stranded = [as_of for as_of in listing.get("backups", [])
                     if not any(first <= as_of <= last for first, last in listing["periods"])]
         findings.expect(Promise.CONTINUOUS, not stranded, lambda: f"backups end at {stranded}, in no period")
     for earlier, later in itertools.pairwise(events["restorable"]):
-        findings.expect(Promise.CONTINUOUS, earlier["periods"][-1][1] <= later["periods"][-1][1],
+        findings.expect(Promise.CONTINUOUS, all(earlier["periods"][i][1] <= later["periods"][i][1] for i in (0, -1)),
                         lambda: f"{earlier} went back to {later}")
 
 
@@ -37,8 +38,15 @@ def check_lag(events: Events, findings: Findings) -> None:
     hindrances = [fault for fault in events["fault"] if not fault["tolerated"]] + events["export_queue"]
     for listing in events["restorable"]:
         if not overlaps(listing["start"] - LAG_SECONDS_MAX, listing["end"], hindrances):
-            findings.expect_at_most(Promise.LAG, (listing["now"] - listing["periods"][-1][1]) / NANOSECONDS,
+            findings.expect_at_most(Promise.LAG, (listing["now"] - listing["periods"][0][1]) / NANOSECONDS,
                                     LAG_SECONDS_MAX, lambda: f"{listing}")
+
+
+def _is_ahead_of_the_rounds(period: tuple[int, int], listing: dict, later_listings: list[dict]) -> bool:
+    """A full may be listed before the round that covers its moment. The rounds must then reach it without a gap."""
+    first, last = period
+    return first == last and any(start <= listing["periods"][0][0] and last <= end
+                                 for later in later_listings for start, end in later["periods"])
 
 
 def _check_recovered(recovered: dict, events: Events, ledger: Ledger, findings: Findings) -> None:

@@ -7,10 +7,11 @@ import time
 
 from faults.record import Writer
 from faults.recorder.backups import collection
+from faults.recorder.jobs import PATIENCE_SECONDS
 from harness import resp
 from harness.command_line import CommandLine
 from harness.resp import redis_address
-from harness.waits import Failed
+from harness.waits import Failed, persist
 
 # Often, so that rounds and restores meet fulls.
 FULL_CRON = "*/2 * * * *"
@@ -32,6 +33,7 @@ class Continuous:
                 self._record_periods()
         if not self.periods():
             raise Failed("the continuous backup holds nothing")
+        persist(self._require_one_period, PATIENCE_SECONDS)
         self._cli.offline("backup", "verify", self.uri)
 
     def periods(self) -> list[tuple[int, int]]:
@@ -45,13 +47,18 @@ class Continuous:
             return bool(self._cli("schedule", "list")["schedules"])
         return False
 
-    def _record_periods(self) -> None:
+    def _require_one_period(self) -> None:
+        if len(periods := self._record_periods()) != 1:
+            raise Failed(f"the rounds have not reached the last full: {periods}")
+
+    def _record_periods(self) -> list[tuple[int, int]]:
         start, node = time.monotonic(), redis_address(random.choice(self._cli.addresses))
         [now] = resp.ask(node, resp.tls_context(self._cli.certs), [("SF.NOW",)])
         listed = self._list()
         if periods := _periods(listed):
             self._record.add("restorable", start=start, end=time.monotonic(), now=int(now), periods=periods,
                              backups=[int(backup["as_of"]) for backup in listed["backups"]])
+        return periods
 
 
 def _periods(listed: dict) -> list[tuple[int, int]]:

@@ -60,6 +60,24 @@ class RecoveryTest(HistoryTest):
         self.restorable((1, 10), (20, 30))
         self.assert_breaks(Promise.CONTINUOUS)
 
+    def test_a_full_ahead_of_the_rounds_is_a_gap_until_they_reach_it(self):
+        self.restorable((1, 10), (20, 20))
+        self.assert_breaks(Promise.CONTINUOUS)
+        self.restorable((1, 25))
+        self.assert_holds(Promise.CONTINUOUS)
+
+    def test_rounds_that_go_on_from_a_full_leave_a_gap_even_if_it_is_filled_later(self):
+        self.restorable((1, 10), (20, 20))
+        self.restorable((1, 10), (20, 23))
+        self.restorable((1, 25))
+        self.assert_breaks(Promise.CONTINUOUS)
+
+    def test_a_full_ahead_of_the_rounds_hides_no_lag(self):
+        self.add("timed")
+        self.restorable((1, 20 * SECOND), (38 * SECOND, 38 * SECOND), now=39 * SECOND)
+        self.restorable((1, 40 * SECOND), now=41 * SECOND)
+        self.assert_breaks(Promise.LAG)
+
     def test_a_refused_moment(self):
         self.add("recovered", how="moment", as_of=15, error="part of a restore")
         self.assert_breaks(Promise.CONTINUOUS)
