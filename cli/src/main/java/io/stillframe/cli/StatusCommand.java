@@ -31,7 +31,11 @@ final class StatusCommand extends ClusterAction {
                 .field(
                         "Ranges",
                         Text.count(status.ranges()) + " (" + status.underReplicatedRanges() + " under-replicated, "
-                                + status.unavailableRanges() + " unavailable)")
+                                + status.unavailableRanges() + " unavailable"
+                                + (status.unknownRanges() == 0
+                                        ? ""
+                                        : ", " + status.unknownRanges() + " not yet heard of")
+                                + ")")
                 .field("Metadata", "on nodes " + Text.list(status.metaVoters()) + ", led by " + status.metaLeader())
                 .field("History from", Text.time(status.gcThreshold()))
                 .field("Backup lag", status.backupLagSeconds() == null ? null : Text.seconds(status.backupLagSeconds()))
@@ -40,7 +44,17 @@ final class StatusCommand extends ClusterAction {
 
     static String nodeTable(List<NodeStatus> nodes) {
         Table table = new Table(
-                "NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEASES", "REQ/S", "WRITE P99", "EXPORTS", "DISK FREE");
+                "NODE",
+                "ADDRESS",
+                "ZONE",
+                "STATE",
+                "REPLICAS",
+                "LEASES",
+                "REQ/S",
+                "WRITE P99",
+                "EXPORTS",
+                "DISK FREE",
+                "VERSION");
         for (NodeStatus node : nodes) {
             table.row(
                     node.id(),
@@ -55,7 +69,8 @@ final class StatusCommand extends ClusterAction {
                     node.exports().running() + " + " + node.exports().queued() + " queued",
                     node.disk().equals(DiskUse.UNKNOWN)
                             ? null
-                            : Text.bytes(node.disk().freeBytes()));
+                            : Text.bytes(node.disk().freeBytes()),
+                    node.version());
         }
         return table.toString();
     }

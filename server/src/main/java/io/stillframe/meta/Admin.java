@@ -64,6 +64,7 @@ public final class Admin {
      *
      * @param underReplicatedRanges ranges that can lose fewer nodes than the replication setting promises
      * @param unavailableRanges ranges without a live majority
+     * @param unknownRanges ranges of which the metadata leader has yet to hear. They count as under-replicated too
      * @param backupLagSeconds with continuous backup, the age of the newest moment that can be restored
      * @param warnings what an operator should look at, such as a missed backup
      */
@@ -74,6 +75,7 @@ public final class Admin {
             int ranges,
             int underReplicatedRanges,
             int unavailableRanges,
+            int unknownRanges,
             @JsonFormat(shape = JsonFormat.Shape.STRING) long gcThreshold,
             List<NodeStatus> nodes,
             List<Protection> protections,

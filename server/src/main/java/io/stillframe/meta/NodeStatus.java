@@ -2,8 +2,9 @@ package io.stillframe.meta;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
-/** A node as the metadata leader sees it. The figures are from its last report. */
+/** A node as the metadata leader sees it. The figures and the version are from its last report, while it is live. */
 public record NodeStatus(
         int id,
         String addr,
@@ -16,7 +17,8 @@ public record NodeStatus(
         long writeP99Micros,
         long collectedVersions,
         Exports exports,
-        DiskUse disk) {
+        DiskUse disk,
+        @Nullable String version) {
 
     /** A node's place in the cluster, whether or not it is running. */
     public enum State {

@@ -151,6 +151,11 @@ final class Services implements AgentConfig.Host {
     }
 
     @Override
+    public boolean isSingleNode() {
+        return config.singleNode();
+    }
+
+    @Override
     public DiskUse diskUse() {
         return frontDoor.disk();
     }

@@ -5,6 +5,7 @@ import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Member;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.NodeStatus;
+import io.stillframe.meta.Release;
 import io.stillframe.meta.Roster;
 import io.stillframe.meta.Setting;
 import io.stillframe.meta.Settings;
@@ -98,7 +99,13 @@ public final class Agent implements Cluster, AutoCloseable {
         }
         LOG.info("Leading the metadata group in term {}", lease.term());
         Leader started = new Leader(this, jobs, lease, config.founding(), ranges::now);
-        LeaderCalls calls = new LeaderCalls(this, started, config.founding(), ranges, config.caller());
+        LeaderCalls calls = new LeaderCalls(
+                this,
+                started,
+                config.founding(),
+                ranges,
+                config.caller(),
+                config.host().isSingleNode());
         calls.register();
         started.noteUnsettled(timekeeper.doubt());
         started.addWarnings(timekeeper::warnings);
@@ -376,7 +383,8 @@ public final class Agent implements Cluster, AutoCloseable {
                 !refusingLeases,
                 config.release(),
                 warningSources.stream().flatMap(source -> source.get().stream()).toList(),
-                ranges.applyDelays());
+                ranges.applyDelays(),
+                Release.ownVersion());
     }
 
     private void hear(Internal.News news) {

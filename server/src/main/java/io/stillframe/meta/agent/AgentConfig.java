@@ -41,6 +41,9 @@ public record AgentConfig(
 
     /** The node around the agent. None of these methods blocks. */
     public interface Host extends SavedTimelines {
+        /** Whether an operator has said that the cluster has only this node. */
+        boolean isSingleNode();
+
         DiskUse diskUse();
 
         long writeP99Micros();

@@ -14,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class LoadSplitter {
     private static final int SAMPLES_MIN = 8;
 
+    /** Load that no split divides is worth an operator's while once it has lasted this many windows. */
+    private static final int LASTING_WINDOWS = 5;
+
+    private @Nullable Key hotGroup;
+    private int hotWindows;
+    private int risingWindows;
     private @Nullable Key candidate;
     private @Nullable Key highest;
 
@@ -32,21 +38,45 @@ final class LoadSplitter {
                 .toList();
         Key proposed = candidate;
         Key previousHighest = highest;
-        reset();
         if (groups.size() < SAMPLES_MIN) {
+            reset();
             return null;
         }
         candidate = Collections.max(groups, Comparator.comparingInt(key -> smallerSide(groups, key)));
         candidate = divides(groups, candidate) ? candidate : null;
         highest = groups.getLast();
+        boolean rising = previousHighest != null && previousHighest.isBefore(groups.getFirst());
+        risingWindows = rising ? risingWindows + 1 : 0;
+        noteHotGroup(groups);
         if (proposed != null && divides(groups, proposed)) {
             return proposed;
         }
-        boolean rising = previousHighest != null && previousHighest.isBefore(groups.getFirst());
         return rising && cutTail ? highest : null;
     }
 
+    /** Why the range has stayed too busy, in words that follow its name; null if it has not, or a split can help. */
+    @Nullable
+    String obstacle() {
+        if (hotWindows >= LASTING_WINDOWS) {
+            return "most of its requests go to the hot key or group " + hotGroup + ", which no split can divide";
+        }
+        return risingWindows >= LASTING_WINDOWS
+                ? "its requests go to rising keys, now near " + highest
+                        + ", so a split would not spread them; start such keys with a hash"
+                : null;
+    }
+
+    /** A group that has most of the samples has the middle one. */
+    private void noteHotGroup(List<Key> groups) {
+        Key middle = groups.get(groups.size() / 2);
+        boolean hot = 2 * Collections.frequency(groups, middle) > groups.size();
+        hotWindows = hot && middle.equals(hotGroup) ? hotWindows + 1 : 0;
+        hotGroup = middle;
+    }
+
     void reset() {
+        hotWindows = 0;
+        risingWindows = 0;
         candidate = null;
         highest = null;
     }

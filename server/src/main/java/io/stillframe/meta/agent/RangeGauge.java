@@ -35,17 +35,25 @@ final class RangeGauge {
     private @Nullable Size size;
     private long sizedAtNanos;
     private long sizedAtWrittenBytes;
-    private Internal.@Nullable RangeReport sent;
 
-    /** The split key is there if the range is over {@code bytesMax} and can be divided. */
-    record Size(long bytes, long bytesMax, @Nullable Key splitKey) {
+    /**
+     * One measurement.
+     *
+     * @param splitKey is there if the range is over {@code bytesMax} and can be divided
+     * @param largeGroup is there if that group keeps the range at over twice the size
+     */
+    record Size(
+            long bytes,
+            long bytesMax,
+            @Nullable Key splitKey,
+            @Nullable Key largeGroup) {
 
         /** Waits for the disk. */
         static Size of(Store store, Span span, long bytesMax) {
             long bytes = store.estimateBytes(span);
             Key middle = bytes > bytesMax ? store.middleKey(span) : null;
             if (middle == null || span.start().isBefore(middle.group())) {
-                return new Size(bytes, bytesMax, middle == null ? null : middle.group());
+                return new Size(bytes, bytesMax, middle == null ? null : middle.group(), null);
             }
             // Half of the range is its first group, which cannot be divided. Split off what follows, if anything does.
             Key group = middle.group();
@@ -54,7 +62,7 @@ final class RangeGauge {
             boolean worthIt = span.contains(after)
                     && after.length() <= Limits.KEY_BYTES_MAX
                     && store.estimateBytes(span.withStart(after)) > bytesMax / 4;
-            return new Size(bytes, bytesMax, worthIt ? after : null);
+            return new Size(bytes, bytesMax, worthIt ? after : null, !worthIt && bytes / 2 > bytesMax ? group : null);
         }
     }
 
@@ -100,6 +108,21 @@ final class RangeGauge {
         }
     }
 
+    /** What only the application can mend, in words that follow the node's name. */
+    @Nullable
+    String warning() {
+        String obstacle = splitter.obstacle();
+        long id = status.route().range().id();
+        if (obstacle != null) {
+            return "serves " + load + " requests a second for range " + id + ": " + obstacle;
+        }
+        return size == null || size.largeGroup() == null
+                ? null
+                : "leads range " + id + " of " + (size.bytes() >> 20)
+                        + " MiB, over twice range.max-size: no split can divide the key or group " + size.largeGroup()
+                        + " and its history";
+    }
+
     boolean needsSizing(long nowNanos, long bytesMax) {
         if (size == null || size.bytesMax() != bytesMax) {
             return status.route().range().holdsKeys();
@@ -118,8 +141,8 @@ final class RangeGauge {
         return urgent;
     }
 
-    /** A report, if the leader's picture is out of date by enough to matter. */
-    Internal.@Nullable RangeReport news() {
+    /** A report, if the last one is out of date by enough to matter. */
+    Internal.@Nullable RangeReport news(Internal.@Nullable RangeReport sent) {
         RangeFigures figures = size == null
                 ? null
                 : new RangeFigures(
@@ -130,10 +153,6 @@ final class RangeGauge {
                 && Objects.equals(sent.lagging(), lagging)
                 && isClose(sent.figures(), figures);
         return known ? null : new Internal.RangeReport(status.route(), figures, lagging);
-    }
-
-    void setSent(Internal.@Nullable RangeReport report) {
-        sent = report;
     }
 
     /** A restore's rows are no load. Placement would move the very ranges that they are going to, and stop their parcels. */

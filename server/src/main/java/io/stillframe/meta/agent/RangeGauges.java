@@ -12,17 +12,15 @@ import io.stillframe.storage.Store;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Measures the ranges that this node leads, and knows which of them the metadata leader has yet to hear about. */
+/** Measures the ranges that this node leads, and adds what has changed to its {@link RangeNews}. */
 final class RangeGauges {
     private static final int SIZED_AT_ONCE = 256;
+    private static final int WARNINGS_MAX = 3;
 
     private final Loop loop;
     private final Store store;
@@ -30,10 +28,11 @@ final class RangeGauges {
     private final Executor worker;
     private final Runnable onNews;
     private Map<Long, RangeGauge> gauges = new LinkedHashMap<>();
-    private final Set<Long> unled = new TreeSet<>();
+    private final RangeNews news;
     private boolean sizing;
 
-    RangeGauges(Loop loop, Store store, DamageWatch damage, Executor worker, Runnable onNews) {
+    RangeGauges(Loop loop, Store store, DamageWatch damage, Executor worker, RangeNews news, Runnable onNews) {
+        this.news = news;
         this.loop = loop;
         this.store = store;
         this.damage = damage;
@@ -56,9 +55,9 @@ final class RangeGauges {
                 next.put(range.id(), gauge);
             }
         }
-        unled.addAll(gauges.keySet());
-        unled.removeIf(next::containsKey);
+        gauges.keySet().stream().filter(id -> !next.containsKey(id)).forEach(id -> news.addUnled(id, nowNanos));
         gauges = next;
+        gauges.forEach(this::publish);
         if (gauges.values().stream().anyMatch(RangeGauge::isSettling)) {
             onNews.run();
         }
@@ -71,40 +70,23 @@ final class RangeGauges {
         return gauges.values().stream().mapToLong(RangeGauge::load).sum();
     }
 
+    List<String> warnings() {
+        return gauges.values().stream()
+                .map(RangeGauge::warning)
+                .filter(Objects::nonNull)
+                .limit(WARNINGS_MAX)
+                .toList();
+    }
+
     boolean hasLagging() {
         return gauges.values().stream().anyMatch(RangeGauge::hasLagging);
     }
 
-    /** The ranges that this node has stopped serving, until the metadata leader has heard of that. */
-    List<Long> unled() {
-        return List.copyOf(unled);
-    }
-
-    /** Until they are {@link #delivered}, the leader may have these reports or the ones before. */
-    List<Internal.RangeReport> takeNews(int limit) {
-        List<Internal.RangeReport> reports = gauges.values().stream()
-                .flatMap(gauge -> Stream.ofNullable(gauge.news()))
-                .limit(limit)
-                .toList();
-        reports.forEach(report -> setSent(report.route().range().id(), null));
-        return reports;
-    }
-
-    void delivered(List<Internal.RangeReport> reports, List<Long> noLongerLed) {
-        reports.forEach(report -> setSent(report.route().range().id(), report));
-        noLongerLed.forEach(unled::remove);
-    }
-
-    private void setSent(long rangeId, Internal.@Nullable RangeReport report) {
-        RangeGauge gauge = gauges.get(rangeId);
-        if (gauge != null) {
-            gauge.setSent(report);
+    private void publish(long rangeId, RangeGauge gauge) {
+        Internal.RangeReport report = gauge.news(news.lastOf(rangeId));
+        if (report != null) {
+            news.add(report);
         }
-    }
-
-    /** A new metadata leader knows nothing of leases or load. */
-    void reportAllAgain() {
-        gauges.values().forEach(gauge -> gauge.setSent(null));
     }
 
     private void size(long bytesMax) {

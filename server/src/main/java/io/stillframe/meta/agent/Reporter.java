@@ -9,6 +9,7 @@ import io.stillframe.range.ReplicaStatus;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -44,7 +45,7 @@ final class Reporter {
     private final LongFunction<Internal.NodeFigures> figures;
     private final BooleanSupplier halting;
     private final Consumer<Internal.News> onNews;
-    private final long run;
+    private final RangeNews rangeNews;
     private long reports;
     private boolean undelivered;
     private CompletableFuture<Void> nextReport = new CompletableFuture<>();
@@ -56,6 +57,7 @@ final class Reporter {
     private long reportedRequests;
     private long digest;
     private long term;
+    private long heardThrough;
 
     Reporter(
             AgentConfig config,
@@ -65,14 +67,20 @@ final class Reporter {
             BooleanSupplier halting,
             Consumer<Internal.News> onNews) {
         this.halting = halting;
-        run = config.random().nextLong();
+        rangeNews = new RangeNews(config.self().id(), config.random().nextLong());
         this.config = config;
         this.link = link;
         this.figures = figures;
         this.onNews = onNews;
         lastReportNanos = config.loop().nanoTime();
         gauges = new RangeGauges(
-                config.loop(), config.store(), config.ranges().integrity().damage(), config.worker(), this::hurry);
+                config.loop(),
+                config.store(),
+                config.ranges().integrity().damage(),
+                config.worker(),
+                rangeNews,
+                this::hurry);
+        cluster.reportWarnings(gauges::warnings);
         retirer = new Retirer(cluster, config.ranges());
     }
 
@@ -114,9 +122,8 @@ final class Reporter {
         lastReportNanos = nowNanos;
         CompletableFuture<Void> ended = nextReport;
         nextReport = new CompletableFuture<>();
-        CompletableFuture<?> sent = list
-                ? Futures.on(config.loop(), config.ranges().replicas()).thenCompose(this::report)
-                : send(List.of());
+        CompletableFuture<?> sent =
+                list ? Futures.on(config.loop(), config.ranges().replicas()).thenCompose(this::report) : send();
         sent.whenComplete((_, failure) -> {
             reporting = false;
             undelivered = failure != null;
@@ -136,12 +143,12 @@ final class Reporter {
         gauges.update(replicas, config.roster().settings());
         nextListNanos = lastReportNanos + Math.min(IDLE_LIST_NANOS_MAX, replicas.size() * IDLE_LIST_NANOS_PER_REPLICA);
         digest = Retirer.digest(replicas);
-        return send(gauges.takeNews((int) config.tuning().valueOf(RANGES_PER_REPORT)))
-                .thenAccept(news -> retirer.check(replicas, news.expectedReplicas()));
+        return send().thenAccept(news -> retirer.check(replicas, news.expectedReplicas()));
     }
 
-    private CompletableFuture<Internal.News> send(List<Internal.RangeReport> changed) {
-        List<Long> unled = gauges.unled();
+    private CompletableFuture<Internal.News> send() {
+        Internal.ReportRanges ranges =
+                rangeNews.after(heardThrough, (int) config.tuning().valueOf(RANGES_PER_REPORT));
         Internal.Report report = new Internal.Report(
                 config.self().id(),
                 config.self().address(),
@@ -150,27 +157,26 @@ final class Reporter {
                 config.roster().membersVersion(),
                 figures.apply(gauges.load()),
                 digest,
-                changed,
+                ranges.changed(),
                 new Internal.Condition(
-                        run,
+                        ranges.run(),
                         ++reports,
                         halting.getAsBoolean(),
-                        unled,
+                        ranges.unled(),
                         new TreeSet<>(
                                 config.ranges().integrity().damage().needs().damaged()),
-                        config.host().doubtsNewRanges()));
+                        config.host().doubtsNewRanges()),
+                ranges.stretch());
         Duration timeout = Duration.ofNanos(
                 TIMEOUT_PERIODS * ReportPeriod.nanos(config.roster().size()));
         return link.call(report, timeout).thenApply(news -> {
-            if (news.term() != term) {
-                term = news.term();
-                gauges.reportAllAgain();
+            // A leader of release 0.6.0 does not say. It has what it was sent in its term.
+            heardThrough = Objects.requireNonNullElse(
+                    news.heardThrough(), news.term() == term ? ranges.stretch().through() : 0L);
+            if (news.term() != term || heardThrough < rangeNews.latest()) {
                 hurry();
             }
-            gauges.delivered(changed, unled);
-            if (changed.size() == config.tuning().valueOf(RANGES_PER_REPORT)) {
-                hurry();
-            }
+            term = news.term();
             onNews.accept(news);
             return news;
         });

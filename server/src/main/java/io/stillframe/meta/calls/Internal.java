@@ -70,6 +70,7 @@ public final class Internal {
      * @param membersVersion the highest {@link Member#version} that it has
      * @param replicaDigest sums up which replicas it has; see {@link Holdings#digestOf}
      * @param changed those of the ranges that it leads on which there is news
+     * @param stretch null from release 0.6.0, which tells each new leader of all its ranges
      */
     public record Report(
             int node,
@@ -80,8 +81,27 @@ public final class Internal {
             NodeFigures figures,
             long replicaDigest,
             List<RangeReport> changed,
-            Condition condition)
-            implements Call<News> {}
+            Condition condition,
+            @Nullable Stretch stretch)
+            implements Call<News> {
+        public ReportRanges ranges() {
+            Stretch numbered = stretch != null ? stretch : new Stretch(0, condition.number(), condition.number(), 0);
+            return new ReportRanges(node, condition.run(), numbered, changed, condition.unled());
+        }
+    }
+
+    /** A node's news of the ranges that it leads, or has stopped leading. */
+    public record ReportRanges(int node, long run, Stretch stretch, List<RangeReport> changed, List<Long> unled) {}
+
+    /**
+     * Which of a node's news a report holds. In each run, the node numbers its news, and keeps the last of each range.
+     *
+     * @param after the report has the changes above this number, and all ranges that were given up since
+     * @param through the number up to which it has the changes
+     * @param latest the highest number so far
+     * @param forgotten the node no longer knows which ranges it gave up, up to this number
+     */
+    public record Stretch(long after, long through, long latest, long forgotten) {}
 
     /**
      * What bears on whether replicas count.
@@ -105,9 +125,16 @@ public final class Internal {
             boolean takesLeases,
             int release,
             List<String> warnings,
-            ApplyDelays applyDelays) {
+            ApplyDelays applyDelays,
+            @Nullable String version) {
         public static final NodeFigures NONE = new NodeFigures(
-                0, 0, 0, NodeStatus.Exports.NONE, DiskUse.UNKNOWN, false, 0, List.of(), ApplyDelays.NONE);
+                0, 0, 0, NodeStatus.Exports.NONE, DiskUse.UNKNOWN, false, 0, List.of(), ApplyDelays.NONE, null);
+
+        /** Version 0.6.0 gives only its release. */
+        @Override
+        public @Nullable String version() {
+            return version == null && release > 0 ? "0." + release + ".0" : version;
+        }
     }
 
     /**
@@ -126,13 +153,15 @@ public final class Internal {
      *
      * @param view has only the members that changed
      * @param expectedReplicas the ranges that the directory has on the node, if the digests differ
+     * @param heardThrough how far the leader has the node's {@linkplain Stretch news}; null from release 0.6.0
      */
     public record News(
             long term,
             long clock,
             long gcThreshold,
             ClusterView view,
-            @Nullable List<Long> expectedReplicas) {}
+            @Nullable List<Long> expectedReplicas,
+            @Nullable Long heardThrough) {}
 
     /** Asks whether the directory has something newer than these replicas. */
     public record CheckReplicas(List<Route> replicas) implements Call<NewerRanges> {}

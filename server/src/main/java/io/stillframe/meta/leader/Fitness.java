@@ -53,12 +53,21 @@ final class Fitness {
         }
     }
 
+    /** Whether a range takes writes. */
+    enum Availability {
+        AVAILABLE,
+        /** News of it may be on its way. */
+        UNKNOWN,
+        UNAVAILABLE
+    }
+
     private final Cluster cluster;
     private final Directory directory;
     private final Members members;
     private final LongSupplier clock;
     private final Map<Long, Word> words = new HashMap<>();
     private final Map<Integer, Internal.Condition> conditions = new HashMap<>();
+    private final Map<Integer, Hearing> hearings = new HashMap<>();
     private final Map<Integer, Long> restartedNanos = new HashMap<>();
     private final Map<Integer, Long> reportedAt = new HashMap<>();
     private final Map<Integer, Long> outOfStepSinceNanos = new HashMap<>();
@@ -82,12 +91,19 @@ final class Fitness {
         Internal.Condition before = conditions.get(node);
         if (before != null && before.run() != condition.run()) {
             restartedNanos.put(node, nowNanos());
-            directory.holdings(node).rangeIds().forEach(rangeId -> withdraw(rangeId, node));
         } else if (before != null && before.number() > condition.number()) {
             return;
         }
         conditions.put(node, condition);
         reportedAt.put(node, report.clock());
+        Internal.ReportRanges ranges = report.ranges();
+        Hearing hearing = hearings.get(node);
+        if (hearing == null || !hearing.isContinuedBy(ranges)) {
+            directory.holdings(node).rangeIds().forEach(rangeId -> withdraw(rangeId, node));
+            hearing = new Hearing(ranges);
+            hearings.put(node, hearing);
+        }
+        hearing.take(ranges.stretch());
         condition.unled().forEach(rangeId -> withdraw(rangeId, node));
         for (Internal.RangeReport range : report.changed()) {
             RangeFigures figures = range.figures();
@@ -134,18 +150,34 @@ final class Fitness {
         return Objects.requireNonNullElse(countedIfKnown(range), List.of());
     }
 
-    /** Whether the range takes no writes. This raises an alarm, so news that is merely on its way does not count. */
-    boolean isUnavailable(DirectoryEntry range) {
+    long heardThrough(int node) {
+        Hearing hearing = hearings.get(node);
+        return hearing == null ? 0 : hearing.through();
+    }
+
+    /** Whether the node is live, and has yet to tell this leader of all its ranges. */
+    boolean owesNews(int node) {
+        Hearing hearing = hearings.get(node);
+        return members.isLive(node) && (hearing == null || !hearing.isComplete());
+    }
+
+    /** UNAVAILABLE raises an alarm, so news that is merely on its way is not enough for it. */
+    Availability availability(DirectoryEntry range) {
         Word word = freshWord(range.id());
-        if (word == null && nowNanos() - wordlessSinceNanos(range) > ELECTION_NANOS) {
-            return true;
-        }
         long working = range.voters().stream()
                 .filter(voter ->
                         members.isLive(voter) && !members.figures(voter).disk().full())
                 .filter(voter -> word == null || !word.lagging().contains(voter))
                 .count();
-        return 2 * working <= range.voters().size();
+        if (2 * working <= range.voters().size()) {
+            return Availability.UNAVAILABLE;
+        }
+        if (word != null) {
+            return Availability.AVAILABLE;
+        }
+        boolean awaited = nowNanos() - wordlessSinceNanos(range) <= ELECTION_NANOS
+                || range.voters().stream().anyMatch(this::owesNews);
+        return awaited ? Availability.UNKNOWN : Availability.UNAVAILABLE;
     }
 
     /** How many halves of splits have had the time for an election, and still have no leaseholder to report them. */

@@ -43,8 +43,11 @@ public final class LeaderCalls {
     private final Ranges ranges;
     private final Directory directory;
     private final AddressClaims claims;
+    private final boolean singleNode;
 
-    public LeaderCalls(Cluster cluster, Leader leader, Founding founding, Ranges ranges, RpcCaller caller) {
+    public LeaderCalls(
+            Cluster cluster, Leader leader, Founding founding, Ranges ranges, RpcCaller caller, boolean singleNode) {
+        this.singleNode = singleNode;
         this.cluster = cluster;
         this.leader = leader;
         this.founding = founding;
@@ -153,7 +156,8 @@ public final class LeaderCalls {
                 ranges.now(),
                 leader.durableGcThreshold(),
                 view(report.membersVersion()),
-                expected.digest() == report.replicaDigest() ? null : List.copyOf(expected.rangeIds()));
+                expected.digest() == report.replicaDigest() ? null : List.copyOf(expected.rangeIds()),
+                leader.fitness.heardThrough(report.node()));
     }
 
     private ClusterView view(long membersVersion) {
@@ -171,7 +175,8 @@ public final class LeaderCalls {
 
     private Admin.Status status(JobLeader.Report jobs) {
         List<NodeStatus> nodes = leader.nodes();
-        NodeCommands.Shortfall shortfall = leader.nodeCommands.shortfall();
+        NodeCommands.Shortfall shortfall =
+                leader.nodeCommands.shortfall(singleNode ? 1 : leader.settings().get(Setting.REPLICATION_FACTOR));
         return new Admin.Status(
                 founding.clusterId(),
                 cluster.nodeId(),
@@ -179,6 +184,7 @@ public final class LeaderCalls {
                 directory.size(),
                 shortfall.underReplicated(),
                 shortfall.unavailable(),
+                shortfall.unknown(),
                 jobs.gcThreshold(),
                 nodes,
                 jobs.protections(),

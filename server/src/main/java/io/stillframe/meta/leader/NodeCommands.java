@@ -24,8 +24,8 @@ final class NodeCommands {
     private final Fitness fitness;
     private final Supplier<Settings> settings;
 
-    /** How many ranges are short of voters that count, and how many of those have no majority. */
-    record Shortfall(int underReplicated, int unavailable) {}
+    /** How many ranges are short of voters that count, and how many of those have no majority or are yet to be heard of. */
+    record Shortfall(int underReplicated, int unavailable, int unknown) {}
 
     NodeCommands(Directory directory, Members members, Fitness fitness, Supplier<Settings> settings) {
         this.fitness = fitness;
@@ -105,15 +105,19 @@ final class NodeCommands {
     }
 
     /** The metadata group counts as a range here, though never as one more than there are. So does an unreported half of a split. */
-    Shortfall shortfall() {
-        int factor = settings.get().get(Setting.REPLICATION_FACTOR);
+    Shortfall shortfall(int factor) {
         int underReplicated = directory.gaps().size() + (isShort(directory.metaGroup(), factor) ? 1 : 0);
-        int unavailable = fitness.leaderlessGaps();
+        boolean newsIsOwed = members.all().stream().anyMatch(member -> fitness.owesNews(member.id()));
+        int unavailable = newsIsOwed ? 0 : fitness.leaderlessGaps();
+        int unknown = 0;
         for (DirectoryEntry state : directory.from(Key.EMPTY)) {
             underReplicated += isShort(state, factor) ? 1 : 0;
-            unavailable += fitness.isUnavailable(state) ? 1 : 0;
+            Fitness.Availability availability = fitness.availability(state);
+            unavailable += availability == Fitness.Availability.UNAVAILABLE ? 1 : 0;
+            unknown += availability == Fitness.Availability.UNKNOWN ? 1 : 0;
         }
-        return new Shortfall(Math.min(underReplicated, directory.size()), Math.min(unavailable, directory.size()));
+        return new Shortfall(
+                Math.min(underReplicated, directory.size()), Math.min(unavailable, directory.size()), unknown);
     }
 
     Internal.Redundancy redundancy(int askerId) {
@@ -204,7 +208,8 @@ final class NodeCommands {
                 figures.writeP99Micros(),
                 figures.collectedVersions(),
                 figures.exports(),
-                figures.disk());
+                figures.disk(),
+                figures.version());
     }
 
     private static StillframeException refusal(String reason) {

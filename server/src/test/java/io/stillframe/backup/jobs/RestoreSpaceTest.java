@@ -24,6 +24,7 @@ class RestoreSpaceTest {
     }
 
     private static NodeStatus node(boolean live, DiskUse disk) {
-        return new NodeStatus(1, "", "", live, NodeStatus.State.ACTIVE, 1, 0, 0, 0, 0, NodeStatus.Exports.NONE, disk);
+        return new NodeStatus(
+                1, "", "", live, NodeStatus.State.ACTIVE, 1, 0, 0, 0, 0, NodeStatus.Exports.NONE, disk, null);
     }
 }
