@@ -4,11 +4,13 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Contents;
 import io.stillframe.archive.IncompleteBackups;
+import io.stillframe.archive.MergeProofs;
 import io.stillframe.archive.Ownership;
 import io.stillframe.archive.Period;
 import io.stillframe.archive.Proof;
 import io.stillframe.archive.Verification;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.MergeId;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobCalls.CreateBackup;
 import io.stillframe.backup.api.JobInfo;
@@ -46,6 +48,7 @@ import picocli.CommandLine.Parameters;
         description = "Take, list, check and delete backups.",
         subcommands = {
             BackupCommands.Create.class,
+            MergeCommand.class,
             BackupCommands.ListBackups.class,
             BackupCommands.Verify.class,
             BackupCommands.Dump.class,
@@ -135,10 +138,10 @@ final class BackupCommands extends Helpful {
         @Nullable
         String unusedAddresses;
 
-        abstract void run(Archive archive) throws IOException;
+        abstract void run(Archive archive) throws IOException, InterruptedException;
 
         @Override
-        final void run() throws IOException {
+        final void run() throws IOException, InterruptedException {
             try (Archive archive = collection.open()) {
                 archive.requireExists();
                 run(archive);
@@ -162,8 +165,10 @@ final class BackupCommands extends Helpful {
                 boolean leavesOutRestore,
                 boolean mayLackKeys,
                 boolean precedesRecovery,
+                boolean merged,
+                boolean awaitsProof,
                 String clusterId) {
-            Backup(BackupSummary backup, boolean mayLackKeys, boolean precedesRecovery) {
+            Backup(BackupSummary backup, boolean mayLackKeys, boolean precedesRecovery, boolean awaitsProof) {
                 this(
                         backup.id(),
                         backup.kind().name().toLowerCase(Locale.ROOT),
@@ -175,6 +180,8 @@ final class BackupCommands extends Helpful {
                         backup.leavesOutRestore(),
                         mayLackKeys,
                         precedesRecovery,
+                        MergeId.isMerged(backup.id()),
+                        awaitsProof,
                         backup.clusterId());
             }
         }
@@ -184,10 +191,14 @@ final class BackupCommands extends Helpful {
             Contents contents = archive.contents();
             Set<BackupSummary> beforeRecovery = Set.copyOf(contents.beforeRecovery());
             IncompleteBackups incomplete = contents.incomplete();
+            MergeProofs proofs = archive.merges().proofs();
             Listed listed = new Listed(
                     contents.backups().stream()
-                            .map(backup ->
-                                    new Backup(backup, incomplete.mayLackKeys(backup), beforeRecovery.contains(backup)))
+                            .map(backup -> new Backup(
+                                    backup,
+                                    incomplete.mayLackKeys(backup),
+                                    beforeRecovery.contains(backup),
+                                    !proofs.isTrusted(backup.id())))
                             .toList(),
                     contents.restorable(),
                     contents.unproven(),
@@ -213,6 +224,8 @@ final class BackupCommands extends Helpful {
                 table.row(
                         backup.id(),
                         backup.kind()
+                                + (backup.merged() ? ", merged" : "")
+                                + (backup.awaitsProof() ? ", not known to be proved" : "")
                                 + (backup.encrypted() ? ", encrypted" : "")
                                 + (backup.leavesOutRestore() ? ", without an unfinished restore" : "")
                                 + (backup.mayLackKeys() ? ", may lack keys" : "")

@@ -20,6 +20,7 @@ import io.stillframe.archive.format.Holds;
 import io.stillframe.archive.format.Identities;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.MergeId;
 import io.stillframe.archive.format.Parallel;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.PieceIndex;
@@ -112,6 +113,10 @@ public final class Archive implements AutoCloseable {
 
     public Ownership ownership() {
         return ownership;
+    }
+
+    public Merges merges() {
+        return new Merges(this, destination, keys, inventory);
     }
 
     /** False where no backup or schedule has ever been started, as under the mount point of a share that is not mounted. */
@@ -485,7 +490,7 @@ public final class Archive implements AutoCloseable {
 
     /** Deletes the cluster's backups that nothing needs, and returns their ids. The newest state always stays. */
     public List<String> prune(Retention retention, Evidence evidence) {
-        return new Pruner(holds, eraser).prune(retention, evidence);
+        return new Pruner(holds, eraser, merges().proofs()).prune(retention, evidence);
     }
 
     /** Deletes backups, unless another needs one of them or a reader holds one. It finishes an attempt that was interrupted. */
@@ -526,6 +531,9 @@ public final class Archive implements AutoCloseable {
             for (String id : evidence.wanted()) {
                 ReadBack reading = readBack(id);
                 ReadBack.require(id, () -> reading.checkAll(executor));
+                if (!merges().proofs().isTrusted(id)) {
+                    ReadBack.require(id, () -> merges().requireEqualToInputs(id, executor));
+                }
             }
             read.addAll(evidence.wanted());
         }
@@ -591,6 +599,9 @@ public final class Archive implements AutoCloseable {
     /** Deletes data without a manifest on an operator's word. If its job still runs, that job fails. */
     public void deleteUnfinished(String backupId) {
         eraser.eraseUnfinished(backupId);
+        if (MergeId.isMerged(backupId)) {
+            merges().forget(backupId);
+        }
     }
 
     /** Ids with files that are not listed: running and failed jobs, of any cluster, and backups half pruned. */
@@ -688,8 +699,8 @@ public final class Archive implements AutoCloseable {
         return manifests.summaryOf(backup);
     }
 
-    private Publisher publisher(BackupSpec spec, boolean inChain) {
-        return new Publisher(destination, inventory, manifests, files, keys, ownership, eraser, spec, inChain);
+    Publisher publisher(BackupSpec spec, boolean inChain) {
+        return new Publisher(destination, inventory, manifests, files, keys, ownership, eraser, spec, inChain, null);
     }
 
     private byte[] mark() {

@@ -93,6 +93,7 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
         }
         folder.keep(Layout.tombstoneOf(id));
         folder.keep(Layout.fingerprintOf(id));
+        folder.keep(Layout.proofOf(id));
         folder.keep(backup.catalog().file());
         forEachSectionOf(backup, section -> folder.keep(section.file()));
         return deleteBesideManifest(id, Layout.DRAFT_SUFFIX) + folder.deleteRest();

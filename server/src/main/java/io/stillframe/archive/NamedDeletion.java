@@ -4,6 +4,7 @@ import io.stillframe.archive.Eraser.Deletion;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Holds;
+import io.stillframe.archive.format.MergeId;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -121,8 +122,12 @@ record NamedDeletion(Holds holds, Eraser eraser, Set<String> ids, long now) {
         holds.oldest(backup.clusterId(), now).ifPresent(hold -> {
             Route read = timeline.chainTo(backup.clusterId(), backup.encrypted(), hold.from());
             if (backup.asOf() >= hold.from() || (read != null && read.backups().contains(backup))) {
-                throw ArchiveException.refused("backup " + backup.id() + " is held by a restore, " + hold.reader()
-                        + ". Wait for it to end, or cancel it. Unless renewed, the hold expires at "
+                throw ArchiveException.refused("backup " + backup.id() + " is held by "
+                        + (MergeId.isMerged(hold.reader())
+                                ? "an unfinished merge. Complete that, or give it up with `backup delete --without-manifest --id "
+                                        + hold.reader() + "`"
+                                : "a restore, " + hold.reader() + ". Wait for it to end, or cancel it")
+                        + ". Unless renewed, the hold expires at "
                         + RestorableTimes.describe(hold.expiresAt()));
             }
         });

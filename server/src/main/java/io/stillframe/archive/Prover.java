@@ -6,6 +6,7 @@ import io.stillframe.archive.format.Fingerprint;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.MergeId;
 import io.stillframe.archive.format.RecordedFingerprints;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -76,7 +77,10 @@ final class Prover {
             String witness = "the backups from " + earlier.ids().getFirst() + " to "
                     + earlier.ids().getLast() + " give";
             requireEqual(backup, held, hasher.apply(earlier), witness);
-            proofs.add(new Proof(backup.id(), held.hex(), held.keys(), Proof.Witness.EARLIER_BACKUPS));
+            // A merge that differs from its inputs is wrong. One that equals them has their errors too.
+            if (!MergeId.isMerged(backup.id())) {
+                proofs.add(new Proof(backup.id(), held.hex(), held.keys(), Proof.Witness.EARLIER_BACKUPS));
+            }
         }
         return proofs;
     }

@@ -9,20 +9,35 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the backups that have aged out. They are the only way back if the full that replaces them is damaged, so they
- * go only once all of that has been read back. See journal/safe-deletion.md.
+ * go only once all of that has been read back. A merged full must also have been proved. See journal/safe-deletion.md.
  */
-record Pruner(Holds holds, Eraser eraser) {
+record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
     List<String> prune(Retention retention, Evidence evidence) {
         Map<String, Boolean> locked = new HashMap<>();
-        return eraser.delete(Scope.ALL, view -> choose(view, retention, evidence, locked));
+        Map<String, Boolean> trusted = new HashMap<>();
+        return eraser.delete(
+                Scope.ALL,
+                view -> choose(
+                        view,
+                        retention,
+                        evidence,
+                        locked,
+                        full -> trusted.computeIfAbsent(full.id(), proofs::isTrusted)));
     }
 
     /** Everything from the newest usable full backup at or before the oldest time that anybody needs stays. */
-    private Deletion choose(View view, Retention retention, Evidence evidence, Map<String, Boolean> locked) {
+    private Deletion choose(
+            View view,
+            Retention retention,
+            Evidence evidence,
+            Map<String, Boolean> locked,
+            Predicate<BackupSummary> isTrusted) {
         // One that cannot be read stays. From the base's time on, it needs nothing that the base replaces.
         Contents contents = view.contents();
         if (!Ownership.mayDelete(view.snapshot(), retention.clusterId())
@@ -32,15 +47,43 @@ record Pruner(Holds holds, Eraser eraser) {
         List<BackupSummary> ofCluster = new RestorableTimes(contents.backups()).backupsOf(retention.clusterId());
         long keepFrom = oldestNeeded(ofCluster, retention);
         Set<String> leaving = view.leaving();
+        List<BackupSummary> aged = ofCluster.reversed().stream()
+                .filter(backup -> backup.asOf() <= keepFrom && !leaving.contains(backup.id()))
+                .toList();
         BackupSummary base = baseAmong(
-                ofCluster.reversed().stream()
-                        .filter(backup -> backup.asOf() <= keepFrom && !leaving.contains(backup.id()))
-                        .toList(),
-                full -> !full.mayLackKeys() && mayGo(replacedBy(full, ofCluster, contents, retention), locked),
+                aged,
+                full -> !full.mayLackKeys()
+                        && isTrusted.test(full)
+                        && mayGo(replacedBy(full, ofCluster, contents, retention), locked),
                 evidence);
-        return base == null
-                ? Deletion.NONE
-                : new Deletion(replacedBy(base, ofCluster, contents, retention), List.of(base));
+        if (base != null) {
+            return new Deletion(replacedBy(base, ofCluster, contents, retention), List.of(base));
+        }
+        List<String> spare = spareMerges(aged, view, retention, isTrusted)
+                .filter(id -> mayGo(List.of(id), locked))
+                .toList();
+        return new Deletion(spare, List.of());
+    }
+
+    /**
+     * A proof may take weeks, and each night's full would pile up meanwhile. An unproved one that no kept moment starts
+     * from holds nothing that a trusted full and its incrementals do not.
+     */
+    private static Stream<String> spareMerges(
+            List<BackupSummary> agedNewestFirst, View view, Retention retention, Predicate<BackupSummary> isTrusted) {
+        List<BackupSummary> fulls =
+                agedNewestFirst.stream().filter(BackupSummary::startsChain).toList();
+        Set<String> unproved =
+                fulls.stream().filter(isTrusted.negate()).map(BackupSummary::id).collect(Collectors.toSet());
+        if (unproved.isEmpty()) {
+            return Stream.of();
+        }
+        RestorableTimes rest = view.dependable().without(unproved);
+        return fulls.stream()
+                .skip(1)
+                .filter(full -> unproved.contains(full.id()) && rest.reaches(full))
+                .map(BackupSummary::id)
+                .filter(id -> !retention.inUse().contains(id) && !id.equals(retention.beingProved()));
     }
 
     /** The test may cost a pass over the backups, so it is put to as few as can be. */

@@ -17,6 +17,8 @@ import io.stillframe.archive.format.PieceLists;
 import io.stillframe.archive.format.Section;
 import io.stillframe.archive.log.Entry;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Completes one backup: checks its files, and stores its catalog, its manifest and then its entry in the log.
  *
  * @param inChain whether an incremental must have something to follow
+ * @param base the full that this one was merged from, if it was
  */
 record Publisher(
         Destination destination,
@@ -34,13 +37,31 @@ record Publisher(
         Ownership ownership,
         Eraser eraser,
         BackupSpec spec,
-        boolean inChain) {
+        boolean inChain,
+        @Nullable Manifest base) {
+
+    /** Gives a backup's pieces in order. */
+    interface Pieces {
+        void forEach(Consumer<Piece> action);
+    }
+
+    Publisher mergedFrom(Manifest full) {
+        return new Publisher(destination, inventory, manifests, files, keys, ownership, eraser, spec, inChain, full);
+    }
 
     Manifest publish(List<Section> lists, List<Piece> unlisted, RandomGenerator random) {
+        return publish(lists, action -> new PieceLists(files, spec.id()).merge(lists, unlisted, action), random);
+    }
+
+    Manifest publish(Pieces pieces, RandomGenerator random) {
+        return publish(List.of(), pieces, random);
+    }
+
+    private Manifest publish(List<Section> lists, Pieces pieces, RandomGenerator random) {
         // An earlier attempt may have got this far, or further.
         Manifest manifest = manifests.find(spec.id());
         if (manifest == null) {
-            manifest = storeManifest(storeCatalog(lists, unlisted, random), random);
+            manifest = storeManifest(storeCatalog(lists, pieces, random), random);
         }
         if (!manifest.clusterId().equals(spec.clusterId()) || manifest.asOf() != spec.asOf()) {
             throw ArchiveException.refused("the collection already has a different backup with the id " + spec.id());
@@ -149,19 +170,34 @@ record Publisher(
             view.contents().requireNoneUnreadable();
             throw new ChainBroken();
         }
+        if (base != null) {
+            requireBase(base);
+        }
         return now;
+    }
+
+    /** This reading is later than the one that the entry follows. If they differ, the entry loses its number. */
+    private void requireBase(Manifest full) {
+        Contents contents =
+                inventory.view(Scope.since(full.asOf()), Set.of(full.id())).contents();
+        String objection = Merges.objection(full.id(), spec.asOf(), contents.backups());
+        if (objection != null) {
+            Archive.requireMounted(destination);
+            contents.requireNoneUnreadable();
+            throw new BackupRejected(objection + ". Run the merge again");
+        }
     }
 
     private BackupRejected deleted() {
         return new BackupRejected("the files of backup " + spec.id() + " were deleted as it was being completed");
     }
 
-    private Manifest storeCatalog(List<Section> lists, List<Piece> unlisted, RandomGenerator random) {
+    private Manifest storeCatalog(List<Section> lists, Pieces pieces, RandomGenerator random) {
         FileCheck stored = new FileCheck(destination, spec.id());
         CatalogWriter catalog =
                 new CatalogWriter(spec, files.create(spec.id(), CatalogNames.extensionAt(spec.asOf()), random));
         lists.forEach(list -> requireStored(stored, list));
-        new PieceLists(files, spec.id()).merge(lists, unlisted, piece -> {
+        pieces.forEach(piece -> {
             catalog.add(piece);
             requireStored(stored, piece.section());
         });

@@ -33,4 +33,9 @@ public class ArchiveException extends RuntimeException {
     public boolean isRetryable() {
         return retryable;
     }
+
+    /** The same, or once an operator has mended rights or settings. If not, the collection's contents are the cause. */
+    public boolean mayPass() {
+        return retryable || this instanceof SetupException;
+    }
 }

@@ -44,6 +44,9 @@ public final class DirectoryDestination implements Destination {
     private static final String GROUP = "unix:gid";
     private static final String USER = "unix:uid";
 
+    /** Whoever merges as root must leave files that the nodes can read and delete. */
+    private static final boolean IS_ROOT = "root".equals(System.getProperty("user.name"));
+
     private final Path root;
 
     public DirectoryDestination(Path root) {
@@ -58,13 +61,21 @@ public final class DirectoryDestination implements Destination {
             if (name.startsWith(Layout.HOLDS + "/")) {
                 shareWithOwner(parent(draft.path));
                 shareWithOwner(draft.path);
+                if (IS_ROOT) {
+                    giveToOwnerOfData(parent(draft.path));
+                }
             }
         });
     }
 
     @Override
     public void putInExistingFolder(String name, List<byte[]> parts, UploadLimits limits) {
-        putThrough(new Draft(root.resolve(name)), name, parts, limits, () -> {});
+        Draft draft = new Draft(root.resolve(name));
+        putThrough(draft, name, parts, limits, () -> {
+            if (IS_ROOT) {
+                giveToOwnerOfData(draft.path);
+            }
+        });
     }
 
     @Override
@@ -80,7 +91,7 @@ public final class DirectoryDestination implements Destination {
         Path target = root.resolve(name);
         try (Draft draft = new Draft(target)) {
             draft.write(List.of(content), Long.MAX_VALUE, () -> {});
-            if (!name.startsWith(Layout.DATA + "/")) {
+            if (IS_ROOT || !name.startsWith(Layout.DATA + "/")) {
                 giveToOwnerOfData(draft.path);
             }
             // Again, now that the draft is on one file system or the other. The link fails unless it is on this one.
@@ -233,8 +244,9 @@ public final class DirectoryDestination implements Destination {
 
     private void createFolderOf(String name) {
         Path folder = parent(root.resolve(name));
-        boolean firstRecord =
-                root.equals(folder.getParent()) && !name.startsWith(Layout.HOLDS + "/") && !Files.isDirectory(folder);
+        boolean firstRecord = (root.equals(folder.getParent()) || (IS_ROOT && name.startsWith(Layout.DATA + "/")))
+                && !name.startsWith(Layout.HOLDS + "/")
+                && !Files.isDirectory(folder);
         try {
             createFolder(folder);
         } catch (IOException e) {

@@ -16,6 +16,7 @@ public final class Layout {
     public static final String LOG = "log";
     public static final String CHECKPOINTS = "checkpoints";
     public static final String HOLDS = "holds";
+    public static final String MERGES = "merges";
     public static final String MANIFEST_SUFFIX = ".manifest";
     public static final String BAR_SUFFIX = ".erased";
     public static final String PUBLISHING_SUFFIX = ".publishing";
@@ -90,6 +91,11 @@ public final class Layout {
 
     public static String fingerprintOf(String backupId) {
         return folderOf(backupId) + "/fingerprint";
+    }
+
+    /** Says that a merged full has been compared with its cluster. */
+    public static String proofOf(String backupId) {
+        return folderOf(backupId) + "/proved";
     }
 
     /** Earlier releases wrote this as they began to delete a backup. */

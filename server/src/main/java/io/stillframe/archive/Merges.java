@@ -1,0 +1,352 @@
+package io.stillframe.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.SetupException;
+import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.DataFiles;
+import io.stillframe.archive.format.Fingerprint;
+import io.stillframe.archive.format.Holds;
+import io.stillframe.archive.format.Identity;
+import io.stillframe.archive.format.Keyring;
+import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.MergeId;
+import io.stillframe.archive.format.SealedFiles;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Begins, finds and clears up after a collection's merges. See journal/merged-fulls.md.
+ *
+ * <p>A merge's plan is its first file and its last, so that nothing is left that no plan leads to. Its hold only spares it
+ * from failing. What makes it safe is that it is listed by an entry of the log, like any backup.
+ */
+public final class Merges {
+    /** Whoever works on a merge renews its hold this often. */
+    public static final Duration RENEW_EVERY = Duration.ofMinutes(10);
+
+    /** A merge that nobody has worked on for so long is deleted. */
+    private static final long HOLD_NANOS = Duration.ofDays(1).toNanos();
+
+    private static final String PLAN_SUFFIX = ".plan";
+
+    /**
+     * A full at a time, or the way to it.
+     *
+     * @param merge null if the collection has that full already
+     */
+    public record Start(String id, long asOf, @Nullable Merge merge) {}
+
+    final Archive archive;
+    final Destination destination;
+    final Keyring keys;
+    final Inventory inventory;
+    final SealedFiles sealed;
+
+    Merges(Archive archive, Destination destination, Keyring keys, Inventory inventory) {
+        this.archive = archive;
+        this.destination = destination;
+        this.keys = keys;
+        this.inventory = inventory;
+        sealed = new SealedFiles(destination, keys);
+    }
+
+    public MergeProofs proofs() {
+        return new MergeProofs(sealed, inventory);
+    }
+
+    /**
+     * Begins a merge of the owner's backups, or joins the one that has begun. Given no time, it goes on with one that was
+     * given none either, or else takes the newest state.
+     *
+     * @param parts into how many parts, at least, the work must divide
+     */
+    public Start begin(@Nullable Long asOf, int parts, long now, RandomGenerator random) {
+        return begin(asOf, parts, now, random, MergePlan::sliceBytesFor);
+    }
+
+    /** The merge that has begun for the time with this key. */
+    public Merge open(String id, long asOf) {
+        MergePlan plan = sealed.read(planOf(asOf), MergePlan.class);
+        if (plan == null || !plan.id().equals(id)) {
+            throw new ArchiveException("merge " + id + " has ended, or was begun with another key", true, null);
+        }
+        return new Merge(this, plan, archive.chain(plan.chain(), asOf));
+    }
+
+    /** Keeps the backups that the merge reads for another day. */
+    public void renew(Merge merge, long now) {
+        MergePlan plan = merge.plan();
+        long from =
+                Math.min(plan.asOf(), archive.manifest(plan.chain().getFirst()).asOf());
+        archive.hold(plan.id(), plan.clusterId(), from, now + HOLD_NANOS);
+        if (!isStored(plan)) {
+            clearUp(plan);
+        }
+    }
+
+    /** Clears up after the merges that are complete, have been given up for a day, or can no longer be of use. */
+    public void sweep(long now) {
+        plans().forEach((name, plan) -> {
+            if (isNeedless(plan) || (plan.startedAt() + HOLD_NANOS <= now && !isHeld(plan, now))) {
+                clearUp(name, plan);
+            }
+        });
+    }
+
+    Start begin(@Nullable Long asked, int parts, long now, RandomGenerator random, ToLongFunction<Chain> sliceBytes) {
+        String owner = requireMayMerge();
+        for (int attempts = 0; ; attempts++) {
+            Inventory.requirePatience(attempts);
+            sweep(now);
+            Chain chain = soundChain(asked != null ? asked : interruptedAt(now), owner);
+            Manifest base = chain.backups().getFirst();
+            if (base.asOf() == chain.asOf()) {
+                return new Start(base.id(), base.asOf(), null);
+            }
+            Optional<BackupSummary> existing = fullAt(
+                    chain.asOf(),
+                    base.clusterId(),
+                    inventory.view(Scope.since(chain.asOf())).contents().backups());
+            if (existing.isPresent()) {
+                return new Start(existing.get().id(), chain.asOf(), null);
+            }
+            String name = planOf(chain.asOf());
+            if (destination.read(name, 0, 1) == null) {
+                List<Key> starts = MergePlan.startsOf(new LastingRead(archive, chain)
+                        .withChain(used -> Slicer.bySections(
+                                new DataFiles(destination, keys), used, Span.ALL, sliceBytes.applyAsLong(used))));
+                sealed.putIfAbsent(
+                        name,
+                        new MergePlan(
+                                MergeId.create(base.id(), chain.asOf(), random),
+                                base.clusterId(),
+                                chain.asOf(),
+                                chain.ids(),
+                                starts,
+                                Math.max(parts, starts.size()),
+                                chain.logicalBytes(),
+                                asked == null,
+                                now),
+                        Layout.MANIFESTS);
+            }
+            MergePlan plan = sealed.read(name, MergePlan.class);
+            Merge merge = plan == null ? null : join(plan, now);
+            if (merge != null) {
+                return new Start(merge.id(), merge.asOf(), merge);
+            }
+        }
+    }
+
+    /** Why a merge that began with the base must not be listed among these backups; null if it may. */
+    static @Nullable String objection(String baseId, long asOf, List<BackupSummary> listed) {
+        BackupSummary base = listed.stream()
+                .filter(backup -> backup.id().equals(baseId))
+                .findFirst()
+                .orElse(null);
+        if (base == null) {
+            return "backup " + baseId + " was deleted while it was being merged";
+        }
+        // An exported full is the cure for an error, which a later merge of older backups would bring back.
+        return listed.stream()
+                .filter(full -> full.startsChain()
+                        && !MergeId.isMerged(full.id())
+                        && full.clusterId().equals(base.clusterId())
+                        && full.encrypted() == base.encrypted())
+                .filter(full -> base.asOf() < full.asOf() && full.asOf() <= asOf)
+                .findFirst()
+                .map(full ->
+                        "the cluster has exported a newer full, " + full.id() + ", than the one that was being merged")
+                .orElse(null);
+    }
+
+    /** After an operator has deleted its files, perhaps without the key to its plan. */
+    void forget(String id) {
+        archive.release(id);
+        plans().forEach((name, plan) -> {
+            if (plan.id().equals(id)) {
+                clearUp(name, plan);
+            }
+        });
+    }
+
+    /** A merged full that equals the chain around it is no worse than that, so an operator may delete the chain. */
+    void requireEqualToInputs(String id, Executor executor) {
+        Manifests manifests = inventory.manifests();
+        BackupSummary full = manifests.summaryOf(manifests.get(id));
+        Route around = inventory.view(Scope.ALL).dependable().chainAround(full);
+        if (around == null) {
+            return;
+        }
+        Fingerprint ofInputs;
+        try {
+            ofInputs = archive.fingerprint(manifests.open(around), Span.ALL, executor);
+        } catch (ArchiveException failure) {
+            if (failure.mayPass()) {
+                throw failure;
+            }
+            // Damaged inputs are no way back.
+            return;
+        }
+        if (!ofInputs.equals(
+                archive.fingerprint(manifests.open(new Route(List.of(full), full.asOf())), Span.ALL, executor))) {
+            throw ArchiveException.refused("it differs from the earlier backups. Delete it, and merge again");
+        }
+    }
+
+    boolean isMarked(String id) {
+        return destination.readExpected(Layout.markOf(id), 0, 1) != null;
+    }
+
+    void clearUp(MergePlan plan) {
+        clearUp(planOf(plan.asOf()), plan);
+    }
+
+    /** All of them or, if the backup is listed, those that it does not need. False with a key that may not delete. */
+    boolean deleteFiles(String id) {
+        try {
+            destination.requireRightToDelete();
+            // First, so that a merger who adds a file after the listing below learns that it must delete that itself.
+            destination.delete(List.of(Layout.markOf(id)));
+            archive.discard(id);
+            return true;
+        } catch (SetupException forbidden) {
+            return false;
+        }
+    }
+
+    private void clearUp(String name, MergePlan plan) {
+        if (deleteFiles(plan.id())) {
+            archive.release(plan.id());
+            if (plan.equals(sealed.readIfSound(name, MergePlan.class))) {
+                destination.delete(List.of(name));
+            }
+        }
+    }
+
+    /** Null if the merge is over, or its backups have gone. */
+    private @Nullable Merge join(MergePlan plan, long now) {
+        Merge merge;
+        try {
+            merge = new Merge(this, plan, archive.chain(plan.chain(), plan.asOf()));
+        } catch (ArchiveException failure) {
+            if (failure.mayPass()) {
+                throw failure;
+            }
+            clearUp(plan);
+            return null;
+        }
+        archive.requireFitStore();
+        destination.putIfAbsent(Layout.markOf(plan.id()), "merge\n".getBytes(UTF_8), Layout.MANIFESTS);
+        renew(merge, now);
+        // Another may have completed this merge, or an earlier one for its time, and cleared up.
+        if (isNeedless(plan)) {
+            clearUp(plan);
+            return null;
+        }
+        return isMarked(plan.id()) ? merge : null;
+    }
+
+    /** Gives the owner, if there is one. */
+    private @Nullable String requireMayMerge() {
+        Snapshot head = inventory.head();
+        if (head.source() == Snapshot.Source.NO_LOG_YET) {
+            throw ArchiveException.refused(
+                    "the collection is still as an earlier release wrote it, and such a release would"
+                            + " prune on the word of a merge. Its owner's first backup after the upgrade changes that. If no earlier"
+                            + " release needs it any more, you can also run `stillframe backup reindex` on it");
+        }
+        Identity identity = head.entry().identity();
+        if (identity == null) {
+            return null;
+        }
+        archive.ownership().requireMayWrite(identity.owner());
+        return identity.owner();
+    }
+
+    /** A merged full would pass for sound, whatever doubt there was about its inputs. */
+    private Chain soundChain(@Nullable Long asOf, @Nullable String owner) {
+        Archive.State state = archive.state(asOf, owner, true);
+        BackupSummary base = state.chain().route().backups().getFirst();
+        if (state.mayLackKeys() || IncompleteBackups.predatesUpgrade(base)) {
+            throw ArchiveException.refused(
+                    "backup " + base.id() + " or one that follows it may lack keys, since it may be"
+                            + " from before version 0.5.0. Take a full backup, and merge a later time");
+        }
+        return state.chain();
+    }
+
+    private @Nullable Long interruptedAt(long now) {
+        return plans().entrySet().stream()
+                .filter(stored ->
+                        stored.getKey().equals(planOf(stored.getValue().asOf())))
+                .map(Map.Entry::getValue)
+                .filter(plan -> plan.ofNewest() && isHeld(plan, now))
+                .map(MergePlan::asOf)
+                .max(Long::compare)
+                .orElse(null);
+    }
+
+    private boolean isNeedless(MergePlan plan) {
+        View view = inventory.view(Scope.ALL, Set.of(plan.chain().getFirst()));
+        // A share that is away looks empty.
+        Archive.requireMounted(destination);
+        if (view.snapshot().source() != Snapshot.Source.LOG || view.contents().mayHeal()) {
+            return false;
+        }
+        Identity identity = view.snapshot().entry().identity();
+        List<BackupSummary> sound = view.contents().backups();
+        return (identity != null && !identity.owner().equals(plan.clusterId()))
+                || fullAt(plan.asOf(), plan.clusterId(), sound).isPresent()
+                || objection(plan.chain().getFirst(), plan.asOf(), sound) != null;
+    }
+
+    private Optional<BackupSummary> fullAt(long asOf, String clusterId, List<BackupSummary> backups) {
+        return backups.stream()
+                .filter(full -> full.startsChain()
+                        && full.asOf() == asOf
+                        && full.clusterId().equals(clusterId)
+                        && full.encrypted() == keys.encrypts())
+                .findFirst();
+    }
+
+    private boolean isHeld(MergePlan plan, long now) {
+        return new Holds(destination)
+                .live(now).stream().anyMatch(hold -> hold.reader().equals(plan.id()));
+    }
+
+    private boolean isStored(MergePlan plan) {
+        return plan.equals(sealed.readIfSound(planOf(plan.asOf()), MergePlan.class));
+    }
+
+    /** Those that the keys open, by their files' names. */
+    private Map<String, MergePlan> plans() {
+        Map<String, MergePlan> plans = new TreeMap<>();
+        for (String file : destination.list(Layout.MERGES)) {
+            String name = Layout.MERGES + "/" + file;
+            MergePlan plan = file.endsWith(PLAN_SUFFIX) ? sealed.readIfSound(name, MergePlan.class) : null;
+            if (plan != null) {
+                plans.put(name, plan);
+            }
+        }
+        return plans;
+    }
+
+    private String planOf(long asOf) {
+        return Layout.MERGES + "/" + asOf + "-" + Objects.requireNonNullElse(keys.givenId(), "plain") + PLAN_SUFFIX;
+    }
+}

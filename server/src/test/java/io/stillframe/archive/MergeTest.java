@@ -1,0 +1,442 @@
+package io.stillframe.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.Configuration;
+import io.stillframe.archive.format.EncryptionKey;
+import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.format.MergeId;
+import io.stillframe.archive.format.RangeStarts;
+import io.stillframe.archive.format.RoundId;
+import io.stillframe.archive.format.RunningRestore;
+import io.stillframe.archive.format.Window;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MergeTest {
+    private static final long DAY = Duration.ofDays(1).toNanos();
+    private static final EncryptionKey NEXT_KEY = EncryptionKey.parse("ab".repeat(32), "the next key");
+    private static final RangeStarts RANGES = new RangeStarts(List.of(new RangeStarts.Start(Key.of("key2"), true)));
+
+    private final MemoryDestination destination = new MemoryDestination();
+    private final Archive archive = new Archive(destination.withoutFaults(), History.KEY);
+    private final Archive merger = new Archive(destination, History.KEY);
+    private final History history = History.random(3, 600, 300);
+    private final Random random = new Random(1);
+
+    @BeforeEach
+    void takeAFullAndTwoIncrementals() {
+        archive.ownership().claim(History.CLUSTER, false, random);
+        history.backUp(archive, full(100), History.incremental(100, 200), History.incremental(200, 300));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMergedFullHoldsWhatAnExportedOneWould(boolean encrypted) {
+        for (int seed = 0; seed < 20; seed++) {
+            Archive own = new Archive(new MemoryDestination(), encrypted ? History.KEY : null);
+            History writes = History.random(seed, 400, 300);
+            writes.backUp(own, full(100), History.incremental(50, 220), History.incremental(220, 400));
+
+            for (long asOf : List.of(101L + seed, 220L, 400L)) {
+                assertThat(History.drain(own.dump(merge(own, asOf)))).isEqualTo(writes.stateAt(asOf));
+            }
+            assertThat(History.restore(own, 333L)).isEqualTo(writes.stateAt(333));
+            assertThat(own.verify(null, Runnable::run).problems()).isEmpty();
+        }
+    }
+
+    @Test
+    void aLargeSliceIsWrittenAsSeveralFilesOfBoundedSize() {
+        List<Version> large = IntStream.range(0, 20)
+                .mapToObj(number -> {
+                    byte[] value = new byte[1 << 20];
+                    random.nextBytes(value);
+                    return new Version(Key.of("large%02d".formatted(number)), 301 + number, value);
+                })
+                .toList();
+        History.backUpExactly(archive, History.incremental(300, 400), large);
+
+        String id = merge(merger, 400L);
+
+        assertThat(History.drain(archive.dump(id)))
+                .containsAll(large)
+                .hasSize(large.size() + history.stateAt(300).size());
+        assertThat(filesOf(id)).allMatch(name -> destination.files().get(name).length < 10 << 20);
+    }
+
+    @Test
+    void itKeepsTheRangesAndTheSoundPastOfItsBase() {
+        merge(merger, null);
+
+        assertThat(archive.chain(300L).backups()).hasSize(1);
+        assertThat(archive.rangesOf(archive.chain(300L))).isEqualTo(RANGES);
+        assertThat(merged()).singleElement().matches(full -> full.soundPast() && !full.mayLackKeys());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMergeDuringARestoreChangesNoMoment(boolean replaces) {
+        Key prefix = Key.of(replaces ? "key" : "new");
+        Key loaded = Key.of(replaces ? "key1" : "new1");
+        History.backUpExactly(
+                archive,
+                new BackupSpec(
+                        "beside",
+                        History.CLUSTER,
+                        Kind.INCREMENTAL,
+                        300,
+                        400,
+                        List.of(new RunningRestore(new Window(310, 380), prefix, replaces))),
+                List.of(new Version(loaded, 320, new byte[1])));
+        Supplier<List<List<Version>>> moments = () -> Stream.of(350L, 360L, 400L)
+                .map(asOf -> History.restore(archive, asOf))
+                .toList();
+        List<List<Version>> before = moments.get();
+
+        String id = merge(merger, 350L);
+
+        assertThat(moments.get()).isEqualTo(before);
+        assertThat(History.drain(archive.dump(id))).isEqualTo(history.stateAt(300));
+        assertThat(archive.manifest(id).leavesOutRestore()).isTrue();
+    }
+
+    @Test
+    void thePartThatEndsLastCompletesItEvenIfThereIsTooLittleToShare() {
+        List<Integer> order =
+                new ArrayList<>(IntStream.rangeClosed(1, 30).boxed().toList());
+        Collections.shuffle(order, random);
+        Set<String> ids = new HashSet<>();
+        for (int part : order) {
+            assertThat(merged()).isEmpty();
+            ids.add(merge(merger, 250L, new MergeRun.Part(part, 30)));
+        }
+
+        assertThat(ids).containsExactly(merge(merger, 250L));
+        assertMergedOnce(250);
+    }
+
+    @Test
+    void aMergeThatIsKilledAtAnyWriteGoesOnWithoutRepeatingASlice() {
+        Map<String, byte[]> start = Map.copyOf(destination.files());
+        for (int writes = 0; ; writes++) {
+            reset(start);
+            AtomicInteger left = new AtomicInteger(writes);
+            AtomicInteger dataFiles = new AtomicInteger();
+            destination.afterEachCall((operation, name) -> dataFiles.addAndGet(
+                    operation == MemoryDestination.Operation.PUT && name.endsWith(".data") ? 1 : 0));
+            destination.beforeEachCall((operation, _) -> {
+                if (left.addAndGet(isWrite(operation) ? -1 : 0) < 0) {
+                    throw MemoryDestination.outage();
+                }
+            });
+            attemptMerge(250L);
+            destination.beforeEachCall(MemoryDestination.Fault.NONE);
+
+            String id = merge(merger, 250L);
+
+            assertMergedOnce(250);
+            assertThat(dataFiles.get() - archive.manifest(id).files()).isBetween(0L, 1L);
+            if (left.get() >= 0) {
+                assertThat(archive.manifest(id).files()).isGreaterThan(2);
+                return;
+            }
+        }
+    }
+
+    @Test
+    void withoutATimeItGoesOnWithTheMergeThatWasInterrupted() {
+        String id = begin(merger, null, 1).id();
+        history.backUp(archive, History.incremental(300, 400));
+
+        assertThat(merge(merger, null)).isEqualTo(id);
+        assertThat(archive.manifest(merge(merger, null)).asOf()).isEqualTo(400);
+    }
+
+    @Test
+    void anotherMergerMayOvertakeItAnywhere() {
+        atEveryCall(() -> merge(archive, 250L), () -> assertMergedOnce(250));
+    }
+
+    @Test
+    void itOutlastsTheFoldingOfItsRounds() {
+        for (long from = 300; from < 400; from += 50) {
+            history.backUp(
+                    archive,
+                    new BackupSpec(
+                            new RoundId(History.CLUSTER, 0, from, from + 50).toString(),
+                            History.CLUSTER,
+                            Kind.INCREMENTAL,
+                            from,
+                            from + 50,
+                            List.of()));
+        }
+        Merge merge = begin(merger, 380L, 1).merge();
+        merge.slice(0, 0, random).advance(Long.MAX_VALUE);
+        history.backUp(archive, History.incremental(300, 450));
+        assertThat(History.fold(archive, 450)).hasSize(2);
+
+        run(merger, merge, MergeRun.Part.WHOLE);
+
+        assertMergedOnce(380);
+    }
+
+    @Test
+    void nothingIsListedAfterATakeOverOrANewerExportedFull() {
+        for (Runnable change : List.<Runnable>of(
+                () -> archive.ownership().claim("cluster-b", true, random), () -> history.backUp(archive, full(240)))) {
+            List<BackupSummary> before = new ArrayList<>();
+            atEveryCall(
+                    () -> {
+                        change.run();
+                        before.clear();
+                        before.addAll(merged());
+                    },
+                    () -> {
+                        assertThat(merged())
+                                .filteredOn(full -> MergeId.isMergedFrom(full.id(), "full-100"))
+                                .isEqualTo(before);
+                        archive.merges().sweep(0);
+                        assertSoundAndTidy();
+                    });
+        }
+    }
+
+    @Test
+    void deletingItsFilesOrChangingTheKeyMeanwhileLeavesOnlyExactBackups() {
+        atEveryCall(() -> archive.merges().sweep(2 * DAY), () -> {
+            merge(archive, 250L);
+            assertMergedOnce(250);
+        });
+        atEveryCall(() -> archive.ownership().changeKey(History.CLUSTER, NEXT_KEY, null, random), () -> {
+            Archive next = new Archive(destination, NEXT_KEY);
+            assertThat(History.drain(next.dump(merge(next, 250L)))).isEqualTo(history.stateAt(250));
+            assertThat(next.unfinished()).isEmpty();
+            assertThatThrownBy(() -> merge(merger, 260L)).hasMessageContaining("--key-file");
+        });
+    }
+
+    @Test
+    void anUnfinishedMergeKeepsItsInputsForADay() {
+        String id = merge(merger, 250L, new MergeRun.Part(1, 2));
+        history.backUp(archive, full(400));
+
+        assertThat(History.prune(archive, History.CLUSTER, 400)).isEmpty();
+        assertThatThrownBy(() -> archive.delete(Set.of("inc-200-300"), 0, Runnable::run))
+                .hasMessageContaining("--without-manifest --id " + id);
+        archive.merges().sweep(DAY - 1);
+        assertThat(archive.unfinished()).containsExactly(id);
+
+        archive.merges().sweep(DAY);
+        assertSoundAndTidy();
+    }
+
+    @Test
+    void deletingAnUnfinishedMergeFreesItsInputs() {
+        archive.deleteUnfinished(merge(merger, 250L, new MergeRun.Part(1, 2)));
+
+        archive.delete(Set.of("inc-200-300"), 0, Runnable::run);
+        assertSoundAndTidy();
+    }
+
+    @Test
+    void nothingIsPrunedOnTheWordOfAMergeUntilItIsProved() {
+        String id = merge(merger, 250L);
+        assertThat(History.prune(archive, History.CLUSTER, 300)).isEmpty();
+
+        archive.merges().proofs().record(id);
+        archive.removeLeftovers(id);
+
+        assertThat(History.prune(archive, History.CLUSTER, 300)).containsExactly("inc-100-200", "full-100");
+    }
+
+    @Test
+    void aProofThatWasMadeWithoutTheKeyCountsForNothing() {
+        String id = merge(merger, 250L);
+
+        new Archive(destination, null).merges().proofs().record(id);
+
+        assertThat(History.prune(archive, History.CLUSTER, 300)).isEmpty();
+    }
+
+    @Test
+    void unprovedMergesThatNoKeptMomentStartsFromGoButTheOneBeingProvedStays() {
+        List<String> ids = Stream.of(120L, 150L, 180L, 250L)
+                .map(asOf -> merge(merger, asOf))
+                .toList();
+
+        assertThat(History.prune(archive, new Retention(History.CLUSTER, 200, Set.of(), 0, ids.getFirst())))
+                .containsExactly(ids.get(1));
+        assertThat(History.restore(archive, 160L)).isEqualTo(history.stateAt(160));
+    }
+
+    @Test
+    void verifyCountsNoMergeAsProvedByItsInputs() {
+        merge(merger, 250L);
+        history.backUp(archive, full(280));
+
+        assertThat(archive.verify(null, Runnable::run).proofs())
+                .extracting(Proof::backup)
+                .containsExactly("full-280");
+    }
+
+    @Test
+    void aMergeThatDiffersFromItsInputsFailsVerifyAndCannotReplaceThem() {
+        String id = MergeId.create("full-100", 250, random);
+        History.backUpExactly(
+                archive,
+                new BackupSpec(id, History.CLUSTER, Kind.FULL, 0, 250, List.of()),
+                history.stateAt(250).stream().skip(1).toList());
+        Set<String> inputs = Set.of("full-100", "inc-100-200");
+
+        assertThat(archive.verify(null, Runnable::run).problems())
+                .singleElement()
+                .asString()
+                .contains(id);
+        assertThatThrownBy(() -> archive.delete(inputs, 0, Runnable::run)).hasMessageContaining("nothing was deleted");
+
+        archive.delete(Set.of(id), 0, Runnable::run);
+        merge(merger, 250L);
+        archive.delete(inputs, 0, Runnable::run);
+        assertThat(History.restore(archive, 300L)).isEqualTo(history.stateAt(300));
+    }
+
+    @Test
+    void aCollectionThatAnEarlierReleaseMayStillPruneIsRefused() {
+        MemoryDestination old = new MemoryDestination();
+        history.backUp(History.withoutLog(old, null), full(100), History.incremental(100, 200));
+        Set<String> before = Set.copyOf(old.files().keySet());
+
+        assertThatThrownBy(() -> merge(new Archive(old, null), null)).hasMessageContaining("earlier release");
+        assertThat(old.files().keySet()).isEqualTo(before);
+    }
+
+    @Test
+    void aBaseThatMayLackKeysIsRefused() {
+        history.backUp(
+                archive, new BackupSpec("doubtful", History.CLUSTER, Kind.FULL, 0, 210, List.of(), Configuration.NONE));
+
+        assertThatThrownBy(() -> merge(merger, 250L)).hasMessageContaining("may lack keys");
+    }
+
+    /** Merges again and again, with the change at each of the merger's calls in turn. The merge may fail. */
+    private void atEveryCall(Runnable change, Runnable check) {
+        Map<String, byte[]> start = Map.copyOf(destination.files());
+        for (int calls = 0; ; calls++) {
+            AtomicInteger left = new AtomicInteger(calls);
+            destination.beforeEachCall((_, _) -> {
+                if (left.getAndDecrement() == 0) {
+                    change.run();
+                }
+            });
+            attemptMerge(250L);
+            destination.beforeEachCall(MemoryDestination.Fault.NONE);
+            boolean changed = left.get() < 0;
+            if (changed) {
+                check.run();
+            }
+            reset(start);
+            if (!changed) {
+                return;
+            }
+        }
+    }
+
+    private void reset(Map<String, byte[]> files) {
+        destination.files().clear();
+        destination.files().putAll(files);
+    }
+
+    private void attemptMerge(long asOf) {
+        try {
+            merge(new Archive(destination, History.KEY), asOf);
+        } catch (ArchiveException _) {
+            // The caller judges what it left.
+        }
+    }
+
+    private void assertMergedOnce(long asOf) {
+        assertThat(merged()).extracting(BackupSummary::asOf).containsExactly(asOf);
+        assertSoundAndTidy();
+    }
+
+    private void assertSoundAndTidy() {
+        for (BackupSummary full : merged()) {
+            assertThat(History.drain(archive.dump(full.id()))).isEqualTo(history.stateAt(full.asOf()));
+            assertThat(filesOf(full.id()))
+                    .hasSize((int) archive.manifest(full.id()).files() + 1);
+        }
+        assertThat(archive.unfinished()).isEmpty();
+        assertThat(destination.files().keySet())
+                .noneMatch(name -> name.startsWith("merges/") || name.startsWith("holds/"));
+    }
+
+    private List<String> filesOf(String id) {
+        return destination.files().keySet().stream()
+                .filter(name -> Layout.belongsTo(id, name))
+                .toList();
+    }
+
+    private List<BackupSummary> merged() {
+        return archive.list().stream()
+                .filter(backup -> MergeId.isMerged(backup.id()))
+                .toList();
+    }
+
+    private String merge(Archive with, Long asOf) {
+        return merge(with, asOf, MergeRun.Part.WHOLE);
+    }
+
+    private String merge(Archive with, Long asOf, MergeRun.Part part) {
+        Merges.Start start = begin(with, asOf, part.count());
+        if (start.merge() != null) {
+            run(with, start.merge(), part);
+        }
+        return start.id();
+    }
+
+    private Merges.Start begin(Archive with, Long asOf, int parts) {
+        return with.merges().begin(asOf, parts, 0, random, _ -> 1);
+    }
+
+    private void run(Archive with, Merge merge, MergeRun.Part part) {
+        new MergeRun(with.merges(), merge, () -> 0).run(part, Runnable::run, 0, random, _ -> {});
+    }
+
+    private static boolean isWrite(MemoryDestination.Operation operation) {
+        return operation != MemoryDestination.Operation.READ && operation != MemoryDestination.Operation.LIST;
+    }
+
+    private static BackupSpec full(long asOf) {
+        return new BackupSpec(
+                "full-" + asOf,
+                History.CLUSTER,
+                Kind.FULL,
+                0,
+                asOf,
+                List.of(),
+                Configuration.NONE.withRanges(RANGES).withSoundPast(true));
+    }
+}
