@@ -306,3 +306,4 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [An original that no peer reached kept replacing cluster time](unreachable-original-keeps-replacing-cluster-time.md)
 - [A checkpoint that the store would not read stopped everything](unreadable-checkpoint-stops-everything.md)
 - [Backups were built on an old manifest that had gone bad](backups-built-on-an-old-bad-manifest.md)
+- [One full disk cost an incremental its history](one-full-disk-costs-an-incremental-its-history.md)

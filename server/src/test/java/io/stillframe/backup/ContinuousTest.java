@@ -335,6 +335,7 @@ class ContinuousTest extends ClusterFixture {
         cluster.load(200, 2_000);
         cluster.until(JobCalls.ListJobs::new, list -> list.jobs().getLast().state() == JobState.RUNNING);
 
+        cluster.nodes.getLast().disk.use = SimDisk.NEARLY_FULL;
         whileDisksAreFull(
                 1, 200, () -> assertThat(archive.contents().restorable()).hasSize(1));
         long roomAt = now();

@@ -10,7 +10,6 @@ import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.meta.Admin;
-import io.stillframe.meta.DiskUse;
 import io.stillframe.sim.SimDisk;
 import java.time.Duration;
 import java.util.List;
@@ -148,7 +147,7 @@ class ProtectionTest extends ClusterFixture {
         pass(70);
         cluster.completed(cluster.startFull());
         // Its start is not settled while a node that is still thought live does not answer.
-        fillDisk();
+        fillAllDisks();
         pass(2);
         cluster.nodes.stream()
                 .filter(node -> node != cluster.coordinator() && node != cluster.nodes.getFirst())
@@ -159,7 +158,7 @@ class ProtectionTest extends ClusterFixture {
 
         assertThatThrownBy(cluster::startIncremental)
                 .hasMessageContaining("nearly full. Free some space or add nodes, then run it again");
-        cluster.nodes.getFirst().disk.use = SimDisk.ROOMY;
+        cluster.nodes.forEach(node -> node.disk.use = SimDisk.ROOMY);
         pass(5);
         assertExact(cluster.completed(cluster.startIncremental()));
     }
@@ -171,12 +170,55 @@ class ProtectionTest extends ClusterFixture {
         cluster.set("export.rate", "1KiB");
         JobInfo job = cluster.startIncremental();
         pass(5);
-        fillDisk();
+        fillAllDisks();
 
         assertThat(cluster.ended(job).error()).contains("nearly full").endsWith("then take a full backup");
-        cluster.nodes.getFirst().disk.use = SimDisk.ROOMY;
+        cluster.nodes.forEach(node -> node.disk.use = SimDisk.ROOMY);
         pass(5);
         assertThatThrownBy(cluster::startIncremental).hasMessageContaining("Take a full backup");
+    }
+
+    @Test
+    void oneFullDiskLeavesAnIncrementalTheTimeToSaveItsHistory() {
+        JobInfo job = startIncrementalBesideOneFullDisk();
+        pass(15);
+
+        assertExact(cluster.hurry(job));
+    }
+
+    @Test
+    void butOnlyTenMinutes() {
+        JobInfo job = startIncrementalBesideOneFullDisk();
+        cluster.call(new JobCalls.PauseJob(job.job()));
+        pass(580);
+        assertThat(cluster.show(job).state()).isEqualTo(JobState.PAUSED);
+        pass(30);
+
+        assertThat(cluster.show(job).error()).contains("nearly full").endsWith("then take a full backup");
+    }
+
+    @Test
+    void andNoneOnceAnotherNodeIsDown() {
+        JobInfo job = startIncrementalBesideOneFullDisk();
+        cluster.call(new JobCalls.PauseJob(job.job()));
+        cluster.nodes.stream()
+                .filter(node -> node != cluster.coordinator() && node != cluster.nodes.getFirst())
+                .findFirst()
+                .orElseThrow()
+                .process()
+                .pause(Duration.ofMinutes(10).toNanos());
+        pass(20);
+
+        assertThat(cluster.show(job).error()).contains("nearly full");
+    }
+
+    private JobInfo startIncrementalBesideOneFullDisk() {
+        cluster.completed(cluster.startFull());
+        cluster.load(KEYS, 400);
+        cluster.set("export.rate", "1KiB");
+        JobInfo job = cluster.startIncremental();
+        cluster.nodes.getFirst().disk.use = SimDisk.FULL;
+        return job;
     }
 
     @Test
@@ -197,7 +239,11 @@ class ProtectionTest extends ClusterFixture {
     }
 
     private void fillDisk() {
-        cluster.nodes.getFirst().disk.use = new DiskUse(1L << 40, 3L << 29);
+        cluster.nodes.getFirst().disk.use = SimDisk.NEARLY_FULL;
+    }
+
+    private void fillAllDisks() {
+        cluster.nodes.forEach(node -> node.disk.use = SimDisk.NEARLY_FULL);
     }
 
     private void assertFails(JobInfo job, String reason) {

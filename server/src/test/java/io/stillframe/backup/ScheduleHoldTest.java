@@ -103,10 +103,11 @@ class ScheduleHoldTest extends ClusterFixture {
         DiskUse usual = cluster.nodes.getFirst().disk.use;
         beginOutage();
         cluster.nodes.getFirst().disk.use = SimDisk.FULL;
+        cluster.nodes.getLast().disk.use = SimDisk.NEARLY_FULL;
 
         awaitJob(job -> job.state() == JobState.FAILED);
         endOutage();
-        cluster.nodes.getFirst().disk.use = usual;
+        cluster.nodes.forEach(node -> node.disk.use = usual);
         pass(30);
 
         assertUnbroken();

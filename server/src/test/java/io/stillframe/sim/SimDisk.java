@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimDisk implements NodeDisk {
     public static final DiskUse ROOMY = new DiskUse(1L << 40, 1L << 39);
     public static final DiskUse FULL = new DiskUse(1L << 40, 1L << 29);
+    public static final DiskUse NEARLY_FULL = new DiskUse(1L << 40, 3L << 29);
     public static final DiskUse EXHAUSTED = new DiskUse(1L << 40, 1L << 20);
 
     private static final long NO_MEMO = -1;

@@ -10,6 +10,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Protections {
     private static final Duration TIME_TO_FIND_START = Duration.ofMinutes(1);
+
+    /** As much as a nearly full disk grants the rounds of a continuous backup. */
+    private static final Duration TIME_TO_SAVE = Duration.ofMinutes(10);
+
+    private static final int NODES_TO_SPARE_ONE = 3;
 
     private final Term term;
     private final ReadTimes times;
@@ -106,7 +112,8 @@ public final class Protections {
                     + nextStep(job);
         }
         boolean mayEnd = job.phase().isSteerable() || job.isStuckAtManifest(term.time());
-        String disk = mayEnd && !isFindingItsStart(job) ? diskObjection(needed.getAsLong()) : null;
+        String disk =
+                mayEnd && !isFindingItsStart(job) && !maySaveFirst(job) ? diskObjection(needed.getAsLong()) : null;
         return disk == null ? null : disk + nextStep(job);
     }
 
@@ -147,6 +154,24 @@ public final class Protections {
                 .filter(node -> node.live() && node.disk().nearlyFull())
                 .map(NodeStatus::id)
                 .findFirst();
+    }
+
+    /**
+     * What an incremental lets go of is lost for good, while the cluster does without one full node as without a dead one.
+     * So it gets a little time, unless a second node is out.
+     */
+    private boolean maySaveFirst(Job job) {
+        if (job.kind() != JobKind.INCREMENTAL || term.time() - job.startedAt() > TIME_TO_SAVE.toNanos()) {
+            return false;
+        }
+        List<NodeStatus> members = term.leader().nodes().stream()
+                .filter(node -> node.state().mayReturn())
+                .toList();
+        return members.size() >= NODES_TO_SPARE_ONE
+                && members.stream()
+                                .filter(node -> !node.live() || node.disk().nearlyFull())
+                                .count()
+                        <= 1;
     }
 
     /** It holds all history that is left, but its start may be within the retention. */
