@@ -386,3 +386,14 @@ In the second, `status` called the cluster whole about 3 s after `replication.de
 a sample of the metrics that shows the cluster whole, and got none: they showed 21 ranges short until the kill. The leader caches those figures for up to 15 s when they are slow
 to compute. Clients had no error with two of four nodes dead, so the replicas had been rebuilt. That points to a race in the test, which should wait for the sample. It is not
 proved, and the test is unchanged.
+
+That guess was wrong: [the product kept stale figures](bugs/one-stall-freezes-the-metrics.md). Three more runs followed, on six to eight cores of a machine with a load of 60 to 130.
+
+| Build | Options | Result |
+|---|---|---|
+| b425f5b8 | `--continuous --faults lose-node --seconds 200` | **Failed.** Only two nodes were upgraded. The rebuild held twice. The continuous backup was said to have a gap |
+| With the fix | `--aged --continuous --seconds 660` | **Passed,** with 374,566 requests. The one order held 44,822 times. It drew no `lose-node`, and while versions were mixed it drew only faults of destinations |
+| With the fix | `--aged --faults lose-node kill-coordinator --seconds 480` | **Failed,** and was stopped. On cores shared with other work, no incremental began for over two minutes, so the chain was lost. Only the rebuild was judged, and it held once |
+
+The gap was the checker's error. A full was listed 13 s before the round that covers its moment, and `backup list` truly showed two periods until then. The checker now demands that the rounds
+reach such a full. It also judges the lag by the rounds alone, which that full used to hide. The run that passed had the old checker.
