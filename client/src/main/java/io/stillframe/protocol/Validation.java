@@ -115,7 +115,11 @@ public final class Validation {
 
     private static int checkScan(Request.Scan scan) {
         require(scan.limit() > 0, "a scan's limit must be at least 1");
-        require(!scan.history() || scan.restoreJob() != Request.NO_JOB, "only a restore scans history");
+        if (scan.listsVersions()) {
+            checkKey(scan.routingKey());
+            checkTimestamp(scan.after());
+            require(scan.span().end().equals(scan.routingKey().next()), "only a restore scans history of several keys");
+        }
         require(scan.undoTo() == 0 || scan.restoreJob() != Request.NO_JOB, "only a restore undoes writes");
         checkTimestamp(scan.undoTo());
         checkTimestamp(scan.asOf());

@@ -59,6 +59,16 @@ public final class Fences {
                                 fence.hides(asOf, reader) && fence.span().overlaps(span));
     }
 
+    /** The first time from this one on at which a client may read the key. Far in the future, while a fence stands. */
+    public long nextReadable(Key key, long timestamp) {
+        for (Fence fence : fences) {
+            if (fence.hides(timestamp, Request.NO_JOB) && fence.span().contains(key)) {
+                return nextReadable(key, fence.until());
+            }
+        }
+        return timestamp;
+    }
+
     /** Whether the job's fence at this key was lifted or taken over, so that it can never load there again. */
     public boolean haveEnded(long job, Key key) {
         return fences.stream()
