@@ -42,9 +42,8 @@ A dispute is also what every real difference begins as, for the milliseconds unt
 ## Copies
 
 A leader that differs could be copied before it was noticed, and the two would outvote the replica that is right. So a copy is offered only
-once its index has been compared. There are two exceptions: no other voter can answer, or the range commits nothing without the copy.
-In both, a wrong leader means that two of three replicas are unusable. Such a copy is marked as second-hand, and
-[outvotes nobody](bugs/every-replica-of-a-range-is-said-to-differ.md). That entry also tells how an operator's choices are ordered.
+once its index has been compared. Where no other voter can answer, or the range commits nothing without the copy, the leader
+[sends an earlier state](bugs/uncompared-leader-is-copied.md). [Another entry](bugs/every-replica-of-a-range-is-said-to-differ.md) tells how an operator's choices are ordered.
 
 Three things went wrong on the way:
 

@@ -243,6 +243,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A damaged leader never made way for a draining node, so its range was never mended](damaged-leader-keeps-its-lease-beside-a-draining-node.md)
 - [A damaged node discarded its data beside a useless replica](damaged-node-rebuilt-beside-a-dead-one.md)
 - [Every replica of a range is taken out of service](every-replica-of-a-range-is-said-to-differ.md)
+- [A leader that nothing can check is copied](uncompared-leader-is-copied.md)
 - [Damage in flushed log still cost a node at once, in two ways](flushed-log-damage-still-stops-the-cluster.md)
 - [A full disk could not be cleared while the log had one entry](full-disk-cannot-be-cleared-with-one-log-entry.md)
 - [With two full followers, one gave up a sound replica](full-follower-gives-up-a-replica-beside-another.md)

@@ -19,8 +19,8 @@ and overwrote it.
 
 So the third replica's return now starts a dispute, and destroys nothing.
 
-**What remains.** Until that return, the copy holds the leader's error as the leader does. If the third replica needs a copy too by
-then, nothing is left to compare with, and the error stays. The simulator still fails a seed in which a sound node's second-hand replica is found to differ.
+**What remained.** Until that return, the copy holds the leader's error as the leader does. If the third replica needs a copy too by
+then, nothing is left to compare with, and the error stays. So [baselines](uncompared-leader-is-copied.md) have replaced second-hand copies.
 
 ## Choices had no order
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -85,8 +86,15 @@ final class RangeCommands extends Helpful {
             description = "Choose the right replica of a range whose replicas differ with no majority. The others are"
                     + " thrown away and copied again from it.")
     static final class Trust extends ClusterAction {
-        @Parameters(paramLabel = "RANGE", description = "The range's id, as `status` gives it.")
-        long range;
+        @Parameters(paramLabel = "RANGE", arity = "0..1", description = "The range's id, as `status` gives it.")
+        @Nullable
+        Long range;
+
+        @Option(
+                names = "--uncompared",
+                description =
+                        "In place of RANGE: all ranges that the node cannot copy, since no other replica can confirm them.")
+        boolean uncompared;
 
         @Option(
                 names = "--node",
@@ -97,6 +105,20 @@ final class RangeCommands extends Helpful {
 
         @Override
         void run() {
+            if (uncompared == (range != null)) {
+                throw badUsage("give either RANGE or --uncompared.");
+            }
+            if (range == null) {
+                List<Long> ranges = cluster()
+                        .call(new DifferingReplicas.TrustUncompared(node))
+                        .ranges();
+                answer(
+                        new TreeMap<>(Map.of("ranges", ranges, "trusted", node)),
+                        () -> ranges.isEmpty()
+                                ? "No range on node %d waits for that.".formatted(node)
+                                : "Ranges %s are copied from node %d as they are.".formatted(ranges, node));
+                return;
+            }
             cluster().call(new DifferingReplicas.TrustReplica(range, node));
             answer(
                     new TreeMap<>(Map.of("range", range, "trusted", node)),

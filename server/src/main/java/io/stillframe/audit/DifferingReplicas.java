@@ -26,6 +26,13 @@ public final class DifferingReplicas {
 
     record TrustOwnReplica(long range, int node) implements Call<Call.Ok> {}
 
+    /** Lets a node copy all its replicas that wait because nothing can confirm them. */
+    public record TrustUncompared(int node) implements Call<Trusted> {}
+
+    record TrustOwnUncompared(int node) implements Call<Trusted> {}
+
+    public record Trusted(List<Long> ranges) {}
+
     private final Cluster cluster;
     private final Ranges ranges;
     private final DamageWatch damage;
@@ -45,17 +52,30 @@ public final class DifferingReplicas {
                 TrustReplica.class,
                 Role.ADMIN,
                 call -> cluster.call(call.node(), new TrustOwnReplica(call.range(), call.node()), TIMEOUT));
-        cluster.handle(TrustOwnReplica.class, Role.NODE, replicas::trust);
+        cluster.handle(
+                TrustOwnReplica.class,
+                Role.NODE,
+                call -> replicas.trust(call.node(), List.of(call.range())).thenApply(_ -> new Call.Ok()));
+        cluster.handle(
+                TrustUncompared.class,
+                Role.ADMIN,
+                call -> cluster.call(call.node(), new TrustOwnUncompared(call.node()), TIMEOUT));
+        cluster.handle(
+                TrustOwnUncompared.class,
+                Role.NODE,
+                call -> replicas.trust(call.node(), replicas.damage.needs().uncompared()));
         cluster.reportWarnings(replicas::warnings);
         cluster.loop().repeat(PERIOD, replicas::reportNew);
     }
 
     /** The call may have been meant for the node that had this address before. */
-    private CompletableFuture<Call.Ok> trust(TrustOwnReplica call) {
-        return call.node() == cluster.nodeId()
-                ? Futures.on(cluster.loop(), ranges.trust(call.range())).thenApply(_ -> new Call.Ok())
-                : Futures.failed(
-                        ErrorCode.ERR, "node %d has been replaced by node %d".formatted(call.node(), cluster.nodeId()));
+    private CompletableFuture<Trusted> trust(int node, List<Long> ids) {
+        if (node != cluster.nodeId()) {
+            return Futures.failed(
+                    ErrorCode.ERR, "node %d has been replaced by node %d".formatted(node, cluster.nodeId()));
+        }
+        CompletableFuture<?>[] each = ids.stream().map(ranges::trust).toArray(CompletableFuture<?>[]::new);
+        return Futures.on(cluster.loop(), CompletableFuture.allOf(each)).thenApply(_ -> new Trusted(ids));
     }
 
     private void reportNew() {
@@ -86,8 +106,10 @@ public final class DifferingReplicas {
                                 "serves nothing of ranges %s, whose replicas differ with no majority; start their other nodes,"
                                         + " or choose a replica with `stillframe range trust`"),
                         warning(
-                                needs.secondHand(),
-                                "got its replicas of ranges %s as copies that could not be compared; they may repeat the error of another node"))
+                                needs.uncompared(),
+                                "cannot copy ranges %s, since no other replica can confirm its last writes; start their other nodes, or if those"
+                                        + " are lost, run `stillframe range trust --uncompared --node "
+                                        + cluster.nodeId() + "`"))
                 .flatMap(each -> each)
                 .toList();
     }

@@ -35,11 +35,11 @@ public final class DamageWatch {
      * @param damaged the ids of those that cannot read all their keys, or differ
      * @param differing those of them that a majority's running hash has contradicted
      * @param disputed those whose ranges' hashes differ with no majority
-     * @param secondHand the disputed ones that come from a copy which no majority has confirmed
+     * @param uncompared leaders that cannot send a copy, since they have no state that a majority has confirmed
      * @param toCopy those whose leaders should be asked to copy them again
      */
     public record Needs(
-            List<Long> damaged, List<Long> differing, List<Long> disputed, List<Long> secondHand, List<Route> toCopy) {
+            List<Long> damaged, List<Long> differing, List<Long> disputed, List<Long> uncompared, List<Route> toCopy) {
         public List<Long> unreadable() {
             Set<Long> readable = Set.copyOf(differing);
             return damaged.stream().filter(id -> !readable.contains(id)).toList();

@@ -32,6 +32,7 @@ import io.stillframe.storage.run.StoreSizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
@@ -57,6 +58,7 @@ final class MvccStore implements Store {
     private final Maintenance maintenance;
     private final LatestVersions latest;
     private final Lookups lookups;
+    private final List<StoreSnapshot> standing = new CopyOnWriteArrayList<>();
 
     MvccStore(Engine engine, SegmentFolder folder, StoreSizes sizes, StoreThreads threads) {
         int format = StoreFormat.read(engine, folder);
@@ -123,6 +125,14 @@ final class MvccStore implements Store {
     }
 
     @Override
+    public Snapshot standingSnapshot() {
+        StoreSnapshot snapshot = new StoreSnapshot(current, threshold, demand, deadSpans, sizes);
+        standing.removeIf(StoreSnapshot::isClosed);
+        standing.add(snapshot);
+        return snapshot;
+    }
+
+    @Override
     public void flush() {
         maintenance.flushEverything();
         engine.flush();
@@ -183,6 +193,7 @@ final class MvccStore implements Store {
             return;
         }
         try {
+            standing.forEach(StoreSnapshot::close);
             lookups.close();
             maintenance.flushEverything();
         } catch (DamagedStoreException | DiskFailureException e) {

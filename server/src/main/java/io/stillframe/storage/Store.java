@@ -10,6 +10,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.copy.SpanCopy;
+import io.stillframe.storage.memtable.Memtable;
 import io.stillframe.storage.run.CopiedSlice;
 import io.stillframe.storage.run.Parcel;
 import io.stillframe.storage.run.ParcelFiles;
@@ -54,6 +55,9 @@ public interface Store extends AutoCloseable {
 
     /** Pins the present state. Cheap. */
     Snapshot snapshot();
+
+    /** The same, for one that is held even while the node is idle. Closing the store closes it too. */
+    Snapshot standingSnapshot();
 
     /** Makes every batch committed so far durable, without holding up the writer. */
     void flush();
@@ -141,6 +145,9 @@ public interface Store extends AutoCloseable {
 
     /** One unchanging state. One thread at a time uses it. */
     interface Snapshot extends AutoCloseable {
+        /** Those that it keeps on the heap, even once they have been flushed. */
+        List<Memtable> memtables();
+
         /** History at or above this is whole in the snapshot. */
         long gcThreshold();
 

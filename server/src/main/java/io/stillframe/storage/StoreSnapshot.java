@@ -13,6 +13,8 @@ import io.stillframe.storage.base.Engine;
 import io.stillframe.storage.base.EngineRows;
 import io.stillframe.storage.base.Table;
 import io.stillframe.storage.copy.SpanCopy;
+import io.stillframe.storage.memtable.Memtable;
+import io.stillframe.storage.memtable.MemtableView;
 import io.stillframe.storage.memtable.SystemChange;
 import io.stillframe.storage.read.CurrentLayers;
 import io.stillframe.storage.read.DeadSpans;
@@ -33,7 +35,7 @@ final class StoreSnapshot implements Store.Snapshot {
     private final Demand demand;
     private final DeadSpans deadSpans;
     private final StoreSizes sizes;
-    private boolean closed;
+    private volatile boolean closed;
 
     /** Pins first and reads the threshold afterwards. The other way round, GC could run in between. */
     StoreSnapshot(CurrentLayers current, GcThreshold threshold, Demand demand, DeadSpans deadSpans, StoreSizes sizes) {
@@ -42,6 +44,11 @@ final class StoreSnapshot implements Store.Snapshot {
         this.demand = demand;
         this.layers = current.pin();
         this.gcThreshold = threshold.get();
+    }
+
+    @Override
+    public List<Memtable> memtables() {
+        return layers.recent().stream().map(MemtableView::table).toList();
     }
 
     @Override
@@ -107,6 +114,10 @@ final class StoreSnapshot implements Store.Snapshot {
             closed = true;
             layers.close();
         }
+    }
+
+    boolean isClosed() {
+        return closed;
     }
 
     private Layers layers() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.audit.DifferingReplicas.TrustReplica;
+import io.stillframe.audit.DifferingReplicas.TrustUncompared;
 import io.stillframe.audit.Mismatches;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Release;
@@ -275,34 +276,90 @@ class RunningHashTest {
     /** The range needs that copy to go on at all, and nobody is there to compare the leader with. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aCopyThatCouldNotBeComparedOutvotesNobody(boolean thenSplits) {
+    void aCopyDoesNotRepeatTheErrorOfALeaderThatCannotBeCompared(boolean thirdNeedsACopyToo) {
         start(3);
         long range = ranges(1).route(KEY).range().id();
-        List.of(2, 3).forEach(node -> nodes.get(node).stall("writer", Duration.ofSeconds(1)));
-        misapplyOn(1);
-        nodes.get(2).kill();
-        ranges(3).discardData(range);
-        cluster.eventually("the copy", () -> serves(3) && valueOn(3).equals("71"));
-        if (thenSplits) {
-            cluster.call(new Admin.SplitRanges(List.of(KEY)));
+        leaveNode1AloneWith(() -> misapplyOn(1));
+
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(valueOn(3)).isEqualTo("11");
+        assertThat(List.of(1, 3)).noneMatch(this::serves);
+        if (thirdNeedsACopyToo) {
+            List.of(1, 3).forEach(node -> nodes.get(node).kill());
+            nodes.get(2).start();
+            cluster.eventually("the start", () -> ranges(2) != null);
+            ranges(2).discardData(range);
+            cluster.runFor(SOON);
+            List.of(1, 3).forEach(node -> nodes.get(node).start());
+            cluster.runFor(Duration.ofSeconds(20));
+            assertThat(List.of(1, 2, 3)).noneMatch(this::serves);
+            cluster.call(new TrustReplica(range, 3));
+        } else {
+            nodes.get(2).start();
         }
-        cluster.runFor(SOON);
-        nodes.get(3).cutPower();
-        nodes.get(3).start();
-
-        nodes.get(2).start();
-        cluster.runFor(Duration.ofSeconds(20));
-
-        assertThat(valueOn(2)).isEqualTo("11");
-        assertThat(accused()).isEmpty();
-        assertThat(List.of(1, 2, 3)).noneMatch(this::serves);
-        assertThat(cluster.status().warnings())
-                .filteredOn(warning -> warning.contains("could not be compared"))
-                .singleElement()
-                .asString()
-                .containsIgnoringCase("node 3");
-        cluster.call(new TrustReplica(ranges(2).route(KEY).range().id(), 2));
         requireAllToServe("11");
+        assertThat(accused()).containsOnly(1);
+    }
+
+    @Test
+    void aSoundLeaderThatCannotBeComparedIsCopiedWithoutAnOperator() {
+        start(3);
+
+        leaveNode1AloneWith(() -> write(new Step.Increment(KEY, 1)));
+
+        cluster.eventually("the copy", () -> isSound(3, "11"));
+        write(new Step.Increment(KEY, 1));
+        assertThat(cluster.get(KEY.toString())).isEqualTo("12");
+    }
+
+    @Test
+    void aLeaderRemembersOverARestartThatItsLastWriteWasCompared() {
+        start(3);
+        cluster.runFor(Duration.ofSeconds(70));
+
+        leaveNode1AloneWith(() -> nodes.get(1).kill());
+        nodes.get(1).start();
+
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(isSound(3, "10")).isTrue();
+    }
+
+    @Test
+    void aNewMemberDoesNotRepeatTheErrorOfALeaderWhoseFollowerAppliesNothing() {
+        start(5);
+        cluster.place(KEY, List.of(3, 2, 1));
+        cluster.runFor(Duration.ofSeconds(5));
+        corrupt(3, "500");
+        write(new Step.Increment(KEY, 1));
+        within(SOON, () -> !serves(3));
+        nodes.get(2).kill();
+        cluster.runFor(Duration.ofSeconds(5));
+        misapplyOn(1);
+
+        cluster.set("replication.dead-after", "10s");
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(List.of(valueOn(4), valueOn(5))).containsExactlyInAnyOrder("12", "");
+        assertThat(serves(1)).isFalse();
+    }
+
+    @Test
+    void aLeaderThatHasLostItsLastComparedStateIsCopiedOnlyOnAnOperatorsWord() {
+        start(3);
+        leaveNode1AloneWith(() -> write(new Step.Increment(KEY, 1)));
+        nodes.get(1).disk.store().flush();
+        nodes.get(1).kill();
+        nodes.get(1).start();
+
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(valueOn(3)).isEmpty();
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("trust --uncompared --node 1"));
+        assertThat(cluster.call(new TrustUncompared(1)).ranges()).hasSize(1);
+        cluster.eventually("the copy", () -> isSound(3, "11"));
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("--uncompared"));
     }
 
     @Test
@@ -344,6 +401,15 @@ class RunningHashTest {
         misapplyOn(2);
         cluster.runFor(Duration.ofSeconds(5));
         return ranges(1).route(KEY).range().id();
+    }
+
+    /** Only node 1 applies what happens. Node 2 then dies, and node 3 needs a copy. */
+    private void leaveNode1AloneWith(Runnable event) {
+        long range = ranges(1).route(KEY).range().id();
+        List.of(2, 3).forEach(node -> nodes.get(node).stall("writer", Duration.ofSeconds(1)));
+        event.run();
+        nodes.get(2).kill();
+        ranges(3).discardData(range);
     }
 
     private boolean differs(int node) {

@@ -25,6 +25,8 @@ class CommitProofTest {
     void write() {
         cluster.put("a", "left");
         cluster.put("z", "right");
+        // Until these are compared, a copy would be of the state before them.
+        cluster.run(2000);
     }
 
     @Test

@@ -22,6 +22,7 @@ public final class LogHolds {
     private final LocalNode node;
     private final Liveness liveness;
     private final LogRoom room;
+    private final Baselines baselines;
     private final List<Hold> holds = new ArrayList<>();
 
     public final class Hold {
@@ -36,7 +37,7 @@ public final class LogHolds {
             this.replica = replica;
             this.leadership = leadership;
             this.target = target;
-            this.index = replica.appliedIndex();
+            this.index = Math.min(replica.appliedIndex(), baselines.droppableThrough(replica));
         }
 
         public void onCopyEnded(boolean succeeded) {
@@ -57,13 +58,14 @@ public final class LogHolds {
         }
     }
 
-    public LogHolds(LocalNode node, Liveness liveness, LogRoom room) {
+    public LogHolds(LocalNode node, Liveness liveness, LogRoom room, Baselines baselines) {
         this.node = node;
         this.liveness = liveness;
         this.room = room;
+        this.baselines = baselines;
     }
 
-    /** Holds every entry that the replica has yet to apply. */
+    /** Holds every entry that the replica has yet to apply, or that follows its baseline. */
     public Hold add(Replica replica, Leadership leadership, int target) {
         Hold hold = new Hold(replica, leadership, target);
         holds.add(hold);
@@ -76,7 +78,7 @@ public final class LogHolds {
 
     /** The last entry that the replica's log may drop. */
     long droppableThrough(Replica replica) {
-        long through = Long.MAX_VALUE;
+        long through = baselines.droppableThrough(replica);
         for (Hold hold : holds) {
             if (hold.replica == replica) {
                 through = Math.min(through, hold.index);

@@ -16,6 +16,8 @@ public final class LogRoom {
 
     private static final long FLUSH_BYTES_MIN = 1 << 20;
 
+    private static final long KEPT_BYTES_MAX = 8L << 30;
+
     private final Wal wal;
     private volatile long spareBytes = Long.MAX_VALUE;
     private volatile boolean full;
@@ -34,6 +36,11 @@ public final class LogRoom {
     /** Whether the disk takes nothing that can wait, such as a copy. */
     public boolean isFull() {
         return full;
+    }
+
+    /** Whether there is room to keep all that the log has written since it had written this much. */
+    boolean mayKeepLogFrom(long writtenBytes) {
+        return !full && wal.writtenBytes() - writtenBytes <= Math.min(KEPT_BYTES_MAX, unflushedBytesMax());
     }
 
     /** With this much unflushed, a flush should begin, so that it ends before entries have to be turned away. */

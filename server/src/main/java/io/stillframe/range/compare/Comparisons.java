@@ -54,7 +54,7 @@ public final class Comparisons {
     /** What is known of a state that is to be copied. */
     public enum Standing {
         CONFIRMED,
-        /** No majority could be asked. The copy goes, but is no second witness for its source. */
+        /** No majority could be asked. Only an earlier state, which one confirmed, may go. */
         UNCONFIRMED,
         REFUSED
     }
@@ -66,6 +66,7 @@ public final class Comparisons {
     private final Liveness liveness;
     private final Quarantine quarantine;
     private final Choices choices;
+    private final UncomparedLeaders uncompared;
     private final SequencedMap<Replica, Comparison> unsettled = new LinkedHashMap<>();
 
     public Comparisons(ReplicaServices services, Quarantine quarantine) {
@@ -73,6 +74,7 @@ public final class Comparisons {
         this.messenger = services.messenger();
         this.liveness = services.shared().liveness();
         this.quarantine = quarantine;
+        this.uncompared = new UncomparedLeaders(node);
         this.choices = new Choices(node, messenger, this::onChosen);
     }
 
@@ -115,6 +117,9 @@ public final class Comparisons {
             }
             case HashAnswer answer -> comparison.onAnswer(from, answer);
             case HashVerdict verdict -> {
+                if (from != node.id() && verdict.finding() == Finding.AGREED && verdict.term() >= replica.raft.term()) {
+                    uncompared.onMajority(replica);
+                }
                 comparison.witness.onVerdict(from, verdict);
                 comparison.reviewCopies();
             }
@@ -135,19 +140,30 @@ public final class Comparisons {
         }
     }
 
-    /** Ends a dispute on an operator's word that this replica is right. */
+    /** The ranges whose copies have been {@link Standing#UNCONFIRMED} again and again, so that no baseline will do. */
+    public List<Long> uncompared() {
+        return uncompared.waitingIds();
+    }
+
+    /** Ends a dispute, or lets an uncompared leader be copied, on an operator's word that this replica is right. */
     public CompletableFuture<Void> trust(Replica replica) {
+        if (uncompared.isWaiting(replica)) {
+            uncompared.vouchFor(replica);
+            return CompletableFuture.completedFuture(null);
+        }
         return choices.add(replica);
     }
 
     /** It stays in dispute until its own verdict, since a trusted leader could be told to move its lease before giving that. */
     private void onChosen(Replica replica) {
         quarantine.set(replica, Trust.DISPUTED);
+        uncompared.vouchFor(replica);
         of(replica, 0).onChosen();
     }
 
     public void tick() {
         choices.tick();
+        uncompared.tick();
         int visits = Math.max(VISITS_PER_TICK_MIN, unsettled.size() / TICKS_PER_TURN);
         for (int left = Math.min(visits, unsettled.size()); left > 0; left--) {
             Comparison next = unsettled.firstEntry().getValue();
@@ -184,6 +200,9 @@ public final class Comparisons {
         private long chosenTerm;
 
         private long chosenNanos;
+
+        /** Up to here one other member has its hash. That may be no majority, but it shows that neither made an error alone. */
+        private long secondedIndex;
 
         /** Whether a follower has asked for a round. */
         boolean requested;
@@ -259,6 +278,9 @@ public final class Comparisons {
         void onAnswer(int from, HashAnswer answer) {
             if (round != null) {
                 round.add(from, answer);
+                if (round.isSeconded(node.id())) {
+                    secondedIndex = round.index;
+                }
                 concludeRound();
             }
         }
@@ -274,9 +296,12 @@ public final class Comparisons {
             }
             List<Integer> voters = replica.descriptor().voters();
             HashAnswer known = witness.agreed();
-            OptionalLong agreed = known != null && known.index() == open.index
-                    ? OptionalLong.of(known.hash())
-                    : open.majority(voters);
+            OptionalLong majority = open.majority(voters);
+            if (majority.isPresent()) {
+                uncompared.onMajority(replica);
+            }
+            OptionalLong agreed =
+                    known != null && known.index() == open.index ? OptionalLong.of(known.hash()) : majority;
             List<Long> hashes = open.distinctHashesOf(voters);
             if (agreed.isPresent()) {
                 round = null;
@@ -331,11 +356,12 @@ public final class Comparisons {
             }
             for (CopyWish copy : List.copyOf(copies)) {
                 boolean compared = witness.comparedIndex() >= copy.index();
-                if (witness.confirmedIndex() >= copy.index()) {
+                if (isConfirmed(copy)) {
                     answer(copy, Standing.CONFIRMED);
                 } else if (compared || isStuck(copy, leadership)) {
                     boolean mayGo = compared || replica.raft.members().isVoter(copy.target());
                     answer(copy, mayGo ? Standing.UNCONFIRMED : Standing.REFUSED);
+                    askIfNothingCommits(copy);
                 } else if (node.loop().nanoTime() - copy.sinceNanos() > PATIENCE_OF_A_COPY.toNanos()) {
                     answer(copy, Standing.REFUSED);
                 }
@@ -345,8 +371,25 @@ public final class Comparisons {
             }
         }
 
+        /** Nobody then gets to the newest entry, but one of four or five voters may be able to second the last applied one. */
+        private void askIfNothingCommits(CopyWish copy) {
+            if (replica.raft.commit() <= copy.index()) {
+                round = new Round(copy.index());
+                tellAll(replica, new HashQuestion(replica.id, round.index));
+            }
+        }
+
+        private boolean isConfirmed(CopyWish copy) {
+            return Math.max(witness.confirmedIndex(), secondedIndex) >= copy.index()
+                    || replica.confirmedIndex() >= copy.index()
+                    || uncompared.isVouchedFor(replica);
+        }
+
         private void answer(CopyWish copy, Standing standing) {
             copies.remove(copy);
+            if (standing == Standing.UNCONFIRMED) {
+                uncompared.onCopyWanted(replica);
+            }
             node.loop().execute(() -> copy.then().accept(standing));
         }
 

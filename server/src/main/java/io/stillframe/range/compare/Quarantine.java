@@ -63,15 +63,6 @@ public final class Quarantine {
         return !unsaved.contains(replica);
     }
 
-    /** A majority has the replica's hash at this index, or an operator has chosen it. */
-    void confirm(Replica replica, long index) {
-        set(replica, Trust.TRUSTED);
-        if (replica.confirm(index) && !replica.isHeld()) {
-            RangeState state = replica.state();
-            writer.run(stored -> stored.confirm(state, index), () -> {});
-        }
-    }
-
     void report(Replica replica) {
         LOG.error(
                 "Range {} differs here from most of its replicas. It serves nothing until it has been copied again",
@@ -89,7 +80,10 @@ public final class Quarantine {
             services.scheduler().retrySoon(() -> enforce(replica, state));
             return;
         }
-        writer.run(stored -> stored.saveTrust(state, trust), () -> flusher.whenFlushed(() -> unsaved.remove(replica)));
+        long confirmedIndex = replica.confirmedIndex();
+        writer.run(
+                stored -> stored.saveTrust(state, trust, confirmedIndex),
+                () -> flusher.whenFlushed(() -> unsaved.remove(replica)));
         if (trust == Trust.DIFFERS) {
             replica.stall();
             Leadership leadership = replica.raft.leadership();

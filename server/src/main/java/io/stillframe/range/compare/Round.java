@@ -13,7 +13,6 @@ import java.util.TreeMap;
 final class Round {
     final long index;
     private final Map<Integer, Long> hashes = new TreeMap<>();
-    private final Set<Integer> secondHand = new HashSet<>();
     private final Set<Integer> abstainers = new HashSet<>();
     private boolean overtaken;
 
@@ -24,9 +23,6 @@ final class Round {
     void add(int member, HashAnswer answer) {
         if (answer.index() == index) {
             hashes.put(member, answer.hash());
-            if (answer.secondHand()) {
-                secondHand.add(member);
-            }
         } else if (answer.index() == HashAnswer.ABSTAINS) {
             abstainers.add(member);
         } else {
@@ -48,13 +44,13 @@ final class Round {
         return hash == null ? OptionalLong.empty() : OptionalLong.of(hash);
     }
 
-    /** A second-hand replica may only repeat its source's error, so it counts only where no voter is left to contradict it. */
+    /** Whether another member has the same hash as this one. */
+    boolean isSeconded(int member) {
+        return hashes.containsKey(member) && Collections.frequency(hashes.values(), hashes.get(member)) > 1;
+    }
+
     OptionalLong majority(List<Integer> voters) {
-        boolean unanimous =
-                hashes.keySet().containsAll(voters) && distinctHashesOf(voters).size() == 1;
-        List<Long> all = hashesOf(voters.stream()
-                .filter(voter -> unanimous || !secondHand.contains(voter))
-                .toList());
+        List<Long> all = hashesOf(voters);
         return all.stream()
                 .filter(hash -> 2 * Collections.frequency(all, hash) > voters.size())
                 .mapToLong(Long::longValue)

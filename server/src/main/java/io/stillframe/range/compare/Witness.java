@@ -109,7 +109,7 @@ final class Witness {
             return;
         }
         long hash = result.hashes()[result.outcomes().size() - 1 - (int) behind];
-        HashAnswer answer = new HashAnswer(replica.id, askedIndex, hash, replica.isSecondHand());
+        HashAnswer answer = new HashAnswer(replica.id, askedIndex, hash);
         HashVerdict verdict = earlyVerdict;
         lastAnswer = answer;
         askedIndex = NO_QUESTION;
@@ -129,7 +129,8 @@ final class Witness {
         agreed = own;
         comparedIndex = Math.max(comparedIndex, own.index());
         confirmedIndex = Math.max(confirmedIndex, own.index());
-        quarantine.confirm(replica, own.index());
+        replica.confirm(own.index());
+        quarantine.set(replica, Trust.TRUSTED);
     }
 
     private boolean await(int from, long index) {
@@ -149,7 +150,7 @@ final class Witness {
     }
 
     private HashAnswer present() {
-        return new HashAnswer(replica.id, replica.appliedIndex(), replica.appliedHash(), replica.isSecondHand());
+        return new HashAnswer(replica.id, replica.appliedIndex(), replica.appliedHash());
     }
 
     private void judge(HashAnswer own, HashVerdict verdict) {

@@ -7,9 +7,12 @@ import io.stillframe.environment.Knob;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.flow.Reservation;
+import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.raft.Leadership;
 import io.stillframe.raft.Promises;
 import io.stillframe.range.DamageWatch;
+import io.stillframe.range.apply.Baselines;
+import io.stillframe.range.apply.Baselines.Baseline;
 import io.stillframe.range.apply.LogHolds;
 import io.stillframe.range.apply.StoreWriter;
 import io.stillframe.range.compare.Comparisons;
@@ -31,6 +34,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +71,7 @@ public final class CopySender {
     private final Messenger messenger;
     private final Liveness liveness;
     private final LogHolds logHolds;
+    private final Baselines baselines;
     private final DamageWatch damage;
     private final Executor background;
     private final LeaseShedder leaseShedder;
@@ -80,6 +85,7 @@ public final class CopySender {
             Store store,
             StoreWriter writer,
             LogHolds logHolds,
+            Baselines baselines,
             DamageWatch damage,
             Executor background,
             LeaseShedder leaseShedder,
@@ -91,6 +97,7 @@ public final class CopySender {
         this.messenger = services.messenger();
         this.liveness = services.shared().liveness();
         this.logHolds = logHolds;
+        this.baselines = baselines;
         this.damage = damage;
         this.background = background;
         this.leaseShedder = leaseShedder;
@@ -186,7 +193,7 @@ public final class CopySender {
         void start() {
             open.put(id, this);
             RangeState state = wish.replica().state();
-            writer.call(_ -> new CopySource(id, state, store), opened -> {
+            writer.call(_ -> CopySource.ofPresent(id, state, store), opened -> {
                 source = opened;
                 if (scheduler.isStopped()) {
                     opened.close();
@@ -200,12 +207,56 @@ public final class CopySender {
             if (scheduler.isStopped()) {
                 return;
             }
-            if (standing == Comparisons.Standing.REFUSED) {
+            switch (standing) {
+                case CONFIRMED -> offer();
+                case UNCONFIRMED -> fallBackOnBaseline();
+                case REFUSED -> end(0);
+            }
+        }
+
+        /** If the receiver cannot take the baseline, or cannot apply what follows it, this comes round again and again. */
+        private void fallBackOnBaseline() {
+            Baseline baseline = baselines.borrow(wish.replica());
+            if (baseline == null) {
                 end(0);
                 return;
             }
-            PeerMessage.CopyOffer offer = requireNonNull(source).offer;
-            byte[] state = RangeState.endorseOffer(offer.state(), standing == Comparisons.Standing.CONFIRMED);
+            node.offLoop(background, () -> open(baseline), opened -> {
+                requireNonNull(source).close();
+                opened.ifPresentOrElse(earlier -> source = earlier, baseline.pin()::release);
+                if (scheduler.isStopped()) {
+                    requireNonNull(source).close();
+                } else if (opened.isPresent()) {
+                    offer();
+                } else {
+                    end(0);
+                }
+            });
+        }
+
+        /** Runs off the loop. */
+        private Optional<CopySource> open(Baseline baseline) {
+            try {
+                return damage.read(() -> Optional.ofNullable(CopySource.ofBaseline(id, wish.replica().id, baseline)));
+            } catch (DamagedStoreException _) {
+                return Optional.empty();
+            }
+        }
+
+        /** A member must not apply a split from before it joined, or it would hold a range to which it does not belong. */
+        private boolean suitsTarget(RangeDescriptor earlier) {
+            return earlier.hasMember(wish.target())
+                    || (isWanted(wish)
+                            && earlier.span().equals(wish.replica().shape().span()));
+        }
+
+        private void offer() {
+            if (!suitsTarget(requireNonNull(source).range)) {
+                end(0);
+                return;
+            }
+            PeerMessage.CopyOffer offer = source.offer;
+            byte[] state = RangeState.endorseOffer(offer.state(), wish.target());
             send(new PeerMessage.CopyOffer(offer.rangeId(), id, state, offer.gcThreshold()));
         }
 

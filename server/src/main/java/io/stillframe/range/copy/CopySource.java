@@ -3,6 +3,7 @@ package io.stillframe.range.copy;
 import io.stillframe.mvcc.PageLimits;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Version;
+import io.stillframe.range.apply.Baselines.Baseline;
 import io.stillframe.range.peer.PeerMessage.CopyFile;
 import io.stillframe.range.peer.PeerMessage.CopyOffer;
 import io.stillframe.range.peer.PeerMessage.CopyPart;
@@ -10,6 +11,7 @@ import io.stillframe.range.peer.PeerMessage.CopyReceipts;
 import io.stillframe.range.peer.PeerMessage.CopyStep;
 import io.stillframe.range.state.MetaRows;
 import io.stillframe.range.state.RangeState;
+import io.stillframe.range.state.RangeStore;
 import io.stillframe.storage.Store;
 import io.stillframe.storage.copy.CopyPiece;
 import io.stillframe.storage.copy.SpanCopy;
@@ -36,6 +38,7 @@ final class CopySource implements AutoCloseable {
     final long index;
     final CopyOffer offer;
     private final Store.Snapshot snapshot;
+    private final Runnable release;
     private final Deque<byte[]> receipts = new ArrayDeque<>();
     private @Nullable SpanCopy keys;
     private @Nullable Deque<Version> metaRows;
@@ -43,10 +46,24 @@ final class CopySource implements AutoCloseable {
     private boolean closed;
 
     /** Runs on the writer, between batches, so that the state and the snapshot agree. */
-    CopySource(long copyId, RangeState state, Store store) {
+    static CopySource ofPresent(long copyId, RangeState state, Store store) {
+        Store.Snapshot snapshot = store.snapshot();
+        return new CopySource(copyId, state, snapshot, snapshot::close);
+    }
+
+    /** Runs off the loop. Null if the snapshot lacks that state; otherwise closing the source releases the baseline's pin. */
+    static @Nullable CopySource ofBaseline(long copyId, long rangeId, Baseline baseline) {
+        RangeState state = RangeStore.stateIn(baseline.pin().snapshot, rangeId);
+        return state != null && state.applied().index() == baseline.index()
+                ? new CopySource(copyId, state, baseline.pin().snapshot, baseline.pin()::release)
+                : null;
+    }
+
+    private CopySource(long copyId, RangeState state, Store.Snapshot snapshot, Runnable release) {
         this.range = state.shape().descriptor();
         this.index = state.applied().index();
-        this.snapshot = store.snapshot();
+        this.snapshot = snapshot;
+        this.release = release;
         this.offer = new CopyOffer(range.id(), copyId, state.encodeOffer(), snapshot.gcThreshold());
         byte[] all = state.encodeReceipts();
         for (int at = 0; at < all.length; at += PART.scannedBytes()) {
@@ -95,10 +112,13 @@ final class CopySource implements AutoCloseable {
     /** Waits for a part that is being read. */
     @Override
     public synchronized void close() {
+        if (closed) {
+            return;
+        }
         closed = true;
         if (keys != null) {
             keys.close();
         }
-        snapshot.close();
+        release.run();
     }
 }

@@ -7,6 +7,7 @@ import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
 import io.stillframe.raft.Leadership;
 import io.stillframe.range.DamageWatch;
+import io.stillframe.range.compare.Comparisons;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaScheduler;
@@ -42,6 +43,7 @@ public final class Mending {
     private final DamageWatch damage;
     private final Starvation starvation;
     private final LeaseShedder leaseShedder;
+    private final Comparisons comparisons;
     private final Executor background;
     private long examinedNanos;
     private boolean examining;
@@ -57,6 +59,7 @@ public final class Mending {
             DamageWatch damage,
             Starvation starvation,
             LeaseShedder leaseShedder,
+            Comparisons comparisons,
             Executor background) {
         this.node = node;
         this.replicas = replicas;
@@ -65,6 +68,7 @@ public final class Mending {
         this.damage = damage;
         this.starvation = starvation;
         this.leaseShedder = leaseShedder;
+        this.comparisons = comparisons;
         this.background = background;
         examinedNanos = node.loop().nanoTime() - EXAMINATION_GAP_NANOS;
     }
@@ -140,7 +144,7 @@ public final class Mending {
                 damaged.stream().map(replica -> replica.id).toList(),
                 idsOf(unfit, Trust.DIFFERS),
                 idsOf(unfit, Trust.DISPUTED),
-                idsOf(unfit.stream().filter(Replica::isSecondHand).toList(), Trust.DISPUTED),
+                comparisons.uncompared(),
                 toCopy));
     }
 

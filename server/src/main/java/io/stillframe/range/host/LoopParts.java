@@ -9,6 +9,7 @@ import io.stillframe.range.RangeChange;
 import io.stillframe.range.SealedData;
 import io.stillframe.range.apply.Applier;
 import io.stillframe.range.apply.ApplyMeter;
+import io.stillframe.range.apply.Baselines;
 import io.stillframe.range.apply.ColdKeys;
 import io.stillframe.range.apply.Flusher;
 import io.stillframe.range.apply.LogHolds;
@@ -60,6 +61,7 @@ final class LoopParts implements Replica.Events {
     final LocalNode node;
     final ReplicaTable replicas = new ReplicaTable();
     final ReplicaServices services;
+    final Baselines baselines;
     final Flusher flusher;
     final Parcels parcels;
     final ApplyMeter applyMeter;
@@ -100,7 +102,8 @@ final class LoopParts implements Replica.Events {
         health.watch(node, replicas, scheduler, writerBusy);
 
         StoreWriter writer = new StoreWriter(node, config.writer(), stored);
-        LogHolds logHolds = new LogHolds(node, liveness, shared.room);
+        baselines = new Baselines(node, shared.store, wal, writer, shared.room);
+        LogHolds logHolds = new LogHolds(node, liveness, shared.room, baselines);
         flusher = new Flusher(node, replicas, shared.store, wal, scheduler, shared.room, logHolds);
         parcels = new Parcels(node, replicas, shared.store, liveness, flusher);
 
@@ -126,7 +129,15 @@ final class LoopParts implements Replica.Events {
 
         comparisons = new Comparisons(services, new Quarantine(services, writer, flusher, shared.damage, leaseShedder));
         copySender = new CopySender(
-                services, shared.store, writer, logHolds, shared.damage, shared.background, leaseShedder, comparisons);
+                services,
+                shared.store,
+                writer,
+                logHolds,
+                baselines,
+                shared.damage,
+                shared.background,
+                leaseShedder,
+                comparisons);
         Starvation starvation = new Starvation(loop);
         copyReceiver = new CopyReceiver(
                 services,
@@ -139,7 +150,15 @@ final class LoopParts implements Replica.Events {
                 shared.background,
                 lifecycle);
         mending = new Mending(
-                node, replicas, shared.store, scheduler, shared.damage, starvation, leaseShedder, shared.background);
+                node,
+                replicas,
+                shared.store,
+                scheduler,
+                shared.damage,
+                starvation,
+                leaseShedder,
+                comparisons,
+                shared.background);
         AbsentRanges absent = new AbsentRanges(services, tombstones, earlyProbes);
         inbox = new Inbox(
                 services,
@@ -193,11 +212,13 @@ final class LoopParts implements Replica.Events {
 
     @Override
     public void onNewState(Replica replica) {
+        baselines.onNewState(replica);
         comparisons.onNewState(replica);
     }
 
     @Override
     public void onApplied(Replica replica, Applied result) {
+        baselines.onApplied(replica, result);
         comparisons.onApplied(replica, result);
     }
 

@@ -22,6 +22,7 @@ import io.stillframe.range.ReplicaStatus;
 import io.stillframe.range.SealedData;
 import io.stillframe.range.TimelinePort;
 import io.stillframe.range.apply.ApplyMeter;
+import io.stillframe.range.apply.Baselines;
 import io.stillframe.range.apply.Flusher;
 import io.stillframe.range.apply.Parcels;
 import io.stillframe.range.clock.ClusterClock;
@@ -122,10 +123,12 @@ public final class RangeHost implements Ranges, AutoCloseable {
         clock.observe(shared.store.gcThreshold());
         scheduler.onEachRound(parts.applier::dispatch);
         parts.lifecycle.recover(recovered);
+        parts.baselines.start(replicas.all());
         timers.add(node.loop().repeat(Liveness.TICK, this::tick));
         timers.add(node.loop().repeat(CatchUpPace.PERIOD, shared.services.catchUp()::endPeriod));
         timers.add(node.loop().repeat(ApplyMeter.WINDOW, parts.applyMeter::endWindow));
         timers.add(node.loop().repeat(Flusher.TICK, parts.flusher::tick));
+        timers.add(node.loop().repeat(Baselines.TICK, parts.baselines::tick));
         timers.add(node.loop().repeat(Parcels.TICK, parts.parcels::tick));
         timers.add(node.loop().repeat(Mending.TICK, parts.mending::tick));
         // What peers have reported of their logs reaches the disk with the next sync, so an idle node needs one too.
@@ -361,6 +364,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
             scheduler.stop();
             timers.forEach(Loop.Timer::cancel);
             parts.copySender.stop();
+            parts.baselines.stop();
             replicas.all().forEach(Replica::close);
         });
     }

@@ -106,10 +106,7 @@ public final class PeerCodec {
             case HashRequest _ -> out.writeByte(30);
             case HashQuestion question -> out.writeByte(31).writeVarint(question.index());
             case HashAnswer answer ->
-                out.writeByte(32)
-                        .writeVarint(answer.index())
-                        .writeLong(answer.hash())
-                        .writeBoolean(answer.secondHand());
+                out.writeByte(32).writeVarint(answer.index()).writeLong(answer.hash());
             case HashVerdict verdict -> {
                 out.writeByte(33)
                         .writeVarint(verdict.term())
@@ -163,7 +160,7 @@ public final class PeerCodec {
             case 21 -> new RejoinGrant(id, in.readLong(), in.readVarint());
             case 30 -> new HashRequest(id);
             case 31 -> new HashQuestion(id, in.readVarint());
-            case 32 -> new HashAnswer(id, in.readVarint(), in.readLong(), in.readBoolean());
+            case 32 -> new HashAnswer(id, in.readVarint(), in.readLong());
             case 33 -> new HashVerdict(id, in.readVarint(), in.readVarint(), in.readLong(), in.readEnum(FINDINGS));
             case 34 -> new PeerMessage.Chosen(id, in.readBoolean());
             case 35 -> new PeerMessage.Objection(id);

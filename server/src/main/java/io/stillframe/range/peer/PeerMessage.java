@@ -68,17 +68,13 @@ public sealed interface PeerMessage {
     /** Asks for the hash at this index, once the receiver has applied it. */
     record HashQuestion(long rangeId, long index) implements OfHash {}
 
-    /**
-     * Its index is a later one if the question came too late.
-     *
-     * @param secondHand whether the replica comes from a copy that no majority has confirmed
-     */
-    record HashAnswer(long rangeId, long index, long hash, boolean secondHand) implements OfHash {
+    /** Its index is a later one if the question came too late. */
+    record HashAnswer(long rangeId, long index, long hash) implements OfHash {
         /** The index in the answer of a replica that has no data, or applies nothing. */
         public static final long ABSTAINS = 0;
 
         public static HashAnswer abstaining(long rangeId) {
-            return new HashAnswer(rangeId, ABSTAINS, 0, false);
+            return new HashAnswer(rangeId, ABSTAINS, 0);
         }
     }
 

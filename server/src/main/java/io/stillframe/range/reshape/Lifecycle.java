@@ -3,6 +3,7 @@ package io.stillframe.range.reshape;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.raft.Entry;
 import io.stillframe.raft.Leadership;
 import io.stillframe.raft.Raft;
 import io.stillframe.range.apply.Applier;
@@ -95,13 +96,20 @@ public final class Lifecycle implements Applier.Listener {
     @Override
     public void onApplied(Replica replica, ApplyTask task, Applied result) {
         RangeShape before = replica.shape();
+        // Entries without data change no key and give no reply, so they leave nothing to confirm.
+        boolean staysConfirmed =
+                replica.isConfirmed() && task.entries().stream().noneMatch(entry -> entry.kind() == Entry.Kind.DATA);
         if (task.absorbed() != null) {
             Replica right = requireNonNull(replicas.get(task.absorbed().shape().id()));
+            staysConfirmed &= right.isConfirmed();
             right.close();
             forget(right);
             tombstones.onWritten(right.id, Tombstone.MERGED_AWAY);
         }
         replica.onApplied(result);
+        if (staysConfirmed) {
+            replica.confirm(replica.appliedIndex());
+        }
         if (result.born() != null) {
             openRightHalf(
                     replica,
@@ -121,6 +129,9 @@ public final class Lifecycle implements Applier.Listener {
      */
     private void openRightHalf(Replica left, RangeState state, Tombstone tombstone, long splitTerm) {
         Replica right = open(state);
+        if (left.isConfirmed()) {
+            right.confirm(right.appliedIndex());
+        }
         Leadership leadership = left.raft.leadership();
         if (tombstone.exists()) {
             destroy(right, tombstone);

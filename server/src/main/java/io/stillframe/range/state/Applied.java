@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param outcomes one for each entry that was applied, which are the first of the task
  * @param hashes the running hash after each of those entries, and 0 while the range keeps none
- * @param secondHandAt see {@link RangeState#secondHandAt}
  * @param born the right half, if the last entry was a split
  * @param tombstoneOfBorn exists if the right half has already been on this node and left it
  * @param coldKeys if any, the next entry reads keys that are not in memory, and was not applied
@@ -20,7 +19,6 @@ public record Applied(
         LogPosition position,
         List<Response> outcomes,
         long[] hashes,
-        long secondHandAt,
         @Nullable RangeState born,
         Tombstone tombstoneOfBorn,
         List<Key> coldKeys) {
@@ -30,13 +28,12 @@ public record Applied(
             LogPosition position,
             List<Response> outcomes,
             long[] hashes,
-            long secondHandAt,
             @Nullable RangeState born,
             List<Key> coldKeys) {
-        this(shape, position, outcomes, hashes, secondHandAt, born, Tombstone.NONE, coldKeys);
+        this(shape, position, outcomes, hashes, born, Tombstone.NONE, coldKeys);
     }
 
     Applied with(Tombstone tombstone) {
-        return new Applied(shape, position, outcomes, hashes, secondHandAt, born, tombstone, coldKeys);
+        return new Applied(shape, position, outcomes, hashes, born, tombstone, coldKeys);
     }
 }

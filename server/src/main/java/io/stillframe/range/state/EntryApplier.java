@@ -63,7 +63,7 @@ final class EntryApplier {
         long[] hashes = new long[entries.size()];
         if (state.parked && entries.getFirst().index() > state.applied.index() + 1) {
             // This task was on its way when the one before it stopped. Its entries will be handed over again.
-            return new Applied(state.shape, state.applied, outcomes, hashes, state.secondHandAt, null, List.of());
+            return new Applied(state.shape, state.applied, outcomes, hashes, null, List.of());
         }
         for (Entry entry : entries) {
             check(entry.index() == state.applied.index() + 1, "entries are applied in order");
@@ -80,7 +80,7 @@ final class EntryApplier {
         }
         state.sweep(state.applied.timestamp());
         List<Key> coldKeys = state.parked ? coldKeysOf(entries.subList(outcomes.size(), entries.size())) : List.of();
-        return new Applied(state.shape, state.applied, outcomes, hashes, state.secondHandAt, born, coldKeys);
+        return new Applied(state.shape, state.applied, outcomes, hashes, born, coldKeys);
     }
 
     private Response applyAndHash(Entry entry, @Nullable LogCommand command) {
@@ -97,7 +97,6 @@ final class EntryApplier {
         if (born != null) {
             born.form = state.form;
             born.hash = state.hash;
-            born.secondHandAt = state.secondHandAt == 0 ? 0 : born.applied.index();
         }
         return response;
     }
@@ -328,9 +327,6 @@ final class EntryApplier {
                         left.membership(),
                         left.descriptor().pinned());
         effects.addMerged(right.hash);
-        if (right.secondHandAt != 0) {
-            state.secondHandAt = state.applied.index();
-        }
         state.sessions(timestamp).addAll(right.sessions(timestamp), timestamp);
     }
 

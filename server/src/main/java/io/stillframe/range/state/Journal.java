@@ -1,5 +1,7 @@
 package io.stillframe.range.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stillframe.environment.Knob;
 import io.stillframe.environment.Tuning;
 import io.stillframe.protocol.ByteReader;
@@ -15,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,18 +162,22 @@ final class Journal {
 
     /** The state must have no unsaved changes. */
     private void shelve(RangeState state) {
-        Key key = numbered(STATES, state.shape.id());
+        long id = state.shape.id();
         memory.forget(state);
         state.shelve(() -> {
-            List<Saved> found = new ArrayList<>(1);
             try (Store.Snapshot snapshot = store.snapshot()) {
-                snapshot.forEachSystem(Span.ofPrefix(key), (_, row) -> found.add(Saved.decode(row)));
+                return requireNonNull(Saved.find(snapshot, id)).state().sessions(0);
             }
-            return found.getFirst().state().sessions(0);
         });
     }
 
     private record Saved(long page, RangeState state) {
+        static @Nullable Saved find(Store.Snapshot snapshot, long rangeId) {
+            List<Saved> found = new ArrayList<>(1);
+            snapshot.forEachSystem(Span.ofPrefix(numbered(STATES, rangeId)), (_, row) -> found.add(decode(row)));
+            return found.isEmpty() ? null : found.getFirst();
+        }
+
         static Saved decode(byte[] row) {
             ByteReader in = new ByteReader(row);
             Saved saved = switch (in.readByte()) {
@@ -207,19 +215,40 @@ final class Journal {
         });
         snapshot.forEachSystem(Span.ofPrefix(PAGES), (key, row) -> {
             pageNumber = numberOf(key);
-            replay(new ByteReader(row), states, savedInPage);
+            replay(
+                    row,
+                    id -> savedInPage.getOrDefault(id, Long.MAX_VALUE) < pageNumber ? states.get(id) : null,
+                    moved -> {
+                        unsavedSince.putIfAbsent(moved, pageNumber);
+                        memory.onUsed(moved, NO_PAGE);
+                    });
             pageNumber += row.length + 1;
         });
         return states;
     }
 
-    private void replay(ByteReader in, Map<Long, RangeState> states, Map<Long, Long> savedInPage) {
+    /** One range's state, apart from the one in use. Any thread may call this. */
+    static @Nullable RangeState read(Store.Snapshot snapshot, long rangeId) {
+        Saved saved = Saved.find(snapshot, rangeId);
+        if (saved == null) {
+            return null;
+        }
+        Span later =
+                new Span(numbered(PAGES, saved.page() + 1), Span.ofPrefix(PAGES).end());
+        snapshot.forEachSystem(later, (_, row) -> replay(row, id -> id == rangeId ? saved.state() : null, _ -> {}));
+        return saved.state();
+    }
+
+    /** Replays a page on the states that the function gives for ranges' ids, and tells of each whose position it moves. */
+    private static void replay(byte[] row, LongFunction<@Nullable RangeState> states, Consumer<RangeState> onMoved) {
+        ByteReader in = new ByteReader(row);
         while (in.hasMore()) {
             int kind = in.readByte();
             long id = in.readVarint();
-            RangeState state = savedInPage.getOrDefault(id, Long.MAX_VALUE) < pageNumber ? states.get(id) : null;
+            RangeState state = states.apply(id);
             switch (kind) {
-                case POSITION -> replay(state, new TaggedStates.Progress(PositionalStates.readPosition(in), 0));
+                case POSITION ->
+                    replay(state, new TaggedStates.Progress(PositionalStates.readPosition(in), 0, false), onMoved);
                 case RECEIPT -> {
                     long timestamp = in.readLong();
                     replay(state, new Receipt.Replayed(PositionalStates.readReceipt(in), timestamp));
@@ -227,7 +256,7 @@ final class Journal {
                 case TAGGED -> {
                     FieldReader field = FieldReader.ofOne(in);
                     switch (field.number()) {
-                        case POSITION -> replay(state, TaggedStates.readProgress(field.fields()));
+                        case POSITION -> replay(state, TaggedStates.readProgress(field.fields()), onMoved);
                         case RECEIPT -> replay(state, TaggedReceipts.readReceipt(field.fields()));
                         default -> field.skip();
                     }
@@ -237,12 +266,11 @@ final class Journal {
         }
     }
 
-    private void replay(@Nullable RangeState state, TaggedStates.Progress progress) {
+    private static void replay(
+            @Nullable RangeState state, TaggedStates.Progress progress, Consumer<RangeState> onMoved) {
         if (state != null) {
-            state.applied = progress.applied();
-            state.hash = progress.hash();
-            unsavedSince.putIfAbsent(state, pageNumber);
-            memory.onUsed(state, NO_PAGE);
+            progress.applyTo(state);
+            onMoved.accept(state);
         }
     }
 

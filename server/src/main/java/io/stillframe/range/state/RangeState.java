@@ -4,6 +4,7 @@ import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
+import io.stillframe.raft.Membership;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,8 @@ public final class RangeState {
 
     Trust trust = Trust.TRUSTED;
 
-    /** The index at which it took in keys from a copy that no majority had confirmed, or 0 if one has since. */
-    long secondHandAt;
+    /** Up to here another replica has confirmed what its writes did. It is stored only while it is the applied index. */
+    long confirmedIndex;
 
     private Sessions sessions;
 
@@ -77,11 +78,19 @@ public final class RangeState {
                 : PositionalStates.readState(new ByteReader(bytes), PositionalStates::readFlatSessions);
     }
 
-    /** An offer as its receiver is to store it. What the sender had stored of its own standing may be out of date. */
-    public static byte[] endorseOffer(byte[] offer, boolean confirmed) {
+    /**
+     * The offer of a confirmed state, as its receiver is to store it. What the sender had stored of its own standing may be out of
+     * date. A state from before the receiver joined lists it as a learner, as a later entry will.
+     */
+    public static byte[] endorseOffer(byte[] offer, int receiver) {
         RangeState state = decodeOffer(offer);
         state.trust = Trust.TRUSTED;
-        state.secondHandAt = confirmed ? 0 : state.applied.index();
+        state.confirmedIndex = state.applied.index();
+        RangeDescriptor range = state.shape.descriptor();
+        if (!range.hasMember(receiver)) {
+            Membership members = state.shape.membership().withLearner(receiver);
+            state.shape = state.shape.next(range.id(), range.generation() - 1, range.span(), members, range.pinned());
+        }
         return state.encodeOffer();
     }
 
@@ -188,8 +197,8 @@ public final class RangeState {
         return trust;
     }
 
-    public long secondHandAt() {
-        return secondHandAt;
+    public long confirmedIndex() {
+        return confirmedIndex;
     }
 
     public LogPosition applied() {

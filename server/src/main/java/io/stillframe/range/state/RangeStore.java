@@ -158,17 +158,25 @@ public final class RangeStore {
         return result;
     }
 
-    public void saveTrust(RangeState state, Trust trust) {
+    public void saveTrust(RangeState state, Trust trust, long confirmedIndex) {
         state.trust = trust;
+        state.confirmedIndex = confirmedIndex;
         commit(batch -> journal.save(state, batch));
     }
 
-    /** A majority has confirmed its hash at this index. That says nothing of keys that it took in later. */
-    public void confirm(RangeState state, long index) {
-        if (state.secondHandAt <= index) {
-            state.secondHandAt = 0;
-            commit(batch -> journal.save(state, batch));
-        }
+    /** Notes for each state an index up to which it has been confirmed. */
+    public void confirm(Map<RangeState, Long> indexes) {
+        commit(batch -> indexes.forEach((state, index) -> {
+            if (state.applied.index() == index && state.confirmedIndex != index) {
+                state.confirmedIndex = index;
+                journal.addPosition(state, batch);
+            }
+        }));
+    }
+
+    /** A range's state as a snapshot has it. It reads megabytes. Any thread may call this. */
+    public static @Nullable RangeState stateIn(Store.Snapshot snapshot, long rangeId) {
+        return Journal.read(snapshot, rangeId);
     }
 
     /** Deletes the old state's keys, and puts a new state in its place, with no keys yet. */

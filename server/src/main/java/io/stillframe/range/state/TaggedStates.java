@@ -20,7 +20,6 @@ final class TaggedStates {
     private static final int PROGRESS = 4;
     private static final int SESSIONS = 5;
     private static final int TRUST = 6;
-    private static final int SECOND_HAND_AT = 7;
 
     // The fields of a descriptor or a fence.
     private static final int ID = 1;
@@ -42,13 +41,20 @@ final class TaggedStates {
     private static final int OTHER_ID = 6;
     private static final int OTHER_GENERATION = 7;
     private static final int GIVEN_UP = 8;
+    private static final int CONFIRMED = 9;
 
     private static final int NO_PART = 0;
     private static final int LEFT_PART = 1;
     private static final int FROZEN_PART = 2;
 
     /** The part of a state that every entry changes. */
-    record Progress(LogPosition applied, long hash) {}
+    record Progress(LogPosition applied, long hash, boolean confirmed) {
+        void applyTo(RangeState state) {
+            state.applied = applied;
+            state.hash = hash;
+            state.confirmedIndex = confirmed ? applied.index() : 0;
+        }
+    }
 
     private TaggedStates() {}
 
@@ -66,9 +72,6 @@ final class TaggedStates {
         }
         writeProgress(out, PROGRESS, state);
         out.varint(TRUST, TRUSTS.numberOf(state.trust));
-        if (state.secondHandAt != 0) {
-            out.varint(SECOND_HAND_AT, state.secondHandAt);
-        }
         start = out.begin(SESSIONS);
         TaggedReceipts.writeSessions(out, sessions);
         out.end(start);
@@ -81,7 +84,6 @@ final class TaggedStates {
         Progress progress = null;
         Sessions sessions = new Sessions();
         Trust trust = Trust.TRUSTED;
-        long secondHandAt = 0;
         while (in.next()) {
             switch (in.number()) {
                 case DESCRIPTOR -> descriptor = readDescriptor(in.fields());
@@ -90,7 +92,6 @@ final class TaggedStates {
                 case PROGRESS -> progress = readProgress(in.fields());
                 case SESSIONS -> sessions = TaggedReceipts.readSessions(in.fields());
                 case TRUST -> trust = TRUSTS.constantOf(in.count());
-                case SECOND_HAND_AT -> secondHandAt = in.varint();
                 default -> in.skip();
             }
         }
@@ -100,16 +101,19 @@ final class TaggedStates {
         RangeShape shape = new RangeShape(descriptor, role, new Fences(List.copyOf(fences)));
         RangeState state = new RangeState(shape, progress.applied(), sessions);
         state.form = LogForm.TAGGED;
-        state.hash = progress.hash();
+        progress.applyTo(state);
         state.trust = trust;
-        state.secondHandAt = secondHandAt;
         return state;
     }
 
     static void writeProgress(FieldWriter out, int number, RangeState state) {
         int start = out.begin(number);
         out.varint(INDEX, state.applied.index()).varint(TERM, state.applied.term());
-        out.fixed(TIMESTAMP, state.applied.timestamp()).fixed(HASH, state.hash).end(start);
+        out.fixed(TIMESTAMP, state.applied.timestamp()).fixed(HASH, state.hash);
+        if (state.confirmedIndex != 0 && state.confirmedIndex == state.applied.index()) {
+            out.flag(CONFIRMED, true);
+        }
+        out.end(start);
     }
 
     static Progress readProgress(FieldReader in) {
@@ -117,16 +121,18 @@ final class TaggedStates {
         long term = 0;
         long timestamp = 0;
         long hash = 0;
+        boolean confirmed = false;
         while (in.next()) {
             switch (in.number()) {
                 case INDEX -> index = in.varint();
                 case TERM -> term = in.varint();
                 case TIMESTAMP -> timestamp = in.fixed();
                 case HASH -> hash = in.fixed();
+                case CONFIRMED -> confirmed = in.flag();
                 default -> in.skip();
             }
         }
-        return new Progress(new LogPosition(index, term, timestamp), hash);
+        return new Progress(new LogPosition(index, term, timestamp), hash, confirmed);
     }
 
     static void writeRole(FieldWriter out, MergeRole role) {

@@ -85,6 +85,10 @@ public final class Memtable {
         return RowSorter.sort(arena, Arrays.copyOf(addresses, count));
     }
 
+    public long rowBytes() {
+        return arena.bytes();
+    }
+
     Arena arena() {
         return arena;
     }

@@ -6,6 +6,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import io.stillframe.range.DamageWatch.Needs;
 import io.stillframe.range.Ranges;
 import io.stillframe.range.ReplicaStatus;
 import io.stillframe.sim.Simulator;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Makes one host's replicas apply some writes differently: its store finds a value under keys that have none. The writes only
@@ -51,31 +53,45 @@ final class Misreader {
         return key.toString().endsWith(SUFFIX) ? new Version(key, 1, new byte[1]) : found;
     }
 
-    /** From now on an operator who knows the culprit ends each dispute that lasts, as when the third replica needs a copy. */
+    /**
+     * From now on an operator who knows the culprit ends each dispute that lasts, as when the third replica needs a copy. The
+     * operator also vouches for a leader that nothing is left to confirm.
+     */
     void stop(List<Host> hosts) {
         stopped = true;
         if (!suspects.isEmpty()) {
             settleDisputes(hosts, List.of());
         }
+        vouchForLastReplicas(hosts, List.of());
+    }
+
+    private void vouchForLastReplicas(List<Host> hosts, List<TrustReplica> seenBefore) {
+        List<TrustReplica> seen =
+                trustIfSeenAgain(hosts, Needs::uncompared, seenBefore, "uncompared leaders vouched for");
+        simulator.after(SETTLING.toNanos(), () -> vouchForLastReplicas(hosts, seen));
     }
 
     private void settleDisputes(List<Host> hosts, List<TrustReplica> seenBefore) {
+        List<Host> sound = hosts.stream().filter(each -> each != host).toList();
+        List<TrustReplica> seen = trustIfSeenAgain(sound, Needs::disputed, seenBefore, "disputes ended by an operator");
+        simulator.after(SETTLING.toNanos(), () -> settleDisputes(hosts, seen));
+    }
+
+    private List<TrustReplica> trustIfSeenAgain(
+            List<Host> hosts, Function<Needs, List<Long>> which, List<TrustReplica> seenBefore, String counter) {
         List<TrustReplica> seen = new ArrayList<>();
-        for (Host sound : hosts) {
-            Ranges ranges = sound.ranges();
-            if (sound != host && ranges != null) {
-                ranges.integrity()
-                        .damage()
-                        .needs()
-                        .disputed()
-                        .forEach(id -> seen.add(new TrustReplica(id, sound.nodeId())));
+        for (Host each : hosts) {
+            Ranges ranges = each.ranges();
+            if (ranges != null) {
+                which.apply(ranges.integrity().damage().needs())
+                        .forEach(id -> seen.add(new TrustReplica(id, each.nodeId())));
             }
         }
         seen.stream().filter(seenBefore::contains).forEach(trust -> {
-            simulator.count("disputes ended by an operator");
+            simulator.count(counter);
             terminal.send(trust);
         });
-        simulator.after(SETTLING.toNanos(), () -> settleDisputes(hosts, seen));
+        return seen;
     }
 
     private void strikeLater() {
