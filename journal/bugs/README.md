@@ -85,6 +85,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [No warning while a scheduled backup waited for its share](no-warning-while-a-scheduled-backup-waits-for-its-share.md)
 - [One node without its share stopped every scheduled backup](one-unmounted-node-stops-scheduled-backups.md)
 - [After a partial start with clocks gone back, rounds missed writes](partial-start-stamps-writes-below-the-rounds.md)
+- [One slow clock unsettles the time as a timeline begins](one-slow-clock-unsettles-a-new-timeline.md)
 - [Raising `history.max-hold` did not extend a schedule's hold](raised-max-hold-does-not-keep-a-schedules-history.md)
 - [Rounds after a gap starved the incremental that was to mend it](rounds-after-a-gap-starve-the-incremental.md)
 - [Every round waited for the same troubled node](rounds-wait-for-the-same-node-again.md)

@@ -87,6 +87,7 @@ public final class Timekeeper {
     private boolean sure;
 
     private long unmeasuredNanos;
+    private boolean wallClocksDiffered;
 
     /** The timelines that were last found to have all stopped, and when that was first seen. */
     private List<Charter> stopped = List.of();
@@ -140,9 +141,7 @@ public final class Timekeeper {
             unmeasuredNanos = cluster.loop().nanoTime();
         }
         sure |= cluster.loop().nanoTime() - unmeasuredNanos > WallLead.PROBATION.toNanos();
-        if (standing.measured() && Math.abs(standing.wallLeadNanos()) > WallLead.TOLERANCE.toNanos()) {
-            doubt.raise(timelines.clock().now());
-        }
+        doubtIfWallClocksDiffer(standing);
         doubt.tick();
         boolean need = seesNeed(standing);
         if (need && !hadNeed && isMyTurn()) {
@@ -192,6 +191,21 @@ public final class Timekeeper {
                             .formatted(lead));
         }
         return warnings;
+    }
+
+    /** Until all members of a new timeline have answered, one slow clock can pass for most of them. So that must be seen twice. */
+    private void doubtIfWallClocksDiffer(Standing standing) {
+        boolean differ = standing.measured() && Math.abs(standing.wallLeadNanos()) > WallLead.TOLERANCE.toNanos();
+        if (differ && (wallClocksDiffered || standing.wallLeadNanos() > 0 || allMembersAnswer(standing))) {
+            doubt.raise(timelines.clock().now());
+        }
+        wallClocksDiffered = differ;
+    }
+
+    private static boolean allMembersAnswer(Standing standing) {
+        return standing.binding().stream()
+                .allMatch(charter ->
+                        standing.answeringMembers() >= charter.members().size());
     }
 
     private boolean seesNeed(Standing standing) {
