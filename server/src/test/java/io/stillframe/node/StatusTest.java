@@ -123,6 +123,20 @@ class StatusTest {
                 .contains("over twice range.max-size", "{cart}");
     }
 
+    @Test
+    void aDrainThatWaitsForAnotherNodeOfItsZoneNamesThatNode() {
+        cluster = TestCluster.inZones("a", "b", "c", "c", "a");
+        cluster.nodes.get(3).kill();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        cluster.call(new Admin.DrainNode(3, false));
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.startsWith("the drain of node 3 may wait"));
+        cluster.nodes.get(3).start();
+        cluster.eventually("no warning", () -> cluster.status().warnings().isEmpty());
+    }
+
     private static TestCluster withOneOldNode() {
         TestCluster mixed = new TestCluster();
         IntStream.range(0, 3).forEach(_ -> mixed.add(""));

@@ -174,6 +174,28 @@ final class NodeCommands {
             }
         }
         warnings.addAll(drainsThatLeaveTooFew());
+        warnings.addAll(drainsThatWait(nodes));
+        return warnings;
+    }
+
+    /** A range keeps its spread over zones, so a drain waits if the only other nodes of its zone are away. */
+    private List<String> drainsThatWait(List<NodeStatus> nodes) {
+        List<String> warnings = new ArrayList<>();
+        for (NodeStatus node : nodes) {
+            if (node.state() == NodeStatus.State.DRAINING
+                    && node.replicas() > 0
+                    && !node.zone().isEmpty()) {
+                List<Integer> heirs = members.all().stream()
+                        .filter(other -> takesReplicas(other) && other.zone().equals(node.zone()))
+                        .map(Member::id)
+                        .toList();
+                if (!heirs.isEmpty() && heirs.stream().noneMatch(members::isLive)) {
+                    warnings.add(
+                            "the drain of node %d may wait for nodes %s of its zone, which are down; start one, or wait for replication.dead-after"
+                                    .formatted(node.id(), heirs));
+                }
+            }
+        }
         return warnings;
     }
 
