@@ -1,0 +1,221 @@
+package io.stillframe.meta.agent;
+
+import io.stillframe.environment.Environment;
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.DiskUse;
+import io.stillframe.meta.Join;
+import io.stillframe.meta.NodeStatus;
+import io.stillframe.meta.Release;
+import io.stillframe.meta.Roster;
+import io.stillframe.meta.calls.Internal;
+import io.stillframe.meta.calls.ReportPeriod;
+import io.stillframe.meta.placement.Holdings;
+import io.stillframe.meta.placement.RangeFigures;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Span;
+import io.stillframe.range.ApplyDelays;
+import io.stillframe.range.RangeChange;
+import io.stillframe.rpc.RpcCaller;
+import io.stillframe.rpc.Self;
+import io.stillframe.rpc.server.RpcServer;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.random.RandomGenerator;
+
+/**
+ * A node without data, for {@link MetadataBenchmark}. It finds the metadata leader and reports over real connections, by
+ * the product's own classes. It answers a split at once, and refuses every move.
+ */
+final class StandIn implements Self {
+    private static final Duration TICK = Duration.ofMillis(50);
+    private static final DiskUse DISK = new DiskUse(4L << 40, 2L << 40);
+
+    private final Join.Joined joined;
+    private final String address;
+    private final Loop loop;
+    private final Roster roster;
+    private final AtomicLongArray digests;
+    private final RandomGenerator random;
+    private final RpcCaller caller;
+    private final LeaderLink link;
+    private final RangeNews news;
+    private final List<Long> led = new ArrayList<>();
+    private boolean reporting;
+    private long dueNanos;
+    private long reports;
+    private long term;
+    private long heardThrough;
+
+    /** Stand-ins of one loop share its roster, and all share the digests of their replicas. */
+    StandIn(
+            Environment environment,
+            Loop loop,
+            Roster roster,
+            AtomicLongArray digests,
+            Join.Joined joined,
+            String address) {
+        this.joined = joined;
+        this.address = address;
+        this.loop = loop;
+        this.roster = roster;
+        this.digests = digests;
+        random = environment.newRandom();
+        caller = new RpcCaller(environment, loop, this);
+        link = new LeaderLink(asCluster(), roster, () -> null, random);
+        news = new RangeNews(nodeId(), random.nextLong());
+        dueNanos = loop.nanoTime();
+        new RpcServer(environment, this)
+                .onCall(Internal.Nudge.class, Role.NODE, loop, this::onNudge)
+                .onCall(Internal.ChangeRange.class, Role.NODE, loop, this::change)
+                .listen(address);
+        loop.repeat(TICK, this::tick);
+    }
+
+    @Override
+    public String clusterId() {
+        return joined.founding().clusterId();
+    }
+
+    @Override
+    public int nodeId() {
+        return joined.nodeId();
+    }
+
+    @Override
+    public long now() {
+        return 0;
+    }
+
+    void lead(List<RangeDescriptor> ranges) {
+        loop.execute(() -> ranges.forEach(this::add));
+    }
+
+    /** From now on, the load of some ranges changes by enough to be news. */
+    void varyLoad(int rangesPerSecond) {
+        loop.repeat(
+                Duration.ofSeconds(1).dividedBy(rangesPerSecond),
+                () -> tell(
+                        news.lastOf(led.get(random.nextInt(led.size()))).route().range()));
+    }
+
+    private Route add(RangeDescriptor range) {
+        led.add(range.id());
+        range.voters().forEach(voter -> digests.addAndGet(voter, Holdings.digestOf(range.id())));
+        return tell(range);
+    }
+
+    private Route tell(RangeDescriptor range) {
+        Route route = new Route(range, nodeId(), 1);
+        news.add(new Internal.RangeReport(
+                route, new RangeFigures(List.of(), 400L << 20, random.nextInt(40), null), List.of()));
+        return route;
+    }
+
+    private CompletableFuture<Internal.Routes> change(Internal.ChangeRange call) {
+        if (!(call.change() instanceof RangeChange.Split(Key key, long rightId, boolean pinned))) {
+            return Futures.failed(ErrorCode.ERR, "a stand-in moves nothing");
+        }
+        RangeDescriptor whole = news.lastOf(call.rangeId()).route().range();
+        if (!whole.span().contains(key)) {
+            return Futures.failed(ErrorCode.UNAVAILABLE, "the range has split already");
+        }
+        dueNanos = loop.nanoTime();
+        return CompletableFuture.completedFuture(new Internal.Routes(List.of(
+                tell(half(whole, whole.id(), whole.span().withEnd(key), whole.pinned())),
+                add(half(whole, rightId, whole.span().withStart(key), pinned)))));
+    }
+
+    private static RangeDescriptor half(RangeDescriptor whole, long id, Span span, boolean pinned) {
+        return new RangeDescriptor(id, whole.generation() + 1, span, whole.voters(), List.of(), pinned);
+    }
+
+    private CompletableFuture<Call.Ok> onNudge(Internal.Nudge nudge) {
+        link.found(nudge.leader().id(), nudge.term());
+        dueNanos = loop.nanoTime();
+        tick();
+        return CompletableFuture.completedFuture(new Call.Ok());
+    }
+
+    private void tick() {
+        link.tick();
+        if (!reporting && link.hasLeader() && (heardThrough < news.latest() || loop.nanoTime() - dueNanos >= 0)) {
+            report();
+        }
+    }
+
+    private void report() {
+        long periodNanos = ReportPeriod.nanos(roster.size());
+        reporting = true;
+        dueNanos = loop.nanoTime() + periodNanos;
+        Internal.ReportRanges ranges = news.after(heardThrough, 32);
+        // Until it has ranges it takes no leases, so that the metadata group stays on the real nodes.
+        Internal.NodeFigures figures = new Internal.NodeFigures(
+                0,
+                0,
+                0,
+                NodeStatus.Exports.NONE,
+                DISK,
+                !led.isEmpty(),
+                Release.CURRENT,
+                List.of(),
+                ApplyDelays.NONE,
+                null);
+        Internal.Condition condition =
+                new Internal.Condition(ranges.run(), ++reports, false, ranges.unled(), Set.of(), false);
+        Internal.Report report = new Internal.Report(
+                nodeId(),
+                address,
+                "",
+                System.currentTimeMillis() * 1_000_000,
+                roster.membersVersion(),
+                figures,
+                digests.get(nodeId()),
+                ranges.changed(),
+                condition,
+                ranges.stretch());
+        link.call(report, Duration.ofNanos(2 * periodNanos)).whenComplete((answer, failure) -> {
+            reporting = false;
+            if (failure != null) {
+                link.doubt();
+                return;
+            }
+            heardThrough = Objects.requireNonNullElse(
+                    answer.heardThrough(),
+                    answer.term() == term ? ranges.stretch().through() : 0L);
+            term = answer.term();
+            roster.update(answer.view());
+        });
+    }
+
+    /** Stand-ins do not call each other, since their one process would run out of open files. */
+    private CompletableFuture<?> call(int node, Call<?> call, Duration timeout) {
+        return roster.metaVoters().stream().anyMatch(voter -> voter.id() == node)
+                ? caller.call(node, roster.addressOf(node), call, timeout)
+                : Futures.failed(ErrorCode.UNAVAILABLE, "node " + node + " is a stand-in");
+    }
+
+    private Cluster asCluster() {
+        return (Cluster) Proxy.newProxyInstance(
+                Cluster.class.getClassLoader(),
+                new Class<?>[] {Cluster.class},
+                (_, method, with) -> switch (method.getName()) {
+                    case "nodeId" -> nodeId();
+                    case "loop" -> loop;
+                    case "call" -> call((int) with[0], (Call<?>) with[1], (Duration) with[2]);
+                    default -> throw new UnsupportedOperationException(method.getName());
+                });
+    }
+}
