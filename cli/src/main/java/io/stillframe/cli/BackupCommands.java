@@ -49,6 +49,7 @@ import picocli.CommandLine.Parameters;
         subcommands = {
             BackupCommands.Create.class,
             MergeCommand.class,
+            WorkerCommand.class,
             BackupCommands.ListBackups.class,
             BackupCommands.Verify.class,
             BackupCommands.Dump.class,

@@ -49,6 +49,16 @@ final class ScheduleCommands extends Helpful {
         boolean continuous;
 
         /**
+         * Spares the nodes from reading all keys twice for each full. It is off because nothing is pruned until a merge has been
+         * proved, which in a large cluster takes weeks. Turn it on where fulls disturb requests. See journal/merged-fulls.md.
+         */
+        @Option(
+                names = "--merge",
+                description =
+                        "After the first, make each full out of the collection's own backups. See 'backup worker'.")
+        boolean merge;
+
+        /**
          * Gives each full a proof that outlasts the cluster's history. It is off because it reads every key a second time.
          * Turn it on for a schedule without incrementals to compare with. See journal/lasting-proof.md.
          */
@@ -73,18 +83,21 @@ final class ScheduleCommands extends Helpful {
 
         @Override
         void run() {
-            ScheduleInfo schedule = cluster()
-                    .call(new ScheduleCalls.CreateSchedule(
-                            Remote.newRequestId(),
-                            collection.uri(),
-                            collection.keyFile(),
-                            full,
-                            incremental,
-                            keep.toNanos(),
-                            takeOver,
-                            continuous,
-                            PaceOptions.of(pace),
-                            fingerprint));
+            if (merge && !continuous && incremental == null) {
+                throw badUsage("--merge needs --continuous or --incremental, which save the changes to merge");
+            }
+            ScheduleCalls.CreateSchedule create = new ScheduleCalls.CreateSchedule(
+                    Remote.newRequestId(),
+                    collection.uri(),
+                    collection.keyFile(),
+                    full,
+                    incremental,
+                    keep.toNanos(),
+                    takeOver,
+                    continuous,
+                    PaceOptions.of(pace),
+                    fingerprint);
+            ScheduleInfo schedule = cluster().call(merge ? new ScheduleCalls.CreateMergingSchedule(create) : create);
             answer(schedule, () -> table(List.of(schedule)));
         }
     }
@@ -162,6 +175,21 @@ final class ScheduleCommands extends Helpful {
                     Text.list(schedule.running()),
                     schedule.missed());
         }
-        return table.toString();
+        return table + merging(schedules);
+    }
+
+    private static String merging(List<ScheduleInfo> schedules) {
+        Table table = new Table("SCHEDULE", "MERGE", "WORKERS", "OLDEST UNPROVED SPAN");
+        for (ScheduleInfo schedule : schedules) {
+            ScheduleCalls.Merging merge = schedule.merge();
+            if (merge != null) {
+                table.row(
+                        schedule.schedule(),
+                        merge.progress() == null ? "not due" : (int) (100 * merge.progress()) + "%",
+                        merge.workers(),
+                        merge.unprovedSeconds() == null ? null : Text.seconds(merge.unprovedSeconds()));
+            }
+        }
+        return schedules.stream().allMatch(schedule -> schedule.merge() == null) ? "" : "\n\n" + table;
     }
 }

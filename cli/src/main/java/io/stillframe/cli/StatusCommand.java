@@ -39,6 +39,9 @@ final class StatusCommand extends ClusterAction {
                 .field("Metadata", "on nodes " + Text.list(status.metaVoters()) + ", led by " + status.metaLeader())
                 .field("History from", Text.time(status.gcThreshold()))
                 .field("Backup lag", status.backupLagSeconds() == null ? null : Text.seconds(status.backupLagSeconds()))
+                .field(
+                        "Oldest unproved span",
+                        status.unprovedSeconds() == null ? null : Text.seconds(status.unprovedSeconds()))
                 .toString();
     }
 

@@ -668,11 +668,16 @@ public final class Archive implements AutoCloseable {
         }
         List<BackupSummary> encrypted =
                 backups.stream().filter(BackupSummary::encrypted).toList();
+        // A merged full's id tells its moment, and not when it was made.
+        List<BackupSummary> exported = encrypted.stream()
+                .filter(backup -> !MergeId.isMerged(backup.id()))
+                .toList();
+        List<BackupSummary> witnesses = exported.isEmpty() ? encrypted : exported;
         // An encrypted backup may have been taken as of an earlier time than plain ones that were made before it.
         return backups.subList(0, backups.indexOf(encrypted.getLast())).stream()
                 .filter(backup -> !backup.encrypted())
-                .filter(plain -> plain.asOf() <= encrypted.getFirst().asOf()
-                        || encrypted.stream().noneMatch(other -> Layout.startedBefore(other.id(), plain.id())))
+                .filter(plain -> plain.asOf() <= witnesses.getFirst().asOf()
+                        || witnesses.stream().noneMatch(other -> Layout.startedBefore(other.id(), plain.id())))
                 .map(BackupSummary::id)
                 .collect(Collectors.toSet());
     }

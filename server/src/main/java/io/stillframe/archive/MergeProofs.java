@@ -22,10 +22,9 @@ public final class MergeProofs {
      * A cluster's newest full, and the listed ones that it was merged from.
      *
      * @param ids newest first
-     * @param asOf the first one's time
      * @param trustedAsOf the time of the first that was exported or is proved, or else of the last
      */
-    public record Lineage(List<String> ids, long asOf, long trustedAsOf) {}
+    public record Lineage(List<String> ids, long trustedAsOf) {}
 
     private final SealedFiles sealed;
     private final Inventory inventory;
@@ -72,8 +71,7 @@ public final class MergeProofs {
         }
         BackupSummary trusted =
                 line.stream().filter(full -> isTrusted(full.id())).findFirst().orElse(line.getLast());
-        return Optional.of(new Lineage(
-                line.stream().map(BackupSummary::id).toList(), line.getFirst().asOf(), trusted.asOf()));
+        return Optional.of(new Lineage(line.stream().map(BackupSummary::id).toList(), trusted.asOf()));
     }
 
     private static Proved proofOf(Manifest backup) {

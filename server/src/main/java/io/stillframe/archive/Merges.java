@@ -65,6 +65,11 @@ public final class Merges {
         sealed = new SealedFiles(destination, keys);
     }
 
+    /** For the files through which workers and their cluster speak. An earlier key counts for nothing there. */
+    public SealedFiles withPresentKey() {
+        return new SealedFiles(destination, new Keyring(keys.given(), _ -> List.of()));
+    }
+
     public MergeProofs proofs() {
         return new MergeProofs(sealed, inventory);
     }
@@ -174,8 +179,8 @@ public final class Merges {
                 .orElse(null);
     }
 
-    /** After an operator has deleted its files, perhaps without the key to its plan. */
-    void forget(String id) {
+    /** Gives an unfinished merge up. Without the key to its plan, this only frees its inputs. */
+    public void forget(String id) {
         archive.release(id);
         plans().forEach((name, plan) -> {
             if (plan.id().equals(id)) {
@@ -206,6 +211,21 @@ public final class Merges {
                 archive.fingerprint(manifests.open(new Route(List.of(full), full.asOf())), Span.ALL, executor))) {
             throw ArchiveException.refused("it differs from the earlier backups. Delete it, and merge again");
         }
+    }
+
+    /** Null for a time in a gap, and for keys that were being restored, whose replicas held rows that backups leave out. */
+    @Nullable
+    Chain comparableChain(String clusterId, Sample sample) {
+        Manifests manifests = inventory.manifests();
+        Chooser.Chosen chosen = new Chooser(inventory, manifests, keys, new CatalogNames(destination))
+                .choose(
+                        Scope.chainsFrom(clusterId, keys.encrypts(), sample.asOf()),
+                        view -> view.dependable().chainTo(clusterId, keys.encrypts(), sample.asOf()));
+        return chosen == null
+                        || manifests.restoresAt(chosen.chain().backups().getLast(), sample.asOf()).stream()
+                                .anyMatch(restore -> restore.span().overlaps(sample.span()))
+                ? null
+                : chosen.chain();
     }
 
     boolean isMarked(String id) {

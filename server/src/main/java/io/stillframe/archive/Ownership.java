@@ -77,6 +77,11 @@ public final class Ownership {
         return successorOf(clusterId).isEmpty() && !identities.takesWritesOf(node);
     }
 
+    /** Refuses any key but that of new backups, and none if they have one. */
+    public void requirePresentKey() {
+        Optional.ofNullable(inventory.log().identity()).ifPresent(this::requireKey);
+    }
+
     /** Refuses unless the cluster could start a backup with this key. It writes nothing. */
     public void requireMayWrite(String clusterId) {
         Identity identity = inventory.log().identity();

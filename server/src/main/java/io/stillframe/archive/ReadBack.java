@@ -25,14 +25,11 @@ public final class ReadBack {
     /** The sections that hold some of a span, in order. One thread at a time may use it. */
     public final class Part {
         private final PieceIndex catalog;
-        private int sections;
+
         private boolean done;
 
-        private Part(Span span, int skipped) {
+        private Part(Span span) {
             catalog = new PieceIndex(files, backup, span);
-            while (sections < skipped && catalog.nextSection() != null) {
-                sections++;
-            }
         }
 
         /** Checks whole sections until they hold this many bytes of keys and values, and says how many they held. */
@@ -45,15 +42,9 @@ public final class ReadBack {
                     files.read(section, Span.ALL, DataFiles.READ_AHEAD_BYTES_MAX)
                             .offerTo(_ -> true);
                     bytes += section.logicalBytes();
-                    sections++;
                 }
             }
             return bytes;
-        }
-
-        /** How many have been checked or skipped. */
-        public int sections() {
-            return sections;
         }
 
         public boolean isDone() {
@@ -95,15 +86,14 @@ public final class ReadBack {
                 .toList();
     }
 
-    /** Leaves out the first sections, which an earlier reader has checked. */
-    public Part part(Span span, int skipped) {
-        return new Part(span, skipped);
+    public Part part(Span span) {
+        return new Part(span);
     }
 
     void checkAll(Executor executor) {
         Parallel<Long> checks = new Parallel<>(executor, _ -> {});
         for (Span span : spans(Key.EMPTY, Parallel.UNFINISHED_MAX)) {
-            checks.submit(() -> part(span, 0).check(Long.MAX_VALUE));
+            checks.submit(() -> part(span).check(Long.MAX_VALUE));
         }
         checks.awaitAll();
     }

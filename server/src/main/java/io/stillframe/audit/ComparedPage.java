@@ -1,6 +1,6 @@
 package io.stillframe.audit;
 
-import io.stillframe.audit.SpanHasher.Hash;
+import io.stillframe.archive.format.StateHash;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
 import java.util.Collections;
@@ -13,7 +13,7 @@ import java.util.Map;
  * @param hashes of the voters that answered
  * @param scannedBytes what this node read
  */
-record ComparedPage(RangeDescriptor range, Span span, long asOf, Map<Integer, Hash> hashes, long scannedBytes) {
+record ComparedPage(RangeDescriptor range, Span span, long asOf, Map<Integer, StateHash> hashes, long scannedBytes) {
     boolean differs() {
         return hashes.values().stream().distinct().count() > 1;
     }

@@ -1,9 +1,11 @@
 package io.stillframe.audit;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.stillframe.archive.Sample;
+import io.stillframe.archive.format.StateHash;
 import io.stillframe.audit.Mismatches.Mismatch;
-import io.stillframe.audit.SpanHasher.Hash;
 import io.stillframe.environment.Environment;
 import io.stillframe.governor.Flow;
 import io.stillframe.meta.Cluster;
@@ -36,7 +38,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Compares replicas in the background. Each node walks through the ranges that it leads, a page at a time, and has every
  * voter hash that page as of one timestamp. A difference opens an {@link Inquest}, after which a replica that a majority
- * contradicts is thrown away and copied again. Inquests, and the {@link FirstComparison} after an upgrade, go first and fast.
+ * contradicts is thrown away and copied again. Inquests, and the {@link FirstComparison} after an upgrade, go first and fast. A
+ * schedule that merges its fulls steers the walk, and gets its hashes: see {@link Sampling}.
  */
 public final class ReplicaAudit implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaAudit.class);
@@ -55,7 +58,7 @@ public final class ReplicaAudit implements AutoCloseable {
 
     record LookAt(Key key) implements Call<Call.Ok> {}
 
-    record HashSpan(Span span, long asOf) implements Call<Hash> {}
+    record HashSpan(Span span, long asOf) implements Call<StateHash> {}
 
     record DiscardReplica(long rangeId) implements Call<Call.Ok> {}
 
@@ -66,6 +69,7 @@ public final class ReplicaAudit implements AutoCloseable {
     private final Exposure exposure;
     private final RandomGenerator random;
     private final FirstComparison firstComparison;
+    private final Sampling sampling;
 
     /** Null while a step is under way. */
     private Loop.@Nullable Timer pause;
@@ -109,6 +113,7 @@ public final class ReplicaAudit implements AutoCloseable {
         cluster.whenLeading(leader -> Mismatches.serve(leader, ranges::now));
         cluster.whenLeading(leader -> UncomparedSpans.serve(cluster, leader, ranges::now));
         firstComparison = new FirstComparison(cluster, ranges, this::hurry);
+        sampling = new Sampling(cluster);
         pause = cluster.loop().schedule(IDLE_PAUSE, this::step);
     }
 
@@ -156,7 +161,28 @@ public final class ReplicaAudit implements AutoCloseable {
             return goOn(inquest, leases);
         }
         Span uncompared = firstComparison.next();
-        return uncompared == null ? walkOn(leases) : compareFirstTime(uncompared, leases);
+        if (uncompared != null) {
+            return compareFirstTime(uncompared, leases);
+        }
+        Span asked = wanted == null ? sampling.next(key -> ledRange(key, leases) != null) : null;
+        return asked == null ? walkOn(leases) : sample(asked, leases);
+    }
+
+    private CompletableFuture<Long> sample(Span asked, Ranges.LeaseTime leases) {
+        RangeDescriptor range = requireNonNull(ledRange(asked.start(), leases));
+        Span span = asked.intersect(range.span());
+        long asOf = sampling.timeFor(span.start(), leases.timestamp());
+        return Futures.attempt(() -> compare(range, span, asOf, PAGE_BYTES))
+                .whenComplete((page, failure) -> {
+                    if (failure == null && !page.differs() && !page.right().isEmpty()) {
+                        sampling.add(new Sample(
+                                page.span(), asOf, requireNonNull(page.hashes().get(cluster.nodeId()))));
+                    } else {
+                        sampling.passOver(span);
+                        inquest = failure == null && page.differs() ? new Inquest(page, PAGE_BYTES) : null;
+                    }
+                })
+                .thenApply(ComparedPage::scannedBytes);
     }
 
     private CompletableFuture<Long> walkOn(Ranges.LeaseTime leases) {
@@ -217,7 +243,7 @@ public final class ReplicaAudit implements AutoCloseable {
     /** Has the voters hash the start of the span. Those that do not answer are left out. */
     private CompletableFuture<ComparedPage> compare(RangeDescriptor range, Span span, long asOf, int pageBytes) {
         return hasher.firstPart(span, asOf, pageBytes).thenCompose(own -> {
-            Map<Integer, Hash> hashes = new TreeMap<>(Map.of(cluster.nodeId(), own.hash()));
+            Map<Integer, StateHash> hashes = new TreeMap<>(Map.of(cluster.nodeId(), own.hash()));
             return Futures.all(range.voters().stream()
                             .filter(voter -> voter != cluster.nodeId())
                             .map(voter -> cluster.call(voter, new HashSpan(own.span(), asOf), TIMEOUT)

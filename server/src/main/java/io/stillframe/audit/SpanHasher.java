@@ -1,6 +1,6 @@
 package io.stillframe.audit;
 
-import io.stillframe.archive.format.Fingerprint;
+import io.stillframe.archive.format.StateHash;
 import io.stillframe.environment.Courtesy;
 import io.stillframe.environment.Environment;
 import io.stillframe.mvcc.Cursor;
@@ -26,10 +26,7 @@ public final class SpanHasher {
 
     private static final int PAGE_VERSIONS_MAX = 16_384;
 
-    /** The same on all replicas that hold the same keys, values and timestamps. */
-    record Hash(Fingerprint contents, long timestampSum) {}
-
-    record Hashed(Span span, Hash hash, long scannedBytes) {}
+    record Hashed(Span span, StateHash hash, long scannedBytes) {}
 
     private final Loop loop;
     private final Executor worker;
@@ -47,7 +44,7 @@ public final class SpanHasher {
         return onceSealed(span, asOf, () -> read(span, asOf, pageBytes, true));
     }
 
-    CompletableFuture<Hash> whole(Span span, long asOf, int pageBytes) {
+    CompletableFuture<StateHash> whole(Span span, long asOf, int pageBytes) {
         return onceSealed(span, asOf, () -> read(span, asOf, pageBytes, false)).thenApply(Hashed::hash);
     }
 
@@ -70,8 +67,7 @@ public final class SpanHasher {
 
     private Hashed read(Span span, long asOf, int pageBytes, boolean firstPartOnly) {
         PageLimits limits = new PageLimits(pageBytes, PAGE_VERSIONS_MAX);
-        Fingerprint.Builder contents = new Fingerprint.Builder();
-        long timestampSum = 0;
+        StateHash.Builder hash = new StateHash.Builder();
         long scannedBytes = 0;
         Span part = span;
         for (Cursor cursor = Cursor.at(span.start()); cursor != null && part.contains(cursor.key()); ) {
@@ -82,15 +78,14 @@ public final class SpanHasher {
             }
             for (Version version : page.versions()) {
                 if (part.contains(version.key())) {
-                    contents.add(version);
+                    hash.add(version);
                     Courtesy.giveWay();
-                    timestampSum += version.timestamp();
                 }
             }
             scannedBytes += page.scannedBytes();
         }
         requireKept(part, asOf);
-        return new Hashed(part, new Hash(contents.build(), timestampSum), scannedBytes);
+        return new Hashed(part, hash.build(), scannedBytes);
     }
 
     /** A page can end among the versions of its first key. */

@@ -2,18 +2,14 @@ package io.stillframe.audit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.stillframe.meta.Changes;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.Call;
-import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Span;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,14 +38,14 @@ final class UncomparedSpans {
     private final MetaLeader leader;
     private final LongSupplier now;
     private final MetaTable<Plan> plans;
-    private final MetaTable<Span> left;
+    private final SpanRows left;
 
     private UncomparedSpans(Cluster cluster, MetaLeader leader, LongSupplier now) {
         this.cluster = cluster;
         this.leader = leader;
         this.now = now;
         this.plans = leader.table("first-comparison.1", Plan.class);
-        this.left = leader.table("uncompared-spans.1", Span.class);
+        this.left = new SpanRows(leader.table("uncompared-spans.1", Span.class), "from-");
     }
 
     static void serve(Cluster cluster, MetaLeader leader, LongSupplier now) {
@@ -65,9 +61,8 @@ final class UncomparedSpans {
         }
         Plan plan = plans.get(PLAN);
         if (plan == null && cluster.isUpgraded()) {
-            leader.changes()
+            left.fill(leader.changes())
                     .put(plans, PLAN, new Plan(now.getAsLong() + WAIT_NANOS))
-                    .put(left, keyOf(Key.EMPTY), Span.ALL)
                     .commit();
         }
         if (plan == null || now.getAsLong() < plan.notBefore()) {
@@ -75,54 +70,29 @@ final class UncomparedSpans {
         }
         call.compared().forEach(this::remove);
         List<Span> spans = new ArrayList<>();
-        call.led().forEach(led -> overlapping(led).forEach(span -> spans.add(span.intersect(led))));
-        return new Left(spans, left.rows().isEmpty());
+        call.led().forEach(led -> left.overlapping(led).forEach(span -> spans.add(span.intersect(led))));
+        return new Left(spans, left.all().isEmpty());
     }
 
     private void remove(Span compared) {
-        List<Span> overlapping = overlapping(compared);
-        if (overlapping.isEmpty()) {
+        if (left.overlapping(compared).isEmpty()) {
             return;
         }
-        Changes changes = leader.changes();
-        for (Span span : overlapping) {
-            if (span.start().isBefore(compared.start())) {
-                changes.put(left, keyOf(span.start()), span.withEnd(compared.start()));
-            } else {
-                changes.delete(left, keyOf(span.start()));
-            }
-            if (compared.endsBefore(span)) {
-                changes.put(left, keyOf(compared.end()), span.withStart(compared.end()));
-            }
-        }
-        changes.commit();
-        if (left.rows().isEmpty()) {
+        left.remove(compared, leader.changes()).commit();
+        if (left.all().isEmpty()) {
             LOG.info("The replicas of every range have been compared since the upgrade");
         }
     }
 
-    private List<Span> overlapping(Span span) {
-        String start = keyOf(span.start());
-        return left.rows().tailMap(Objects.requireNonNullElse(left.rows().floorKey(start), start)).values().stream()
-                .takeWhile(row -> span.endsAfter(row.start()))
-                .filter(span::overlaps)
-                .toList();
-    }
-
     private List<String> warnings() {
-        if (left.rows().isEmpty()) {
+        if (left.all().isEmpty()) {
             return List.of();
         }
-        long ranges = left.rows().values().stream()
+        long ranges = left.all().stream()
                 .flatMap(span -> leader.routes(span).stream())
                 .map(route -> route.range().id())
                 .distinct()
                 .count();
         return List.of("the replicas of every range are being compared once after the upgrade; ranges left: " + ranges);
-    }
-
-    /** They sort as the keys do. */
-    private static String keyOf(Key start) {
-        return "from-" + HexFormat.of().formatHex(start.bytes());
     }
 }

@@ -15,9 +15,9 @@ import io.stillframe.backup.export.SecondReadings;
 import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.Succession;
 import io.stillframe.backup.jobs.Term;
-import io.stillframe.backup.readback.PartChecker;
 import io.stillframe.backup.restore.Loader;
 import io.stillframe.backup.schedule.Scheduler;
+import io.stillframe.backup.tasks.TaskHost;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.backup.work.Assignment;
 import io.stillframe.backup.work.CollectionThreads;
@@ -58,7 +58,7 @@ public final class BackupService implements AutoCloseable {
     private final Admission admission;
     private final Exporter exporter;
     private final Loader loader;
-    private final PartChecker checker;
+    private final TaskHost tasks;
     private final WorkHost work;
 
     private BackupService(
@@ -102,11 +102,8 @@ public final class BackupService implements AutoCloseable {
                 environment.memory().budget(Share.UNDOING),
                 governor.newFlow(Urgency.RESTORE));
         loader.acceptParcels(diskIsFull);
-        checker = new PartChecker(
-                cluster,
-                transfers,
-                governor.newFlow(Urgency.AUDIT),
-                environment.memory().budget(Share.RESTORES));
+        tasks = new TaskHost(
+                cluster, transfers, governor, environment.memory().budget(Share.RESTORES), environment.newRandom());
         work = new WorkHost(cluster, this::newWorker);
         SecondReadings.serve(cluster, ranges, admission);
         ChangeSurvey.serve(cluster, ranges);
@@ -168,6 +165,7 @@ public final class BackupService implements AutoCloseable {
     @Override
     public void close() {
         work.close();
+        tasks.close();
         admission.close();
     }
 
@@ -191,6 +189,7 @@ public final class BackupService implements AutoCloseable {
         cluster.forwardToLeader(JobCalls.ResumeJob.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.CancelJob.class, Role.ADMIN);
         cluster.forwardToLeader(ScheduleCalls.CreateSchedule.class, Role.ADMIN);
+        cluster.forwardToLeader(ScheduleCalls.CreateMergingSchedule.class, Role.ADMIN);
         cluster.forwardToLeader(ScheduleCalls.DropSchedule.class, Role.ADMIN);
         cluster.forwardToLeader(ScheduleCalls.PauseSchedule.class, Role.ADMIN);
         cluster.forwardToLeader(ScheduleCalls.ResumeSchedule.class, Role.ADMIN);
@@ -212,7 +211,7 @@ public final class BackupService implements AutoCloseable {
 
     private void configure(Settings settings) {
         admission.configure(limits(settings));
-        checker.configure(settings.get(Setting.EXPORT_RATE), settings.get(Setting.EXPORT_ADAPTIVE));
+        tasks.configure(settings.get(Setting.EXPORT_RATE), settings.get(Setting.EXPORT_ADAPTIVE));
         loader.configure(settings.get(Setting.RESTORE_RATE), settings.get(Setting.RESTORE_ADAPTIVE));
     }
 

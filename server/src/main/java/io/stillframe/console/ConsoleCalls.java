@@ -1,6 +1,8 @@
 package io.stillframe.console;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.NodeStatus;
@@ -69,5 +71,6 @@ final class ConsoleCalls {
             long schedule,
             long lastSuccess,
             boolean missed,
-            @Nullable Double lagSeconds) {}
+            @Nullable Double lagSeconds,
+            @JsonInclude(JsonInclude.Include.NON_NULL) ScheduleCalls.@Nullable Merging merge) {}
 }

@@ -8,6 +8,7 @@ import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
+import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.console.ConsoleCalls.Figures;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
@@ -143,9 +144,18 @@ final class Metrics {
                 "cluster_schedule_lag_seconds",
                 "Age of a continuous schedule's newest restorable moment",
                 "schedule");
+        Gauge unproved = gauge(
+                registry,
+                "cluster_schedule_unproved_seconds",
+                "Age of the oldest span in which a schedule's merged fulls are unproved",
+                "schedule");
+        Gauge workers = gauge(registry, "cluster_schedule_workers", "A schedule's live backup workers", "schedule");
         for (ConsoleCalls.ScheduleFigures schedule : figures.schedules()) {
             String id = Long.toString(schedule.schedule());
             lag.labelValues(id).set(Objects.requireNonNullElse(schedule.lagSeconds(), 0.0));
+            ScheduleCalls.Merging merge = schedule.merge();
+            unproved.labelValues(id).set(merge == null ? 0 : Objects.requireNonNullElse(merge.unprovedSeconds(), 0.0));
+            workers.labelValues(id).set(merge == null ? 0 : merge.workers());
             missed.labelValues(id).set(schedule.missed() ? 1 : 0);
             lastSuccess.labelValues(id).set(Unit.nanosToSeconds(schedule.lastSuccess()));
         }

@@ -145,8 +145,8 @@ final class Observer {
                 (nowNanos - oldestHeld) / 1e9,
                 Stream.of(JobState.values()).map(s -> count(now.jobs(), s)).toList(),
                 now.schedules().stream()
-                        .map(s ->
-                                new ScheduleFigures(s.schedule(), s.lastSuccess(), s.missed() != null, s.lagSeconds()))
+                        .map(s -> new ScheduleFigures(
+                                s.schedule(), s.lastSuccess(), s.missed() != null, s.lagSeconds(), s.merge()))
                         .toList(),
                 now.backupsStopped(),
                 now.jobs().stream()

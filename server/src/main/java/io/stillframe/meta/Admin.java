@@ -66,6 +66,7 @@ public final class Admin {
      * @param unavailableRanges ranges without a live majority
      * @param unknownRanges ranges of which the metadata leader has yet to hear. They count as under-replicated too
      * @param backupLagSeconds with continuous backup, the age of the newest moment that can be restored
+     * @param unprovedSeconds with merged fulls, the age of the oldest span that has not been compared with the cluster since
      * @param warnings what an operator should look at, such as a missed backup
      */
     public record Status(
@@ -80,6 +81,10 @@ public final class Admin {
             List<NodeStatus> nodes,
             List<Protection> protections,
             @Nullable Double backupLagSeconds,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Double unprovedSeconds,
+
             List<String> warnings) {}
 
     /** Lists every node that has not been removed. */

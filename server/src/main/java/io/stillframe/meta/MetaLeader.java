@@ -92,4 +92,7 @@ public interface MetaLeader {
 
     /** Says where {@code status} finds the lag of continuous backup, in seconds. */
     void reportBackupLag(Supplier<@Nullable Double> source);
+
+    /** The same for the age of the oldest span in which merged fulls are unproved. */
+    void reportUnprovedAge(Supplier<@Nullable Double> source);
 }

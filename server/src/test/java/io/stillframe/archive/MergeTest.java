@@ -334,6 +334,27 @@ class MergeTest {
     }
 
     @Test
+    void aMergeOfAnEarlyMomentCastsNoDoubtOnThePlainBackupsBeforeTheKey() {
+        MemoryDestination mixed = new MemoryDestination();
+        history.backUp(new Archive(mixed, null), full(100), History.incremental(100, 200));
+        Archive encrypted = new Archive(mixed, History.KEY);
+        history.backUp(
+                encrypted,
+                new BackupSpec(
+                        "history",
+                        History.CLUSTER,
+                        Kind.FULL_WITH_HISTORY,
+                        120,
+                        300,
+                        List.of(),
+                        full(300).configuration()));
+
+        merge(encrypted, 150L);
+
+        assertThat(encrypted.verify(null, Runnable::run).problems()).isEmpty();
+    }
+
+    @Test
     void aBaseThatMayLackKeysIsRefused() {
         history.backUp(
                 archive, new BackupSpec("doubtful", History.CLUSTER, Kind.FULL, 0, 210, List.of(), Configuration.NONE));

@@ -3,6 +3,7 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Release;
@@ -48,6 +49,15 @@ class UpgradeGateTest {
         cluster.runFor(Duration.ofSeconds(10));
 
         assertThat(cluster.nodes).allMatch(this::isUpgraded);
+    }
+
+    @Test
+    void noScheduleMergesWhileAnEarlierReleaseCouldLeadIt() {
+        found(Release.PREVIOUS);
+
+        assertThatThrownBy(() -> cluster.call(new ScheduleCalls.CreateMergingSchedule(
+                        new ScheduleCalls.CreateSchedule(1, "/backups", null, "@daily", "@hourly", 0))))
+                .hasMessageContaining("once every node runs version 0.7.0");
     }
 
     /** Version 0.6.0 reads formats 1 and 2. */

@@ -17,6 +17,7 @@ public final class Layout {
     public static final String CHECKPOINTS = "checkpoints";
     public static final String HOLDS = "holds";
     public static final String MERGES = "merges";
+    public static final String WORKERS = "workers";
     public static final String MANIFEST_SUFFIX = ".manifest";
     public static final String BAR_SUFFIX = ".erased";
     public static final String PUBLISHING_SUFFIX = ".publishing";

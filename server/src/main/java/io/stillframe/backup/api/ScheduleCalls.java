@@ -1,5 +1,6 @@
 package io.stillframe.backup.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Timestamp;
 import java.util.List;
@@ -42,6 +43,9 @@ public final class ScheduleCalls {
             this(requestId, uri, keyFile, full, incremental, keepNanos, false, false, Pace.USUAL, false);
         }
     }
+
+    /** The same with fulls that are merged. It is a call of its own, so that an earlier release refuses it. */
+    public record CreateMergingSchedule(CreateSchedule schedule) implements Call<ScheduleInfo> {}
 
     /** Starts no more backups until it is resumed. Running ones go on, and its history stays held. */
     public record PauseSchedule(long schedule) implements Call<ScheduleInfo> {}
@@ -86,5 +90,20 @@ public final class ScheduleCalls {
             @Nullable String missed,
             boolean paused,
             boolean continuous,
-            @Nullable Double lagSeconds) {}
+            @Nullable Double lagSeconds,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Merging merge) {}
+
+    /**
+     * What only a schedule with merged fulls has.
+     *
+     * @param progress from 0 to 1 while a full is being merged
+     * @param workers the live ones
+     * @param unprovedSeconds the age of the oldest unproved span, once there is a full
+     */
+    public record Merging(
+            @Nullable Double progress,
+            int workers,
+            @Nullable Double unprovedSeconds) {}
 }

@@ -8,6 +8,7 @@ import io.stillframe.archive.format.RoundId;
 import io.stillframe.backup.jobs.ReadTimes;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.readback.ReadBacks;
+import io.stillframe.backup.tasks.Crew;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.OpenCollection;
 import io.stillframe.backup.work.RoundNumbers;
@@ -160,7 +161,7 @@ public final class ContinuousBackup implements AutoCloseable {
             Term term,
             ReadTimes times,
             long schedule,
-            Location location,
+            Crew crew,
             long incrementalGapNanos,
             LongSupplier serials,
             Host host) {
@@ -170,10 +171,10 @@ public final class ContinuousBackup implements AutoCloseable {
         this.serials = serials;
         this.setbacks = new Setbacks(term.cluster().loop());
         this.host = host;
-        collection = new OpenCollection(term.archives(), location);
+        collection = new OpenCollection(term.archives(), crew.location());
         // The geometric mean makes the longest chain shortest: as many rounds of each width as of the other.
         foldNanos = Math.min(BACKLOG_MAX.toNanos(), (long) Math.sqrt((double) PERIOD.toNanos() * incrementalGapNanos));
-        readBacks = new ReadBacks(term, schedule, "folding");
+        readBacks = new ReadBacks(term, crew, schedule, "folding");
         shortest = new Level(0);
         wider = new Level(1);
     }

@@ -3,14 +3,23 @@ package io.stillframe.backup.readback;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.archive.Evidence;
+import io.stillframe.archive.ReadBack;
 import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.tasks.Crew;
+import io.stillframe.backup.tasks.Spread;
+import io.stillframe.backup.tasks.Task;
+import io.stillframe.backup.work.JobRate;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,9 +41,12 @@ public final class ReadBacks implements AutoCloseable {
     /** Enough that an incremental is still known when the round that reaches into the next one is folded. */
     private static final int REMEMBERED_MAX = 128;
 
+    private static final Duration SAVE_EVERY = Duration.ofSeconds(5);
+
     record Progress(Key readUpTo) {}
 
     private final Term term;
+    private final Crew crew;
     private final MetaTable<Progress> rows;
     private final String prefix;
     private final SequencedSet<String> sound = new LinkedHashSet<>();
@@ -42,7 +54,8 @@ public final class ReadBacks implements AutoCloseable {
     private @Nullable String trouble;
     private boolean closed;
 
-    public ReadBacks(Term term, long schedule, String purpose) {
+    public ReadBacks(Term term, Crew crew, long schedule, String purpose) {
+        this.crew = crew;
         this.term = term;
         this.rows = table(term);
         this.prefix = prefixOf(schedule) + purpose + ".";
@@ -102,9 +115,29 @@ public final class ReadBacks implements AutoCloseable {
                     if (isOver()) {
                         return Futures.failed(ErrorCode.UNAVAILABLE, "the reading was stopped");
                     }
-                    reading = new SpreadReading(term, location, id, spans, key -> save(id, new Progress(key))).start();
-                    return reading;
+                    return spread(id, spans);
                 });
+    }
+
+    private CompletableFuture<Void> spread(String id, List<Span> spans) {
+        Spread spread = new Spread(
+                crew, spans.stream().map(span -> new Task.ReadBack(id, span)).toList(), JobRate.USUAL, (_, _) -> {});
+        Runnable saveProgress = () -> {
+            if (!isOver() && term.leader().isLeading() && spread.firstUnanswered() < spans.size()) {
+                save(id, new Progress(spans.get(spread.firstUnanswered()).start()));
+            }
+        };
+        Loop.Timer saving = term.cluster().loop().repeat(SAVE_EVERY, saveProgress);
+        reading = spread.start();
+        return reading.whenComplete((_, _) -> saving.cancel()).exceptionally(failure -> {
+            saveProgress.run();
+            Trouble why = Trouble.of(failure);
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    why.fatal()
+                            ? ReadBack.refusal(id, why.reason())
+                            : "backup " + id + " could not be read back: " + why.reason());
+        });
     }
 
     private boolean remember(String id) {

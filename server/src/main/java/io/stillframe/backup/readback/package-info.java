@@ -1,4 +1,4 @@
-/** Reads a backup back on all nodes, as paced background work, before anything is deleted on its word. */
+/** Reads a backup back on all nodes or workers, before anything is deleted on its word. */
 @NullMarked
 package io.stillframe.backup.readback;
 

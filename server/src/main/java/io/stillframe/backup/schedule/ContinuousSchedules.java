@@ -30,6 +30,7 @@ final class ContinuousSchedules {
     private final Term term;
     private final Coordinator coordinator;
     private final ScheduleStore store;
+    private final Crews crews;
     private final Map<Long, ContinuousBackup> running = new TreeMap<>();
     private final Set<Long> withGap = new HashSet<>();
     private final Set<Long> cutOff = new HashSet<>();
@@ -37,7 +38,8 @@ final class ContinuousSchedules {
     private final Map<Long, Attempt> lastJobs = new HashMap<>();
     private long assignments;
 
-    ContinuousSchedules(Term term, Coordinator coordinator, ScheduleStore store) {
+    ContinuousSchedules(Term term, Coordinator coordinator, ScheduleStore store, Crews crews) {
+        this.crews = crews;
         this.term = term;
         this.coordinator = coordinator;
         this.store = store;
@@ -152,7 +154,7 @@ final class ContinuousSchedules {
                 term,
                 coordinator.times(),
                 id,
-                started.location(),
+                crews.of(started),
                 gapNanos,
                 () -> ++assignments,
                 new ContinuousBackup.Host() {

@@ -42,12 +42,14 @@ final class Pruning {
     private final Term term;
     private final Coordinator coordinator;
     private final ScheduleStore store;
+    private final Crews crews;
     private final Set<Long> requested = new HashSet<>();
     private final Map<Long, String> troubles = new HashMap<>();
     private final Map<Long, ReadBacks> readBacks = new TreeMap<>();
     private final Set<Long> running = new HashSet<>();
 
-    Pruning(Term term, Coordinator coordinator, ScheduleStore store) {
+    Pruning(Term term, Coordinator coordinator, ScheduleStore store, Crews crews) {
+        this.crews = crews;
         this.term = term;
         this.coordinator = coordinator;
         this.store = store;
@@ -88,16 +90,20 @@ final class Pruning {
         long now = term.time();
         // The next rounds, like a slow incremental, must have something to follow.
         long roundsFrom = schedule.continuous() ? store.reachOf(schedule).folded() : now;
-        ReadBacks reading = readBacks.computeIfAbsent(schedule.id(), id -> new ReadBacks(term, id, "pruning"));
+        ReadBacks reading =
+                readBacks.computeIfAbsent(schedule.id(), id -> new ReadBacks(term, crews.of(schedule), id, "pruning"));
         Evidence evidence = reading.evidence();
+        String beingProved = store.proofsOf(schedule.id()).beingProved();
         term.archives()
                 .call(schedule.location(), archive -> {
                     DestinationCheck.requireCollection(archive, schedule.location());
                     if (schedule.keepNanos() > 0) {
                         long keepFrom = keepFrom(Math.min(now - schedule.keepNanos(), roundsFrom), jobs, archive);
-                        archive.prune(new Retention(clusterId, keepFrom, beingRestored(jobs), now), evidence);
+                        archive.prune(
+                                new Retention(clusterId, keepFrom, beingRestored(jobs), now, beingProved), evidence);
                     }
                     archive.finishDeleting();
+                    archive.merges().sweep(now);
                     if (!abandoned.isEmpty()) {
                         archive.unfinished().stream()
                                 .filter(abandoned::contains)

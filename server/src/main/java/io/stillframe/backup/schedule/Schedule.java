@@ -1,5 +1,6 @@
 package io.stillframe.backup.schedule;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.work.Location;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param coveredTo where the history begins that its jobs have yet to save; 0 if that is not known
  * @param heldSince when {@code coveredTo} last moved
  * @param continuous whether rounds save the changes between its incrementals
+ * @param merges whether its fulls are merged where they can be. Only an upgraded cluster has such a row
  */
 record Schedule(
         long id,
@@ -27,7 +29,8 @@ record Schedule(
         long coveredTo,
         long heldSince,
         boolean paused,
-        boolean continuous) {
+        boolean continuous,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean merges) {
     static Schedule starting(
             long id,
             long requestId,
@@ -36,9 +39,23 @@ record Schedule(
             long keepNanos,
             Series full,
             @Nullable Series incremental,
-            boolean continuous) {
+            boolean continuous,
+            boolean merges) {
         return new Schedule(
-                id, requestId, createdAt, location, keepNanos, full, incremental, 0, false, 0, 0, false, continuous);
+                id,
+                requestId,
+                createdAt,
+                location,
+                keepNanos,
+                full,
+                incremental,
+                0,
+                false,
+                0,
+                0,
+                false,
+                continuous,
+                merges);
     }
 
     /**
@@ -137,7 +154,7 @@ record Schedule(
     /** The same schedule for another cluster: paused, and with a full backup due as soon as it is resumed. */
     Schedule unstarted(long newId) {
         Series incrementals = incremental == null ? null : incremental.overdue();
-        return starting(newId, 0, 0, location, keepNanos, full.overdue(), incrementals, continuous)
+        return starting(newId, 0, 0, location, keepNanos, full.overdue(), incrementals, continuous, merges)
                 .withPaused(true);
     }
 
@@ -159,7 +176,8 @@ record Schedule(
                 coveredTo,
                 heldSince,
                 pause,
-                continuous);
+                continuous,
+                merges);
     }
 
     private Schedule withProgress(long newest, boolean followable, long covered, long since) {
@@ -176,7 +194,8 @@ record Schedule(
                 covered,
                 since,
                 paused,
-                continuous);
+                continuous,
+                merges);
     }
 
     @Override

@@ -46,7 +46,8 @@ final class ScheduleDesk {
 
     void open() {
         MetaLeader leader = term.leader();
-        leader.handle(CreateSchedule.class, this::create);
+        leader.handle(CreateSchedule.class, call -> create(call, false));
+        leader.handle(ScheduleCalls.CreateMergingSchedule.class, call -> createMerging(call.schedule()));
         leader.handle(ScheduleCalls.DropSchedule.class, call -> drop(call.schedule()));
         leader.handle(ScheduleCalls.PauseSchedule.class, call -> pause(find(call.schedule())));
         leader.handle(ScheduleCalls.ResumeSchedule.class, call -> resume(find(call.schedule()), call.takeOver()));
@@ -54,7 +55,18 @@ final class ScheduleDesk {
         leader.handle(ScheduleCalls.ChangeKey.class, this::changeKey);
     }
 
-    private CompletableFuture<ScheduleInfo> create(CreateSchedule call) {
+    private CompletableFuture<ScheduleInfo> createMerging(CreateSchedule call) {
+        if (!term.cluster().isUpgraded()) {
+            throw new StillframeException(ErrorCode.ERR, "--merge works once every node runs version 0.7.0");
+        }
+        if (call.incremental() == null && !call.continuous()) {
+            throw new StillframeException(
+                    ErrorCode.ERR, "--merge needs --continuous or --incremental, which save the changes to merge");
+        }
+        return create(call, true);
+    }
+
+    private CompletableFuture<ScheduleInfo> create(CreateSchedule call, boolean merges) {
         Location location = Location.parse(call.uri(), call.keyFile())
                 .knownToAll(term.cluster().isUpgraded())
                 .withPace(call.pace())
@@ -80,7 +92,8 @@ final class ScheduleDesk {
                         call.keepNanos(),
                         full,
                         incremental,
-                        call.continuous());
+                        call.continuous(),
+                        merges);
                 store.put(schedule, changes).commit();
                 store.doubt(schedule.id());
             }

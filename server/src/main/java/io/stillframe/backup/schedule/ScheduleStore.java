@@ -5,6 +5,7 @@ import io.stillframe.backup.continuous.Reach;
 import io.stillframe.backup.jobs.Counter;
 import io.stillframe.backup.jobs.SavedSchedules;
 import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.merge.ProofLedger;
 import io.stillframe.backup.readback.ReadBacks;
 import io.stillframe.backup.work.Location;
 import io.stillframe.meta.Changes;
@@ -22,6 +23,8 @@ final class ScheduleStore implements SavedSchedules {
     private final Term term;
     private final MetaTable<Schedule> schedules;
     private final MetaTable<Reach> reaches;
+    private final MetaTable<DueMerge> merges;
+    private final ProofLedger.Tables proofs;
     private final Counter ids;
     private final Set<Long> doubted = new HashSet<>();
 
@@ -29,6 +32,8 @@ final class ScheduleStore implements SavedSchedules {
         this.term = term;
         this.schedules = term.leader().table("schedules.1", Schedule.class);
         this.reaches = term.leader().table("reaches.1", Reach.class);
+        this.merges = term.leader().table("due-merges.1", DueMerge.class);
+        this.proofs = new ProofLedger.Tables(term.leader());
         this.ids = new Counter(term.leader(), "schedule-ids.1");
     }
 
@@ -96,6 +101,23 @@ final class ScheduleStore implements SavedSchedules {
         return schedule.continuous() ? changes.put(reaches, Term.rowKey(schedule.id()), reach) : changes;
     }
 
+    ProofLedger proofsOf(long id) {
+        return new ProofLedger(proofs, id);
+    }
+
+    @Nullable
+    DueMerge mergeOf(Schedule schedule) {
+        return merges.get(Term.rowKey(schedule.id()));
+    }
+
+    Changes putMerge(long id, DueMerge merge, Changes changes) {
+        return changes.put(merges, Term.rowKey(id), merge);
+    }
+
+    Changes endMerge(long id, Changes changes) {
+        return changes.delete(merges, Term.rowKey(id)).release(ownerForMerge(id));
+    }
+
     long nextId(Changes changes) {
         return ids.next(changes);
     }
@@ -115,6 +137,10 @@ final class ScheduleStore implements SavedSchedules {
     void delete(long id) {
         Changes changes = term.leader().changes();
         ReadBacks.forget(term, id, changes);
+        Schedule schedule = find(id);
+        if (schedule != null && schedule.merges()) {
+            proofsOf(id).forget(endMerge(id, changes));
+        }
         changes.delete(schedules, Term.rowKey(id))
                 .delete(reaches, Term.rowKey(id))
                 .release(owner(id))
@@ -134,6 +160,11 @@ final class ScheduleStore implements SavedSchedules {
 
     boolean takeDoubt(long id) {
         return doubted.remove(id);
+    }
+
+    /** The name on the hold of its merge, if that needs one. */
+    static String ownerForMerge(long id) {
+        return "the merge of " + owner(id);
     }
 
     /** The name on its hold. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Describes schedules for operators, and speaks up when backups are not being made. */
@@ -24,6 +25,7 @@ final class ScheduleView {
     private final ScheduleStore store;
     private final Pruning pruning;
     private final ContinuousSchedules continuous;
+    private final MergingSchedules merging;
     private final Surveys surveys;
 
     ScheduleView(
@@ -32,8 +34,10 @@ final class ScheduleView {
             ScheduleStore store,
             Pruning pruning,
             ContinuousSchedules continuous,
+            MergingSchedules merging,
             Surveys surveys) {
         this.surveys = surveys;
+        this.merging = merging;
         this.continuous = continuous;
         this.term = term;
         this.coordinator = coordinator;
@@ -61,7 +65,19 @@ final class ScheduleView {
                 schedule.missed(),
                 schedule.paused(),
                 schedule.continuous(),
-                continuous.lagSeconds(schedule));
+                continuous.lagSeconds(schedule),
+                merging.describe(schedule));
+    }
+
+    /** The greatest of any schedule that merges. */
+    @Nullable
+    Double unprovedSeconds() {
+        return store.all().stream()
+                .flatMap(schedule -> Stream.ofNullable(merging.describe(schedule)))
+                .map(ScheduleCalls.Merging::unprovedSeconds)
+                .filter(Objects::nonNull)
+                .max(Double::compare)
+                .orElse(null);
     }
 
     /** The greatest lag of any continuous schedule. */
@@ -89,6 +105,7 @@ final class ScheduleView {
             }
             surveys.warning(schedule).ifPresent(warnings::add);
             warnings.addAll(continuous.warnings(schedule));
+            warnings.addAll(merging.warnings(schedule));
             String trouble = pruning.trouble(schedule.id());
             if (trouble != null) {
                 warnings.add(schedule + " " + trouble);

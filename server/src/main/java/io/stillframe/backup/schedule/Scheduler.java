@@ -39,6 +39,8 @@ public final class Scheduler {
     private final ContinuousSchedules continuous;
     private final HeldHistory held;
     private final Surveys surveys;
+    private final Crews crews;
+    private final MergingSchedules merging;
 
     /** The schedules whose next runs this term has checked. */
     private final Set<Long> retimed = new HashSet<>();
@@ -48,10 +50,12 @@ public final class Scheduler {
         this.leader = term.leader();
         this.coordinator = coordinator;
         this.store = store;
-        this.continuous = new ContinuousSchedules(term, coordinator, store);
+        this.crews = new Crews(term, store);
+        this.continuous = new ContinuousSchedules(term, coordinator, store, crews);
         this.held = new HeldHistory(term, coordinator.times(), store, continuous);
         this.surveys = new Surveys(term, coordinator, store, held, continuous);
-        this.pruning = new Pruning(term, coordinator, store);
+        this.pruning = new Pruning(term, coordinator, store, crews);
+        this.merging = new MergingSchedules(term, coordinator, store, crews, pruning);
     }
 
     /** Runs the jobs and the schedules, and answers the calls about them, until the term ends. */
@@ -60,7 +64,13 @@ public final class Scheduler {
         Coordinator coordinator = Coordinator.start(term, store);
         Scheduler scheduler = new Scheduler(term, coordinator, store);
         ScheduleView view = new ScheduleView(
-                term, coordinator, scheduler.store, scheduler.pruning, scheduler.continuous, scheduler.surveys);
+                term,
+                coordinator,
+                scheduler.store,
+                scheduler.pruning,
+                scheduler.continuous,
+                scheduler.merging,
+                scheduler.surveys);
         store.all().forEach(schedule -> store.doubt(schedule.id()));
         // The last coordinator may have been in the middle of it.
         store.all().stream()
@@ -71,7 +81,10 @@ public final class Scheduler {
         term.leader().repeat(TICK, () -> ticking.runFor(store.all()));
         term.leader().repeat(TICK, scheduler.pruning::forgetDropped);
         term.leader().repeat(ROUND_TICK, scheduler.continuous::advance);
+        term.leader().repeat(ROUND_TICK, scheduler.crews::advance);
+        term.leader().repeat(TICK, scheduler.merging::advanceAll);
         term.leader().reportBackupLag(view::lagSeconds);
+        term.leader().reportUnprovedAge(view::unprovedSeconds);
         term.leader().addWarnings(ticking::warnings);
         term.leader().addWarnings(view::warnings);
         new ScheduleDesk(term, scheduler.store, view).open();
@@ -95,6 +108,10 @@ public final class Scheduler {
         startIfDue(current(schedule), JobKind.FULL);
         startIfDue(current(schedule), JobKind.INCREMENTAL);
         startIfRoundsCannotGoOn(current(schedule));
+        if (merging.takeNeedForExport(current(schedule))) {
+            start(current(schedule), JobKind.FULL, term.time());
+        }
+        merging.advance(current(schedule));
         surveys.runIfDue(current(schedule));
         pruning.runIfDue(current(schedule));
     }
@@ -152,6 +169,12 @@ public final class Scheduler {
             store.save(explained ? schedule : schedule.withMissed(due, why, term.time()));
             return;
         }
+        if (due == JobKind.FULL
+                && kindFor(schedule, JobKind.INCREMENTAL) != JobKind.FULL
+                && merging.mergesNext(schedule)) {
+            merging.start(schedule, dueAt, skipped);
+            return;
+        }
         try {
             coordinator.create(
                     Order.scheduled(schedule.id(), kind, schedule.location()), store.put(schedule, leader.changes()));
@@ -193,6 +216,9 @@ public final class Scheduler {
             }
         }
         held.put(next, changes);
+        if (job.kind() == JobKind.FULL) {
+            merging.onExported(schedule);
+        }
         continuous.allowJob(schedule.id());
         pruning.request(schedule.id());
     }

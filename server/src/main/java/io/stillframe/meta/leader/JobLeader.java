@@ -45,6 +45,7 @@ final class JobLeader implements MetaLeader {
             long gcThreshold,
             List<Protection> protections,
             @Nullable Double backupLagSeconds,
+            @Nullable Double unprovedSeconds,
             List<String> warnings) {}
 
     private final JobHost cluster;
@@ -54,6 +55,7 @@ final class JobLeader implements MetaLeader {
     private final Handlers handlers = new Handlers();
     private final List<Supplier<List<String>>> warningSources = new ArrayList<>();
     private Supplier<@Nullable Double> backupLag = () -> null;
+    private Supplier<@Nullable Double> unprovedAge = () -> null;
     private volatile long durableGcThreshold;
 
     /** The control loop makes it, and then leaves it to the other. */
@@ -86,8 +88,8 @@ final class JobLeader implements MetaLeader {
     CompletableFuture<Report> report() {
         List<String> warnings =
                 warningSources.stream().flatMap(source -> source.get().stream()).toList();
-        return rows.onceSettled(
-                CompletableFuture.completedFuture(new Report(gcThreshold(), protections(), backupLag.get(), warnings)));
+        return rows.onceSettled(CompletableFuture.completedFuture(
+                new Report(gcThreshold(), protections(), backupLag.get(), unprovedAge.get(), warnings)));
     }
 
     @Override
@@ -214,6 +216,11 @@ final class JobLeader implements MetaLeader {
     @Override
     public void reportBackupLag(Supplier<@Nullable Double> source) {
         backupLag = source;
+    }
+
+    @Override
+    public void reportUnprovedAge(Supplier<@Nullable Double> source) {
+        unprovedAge = source;
     }
 
     private void advanceHistory(long now) {

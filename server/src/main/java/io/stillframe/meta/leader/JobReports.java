@@ -25,7 +25,7 @@ final class JobReports {
     JobReports(Loop loop, long gcThreshold, Supplier<CompletableFuture<JobLeader.Report>> source) {
         this.loop = loop;
         this.source = source;
-        this.last = new JobLeader.Report(gcThreshold, List.of(), null, List.of());
+        this.last = new JobLeader.Report(gcThreshold, List.of(), null, null, List.of());
     }
 
     CompletableFuture<JobLeader.Report> fetch() {
@@ -46,6 +46,7 @@ final class JobReports {
         JobLeader.Report known = last;
         List<String> warnings =
                 Stream.concat(Stream.of(STUCK), known.warnings().stream()).toList();
-        return new JobLeader.Report(known.gcThreshold(), known.protections(), known.backupLagSeconds(), warnings);
+        return new JobLeader.Report(
+                known.gcThreshold(), known.protections(), known.backupLagSeconds(), known.unprovedSeconds(), warnings);
     }
 }

@@ -189,6 +189,7 @@ public final class LeaderCalls {
                 nodes,
                 jobs.protections(),
                 jobs.backupLagSeconds(),
+                jobs.unprovedSeconds(),
                 Stream.of(
                                 leader.nodeCommands.warnings(nodes),
                                 leader.upgrade.warnings(),

@@ -1,0 +1,57 @@
+# Merged fulls, and their proof
+
+**Problem.** A nightly full read all keys from the serving nodes twice, at 10 CPU-seconds a GB, and on a crowded host that nearly doubled
+write p99. A continuous backup already holds every change. A prototype merged a full and its incrementals with no cluster, at 2.3
+CPU-seconds a GB. But a merge repeats its inputs' errors for ever, and `verify` counted the prototype's full as proved by those very inputs.
+The options below were reasoned through, unless a number is given.
+
+## The merge
+
+| Question | Chosen | Lost |
+|---|---|---|
+| What to write | Every version again, with its timestamp | Reusing untouched files. After a day of payments, none of 9,158 block-sized stretches was untouched in the prototype |
+| How machines agree | One plan, created only if absent, and a receipt for each slice. The first receipt wins | Leases on slices need clocks, and gain nothing while parts are disjoint |
+| Where "merged" is recorded | In the id, as for rounds. The log and the signed manifest both have it, and it names the base after that has gone | A field in the manifest, the summary and the checkpoint, all of which must agree |
+| The id | Random, and found through the plan | One that follows from the time. What was known of a deleted merge, such as that it had been read back, would pass for true of its repeat |
+| What makes it safe | Its entry in the log, which also requires that its base is listed and that no exported full lies between. The hold only spares it from failing | Trusting the hold, which races with the pruner |
+
+Without the rule about exported fulls, a slow merge of a wrong chain could end after the full that cured it, and become the newest again.
+
+The test that lets a second merger overtake the first at each of its calls found two fulls for one moment. The first had looked at the log,
+the second then finished and removed its plan, and the first wrote a new plan. A merger now reads the log again after it has joined a plan.
+
+Seed 7 of the collection's model found that `verify` took the time in a merged id for the start of a job. In a collection with plain
+backups from before its key, it then distrusted those.
+
+## The proof
+
+| Option | Why not, or why |
+|---|---|
+| A fingerprint job after each merge | Reads every key from the cluster each night, which is half of what was to be saved. It stays as `--fingerprint` |
+| A running hash of each range's state | Every blind write would have to read its old value |
+| An exported full each month, compared by `verify` | Nothing names the error until somebody runs that. It stays as the last resort, at 35 days |
+| **The audit's hashes** | Chosen. The replicas are read anyway |
+
+- **Passes, not a time for each span.** Exact times would need a row for each of 80,000 ranges for ever. A pass keeps only the spans that are
+  left, and says which full it proves. The price is that the reported age is an upper bound, of up to two passes.
+- **The leader steers the audit.** Each node's own walk restarts at random and skips what moves, so its last spans would take many
+  passes. Every 16th page stays with that walk, so that a span which cannot be proved starves nothing.
+- **The leader pulls the hashes.** So a cluster without such a schedule sends nothing more.
+- **Neighbouring pages share a timestamp** for up to a minute. Each comparison opens a chain of up to 95 backups. With 60 nodes, one for each page of
+  1 MiB would be some 4,000 requests a second, and this makes it a fifteenth.
+- **The key is named by the leader,** which scans the span beside the chain. Sending a hash for each key would cost as much as the keys.
+- **Spare merges are pruned.** With a pass of two weeks and `--keep 7d`, some 28 fulls would otherwise wait.
+- **`backup delete` may drop the inputs** of an unproved merge that equals them. They have the same errors, and an operator whose cluster has
+  gone can never get a proof.
+
+## The worker
+
+| Option | Why not, or why |
+|---|---|
+| It joins the cluster's network | Needs a node's certificate, and a way in from wherever the store is cheap to reach |
+| It reads the timetable and decides by itself | Two deciders about pruning and about what is due, and a second implementation for when there is no worker |
+| A file for each task | A delete marker for each in a versioned bucket, which every listing passes |
+| **Two files for each worker, each with its writer's whole state** | Chosen. Nodes and workers get the same tasks, so falling back is only a choice of who gets the next one. Reading back became one of those tasks, and its own dispatcher went |
+
+A wrong guess: that asking the metadata leader twice for a table gives the same rows. Each call gives a view of its own, so a finished merge
+stayed due, and was "merged" again twice a second.

@@ -1,0 +1,128 @@
+package io.stillframe.backup.tasks;
+
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.Merge;
+import io.stillframe.archive.MergeSlice;
+import io.stillframe.archive.Merges;
+import io.stillframe.archive.ReadBack;
+import io.stillframe.archive.Sample;
+import io.stillframe.archive.SampleCheck;
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.backup.work.Trouble;
+import io.stillframe.protocol.Span;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Does tasks on one open collection, in steps that block. Any thread may call. */
+final class Performer {
+    /** A task under way. One thread at a time may use it. */
+    final class Run {
+        private final Task task;
+        private final RandomGenerator random;
+        private @Nullable Steps steps;
+        private @Nullable Answer answer;
+
+        private Run(Task task, RandomGenerator random) {
+            this.task = task;
+            this.random = random;
+        }
+
+        /** Works through about this many bytes of keys and values, and says how many. A failure becomes the answer. */
+        long advance(long bytesWanted) {
+            try {
+                steps = steps != null ? steps : stepsOf(task, random);
+                long bytes = steps.advance().applyAsLong(bytesWanted);
+                answer = steps.answer().get();
+                return bytes;
+            } catch (RuntimeException failure) {
+                answer = new Answer.Failed(troubleOf(failure));
+                return 0;
+            }
+        }
+
+        /** Null until it has ended. */
+        @Nullable
+        Answer answer() {
+            return answer;
+        }
+    }
+
+    private record Steps(LongUnaryOperator advance, Supplier<@Nullable Answer> answer) {
+        static Steps ended(Answer answer) {
+            return new Steps(_ -> 0, () -> answer);
+        }
+    }
+
+    private final Archive archive;
+    private final long readAheadBytes;
+    /** So that its slices share one reading of the plan and the manifests. */
+    private volatile @Nullable Merge lastMerge;
+
+    Performer(Archive archive, long readAheadBytes) {
+        this.readAheadBytes = readAheadBytes;
+        this.archive = archive;
+    }
+
+    /** It does not block. */
+    Run start(Task task, long seed) {
+        return new Run(task, new SplittableRandom(seed));
+    }
+
+    private Steps stepsOf(Task task, RandomGenerator random) {
+        return switch (task) {
+            case Task.PlanMerge(long asOf, long now) ->
+                Steps.ended(planned(archive.merges().begin(asOf, 1, now, random)));
+            case Task.MergeSlice(String id, long asOf, int number) -> {
+                MergeSlice slice = merge(id, asOf).slice(number, readAheadBytes, random);
+                yield new Steps(slice::advance, () -> slice.isDone() ? new Answer.Done() : null);
+            }
+            case Task.CompleteMerge(String id, long asOf) -> {
+                merge(id, asOf).complete(random);
+                yield Steps.ended(new Answer.Done());
+            }
+            case Task.ReadBack(String id, Span span) -> {
+                ReadBack.Part part = archive.readBack(id).part(span);
+                yield new Steps(part::check, () -> part.isDone() ? new Answer.Done() : null);
+            }
+            case Task.Compare(String clusterId, Sample sample) -> {
+                SampleCheck check = new SampleCheck(archive, clusterId, sample);
+                yield new Steps(
+                        check::advance,
+                        () -> Optional.ofNullable(check.verdict())
+                                .map(Answer.Compared::new)
+                                .orElse(null));
+            }
+        };
+    }
+
+    private static Answer planned(Merges.Start start) {
+        Merge merge = start.merge();
+        return merge == null
+                ? new Answer.Planned(start.id(), 0, List.of(), 0)
+                : new Answer.Planned(merge.id(), merge.slices(), merge.slicesLeft(), merge.bytes());
+    }
+
+    private Merge merge(String id, long asOf) {
+        Merge merge = lastMerge;
+        if (merge == null || !merge.id().equals(id)) {
+            merge = archive.merges().open(id, asOf);
+            lastMerge = merge;
+        }
+        return merge;
+    }
+
+    /** A share that is away looks like a collection without backups, which is no ground to give anything up. */
+    private Trouble troubleOf(RuntimeException failure) {
+        Trouble trouble = Trouble.of(failure);
+        try {
+            return trouble.fatal() && !archive.exists() ? Trouble.passing(trouble.reason()) : trouble;
+        } catch (ArchiveException outage) {
+            return Trouble.passing(trouble.reason());
+        }
+    }
+}

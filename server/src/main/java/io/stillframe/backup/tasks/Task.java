@@ -1,0 +1,19 @@
+package io.stillframe.backup.tasks;
+
+import io.stillframe.archive.Sample;
+import io.stillframe.protocol.Span;
+
+/** Some seconds of work on a collection. */
+public sealed interface Task {
+    /** Begins or joins the merge for a time. */
+    record PlanMerge(long asOf, long now) implements Task {}
+
+    record MergeSlice(String id, long asOf, int slice) implements Task {}
+
+    record CompleteMerge(String id, long asOf) implements Task {}
+
+    /** Reads the sections that hold some of the span, as a restore would. */
+    record ReadBack(String backupId, Span span) implements Task {}
+
+    record Compare(String clusterId, Sample sample) implements Task {}
+}

@@ -1,0 +1,342 @@
+package io.stillframe.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.Proof;
+import io.stillframe.archive.Verification;
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.destination.SetupException;
+import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.EncryptionKey;
+import io.stillframe.archive.format.MergeId;
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobKind;
+import io.stillframe.backup.api.Pace;
+import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.merge.ChainProof;
+import io.stillframe.backup.tasks.Task;
+import io.stillframe.meta.Admin;
+import io.stillframe.sim.cluster.KeyFiles;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MergingScheduleTest extends ClusterFixture {
+    private static final String EVERY_MINUTE = "0 * * * * *";
+    private static final int KEYS = 400;
+
+    private final String clusterId = cluster.status().clusterId();
+    private final Archive outside = new Archive(destination.withoutFaults(), null);
+    private final List<String> dataCallsOfNodes = new ArrayList<>();
+
+    @BeforeEach
+    void load() {
+        cluster.load(KEYS, 200);
+        cluster.splitEvery(KEYS, 20);
+        cluster.set("replication.check-rate", "16MiB");
+    }
+
+    @Test
+    void onlyTheFirstFullIsExportedAndItIsPrunedOnceAMergeIsProved() {
+        schedule(Duration.ofSeconds(30));
+        String first = awaitBackup(BackupSummary::startsChain).id();
+
+        writeUntil(() -> outside.list().stream().noneMatch(backup -> backup.id().equals(first)));
+
+        assertThat(outside.merges().proofs().isTrusted(merged().getFirst().id()))
+                .isTrue();
+        assertThat(exportedFulls()).isEqualTo(1);
+        assertThat(cluster.status().unprovedSeconds()).isBetween(0.0, 120.0);
+        assertAllIsWell();
+    }
+
+    @Test
+    void nothingIsPrunedWhileOneSpanCannotBeCompared() {
+        schedule(Duration.ofSeconds(30));
+        String first = awaitBackup(BackupSummary::startsChain).id();
+        cluster.nodes.forEach(node -> node.hang("audit"));
+
+        pass(300);
+
+        assertThat(outside.list()).extracting(BackupSummary::id).contains(first);
+        assertThat(merged()).hasSizeBetween(1, 3);
+        assertThat(cluster.status().unprovedSeconds()).isGreaterThan(295);
+
+        cluster.nodes.forEach(TestNode::release);
+        writeUntil(() -> outside.list().stream().noneMatch(backup -> backup.id().equals(first)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, false, they lack key 'key/00123'", "-1, true, they have key 'key/00123'"})
+    void aVersionThatAnIncrementalLacksIsNamedAndAFullIsExported(int valueBytes, boolean withWorker, String named) {
+        cluster.set("history.retention", "5s");
+        schedule(Duration.ofSeconds(30));
+        if (withWorker) {
+            new SimWorker(simulator, outside);
+        }
+        writeUntil(() -> !merged().isEmpty());
+        long before = cluster.await(cluster.client::now);
+        cluster.write(List.of(TestCluster.key(123)), valueBytes);
+        long missed =
+                cluster.acknowledged.changes(before, Long.MAX_VALUE).getLast().timestamp();
+        writeUntil(() -> Omissions.tryPlant(outside, clusterId, missed));
+
+        writeUntil(() -> {
+            assertThat(merged())
+                    .noneMatch(full ->
+                            full.asOf() >= missed && outside.merges().proofs().isTrusted(full.id()));
+            return exportedFulls() == 2;
+        });
+
+        pass(150);
+        assertThat(cluster.status().warnings()).singleElement().asString().contains(named, "newly exported full");
+        assertThat(exportedFulls()).isEqualTo(2);
+        assertExact(merged().getLast());
+    }
+
+    @Test
+    void withAWorkerTheNodesReadNoBackupAndWriteNoFull() {
+        schedule(Duration.ofSeconds(30));
+        SimWorker worker = new SimWorker(simulator, outside);
+        String first = awaitBackup(BackupSummary::startsChain).id();
+        pass(10);
+        watchNodes();
+
+        writeUntil(() -> outside.list().stream().noneMatch(backup -> backup.id().equals(first)));
+
+        assertThat(dataCallsOfNodes).isEmpty();
+        assertThat(worker.done).hasAtLeastOneElementOfType(Task.ReadBack.class);
+        assertThat(merging().workers()).isEqualTo(1);
+        assertAllIsWell();
+    }
+
+    @Test
+    void theNodesFinishTheMergeOfAWorkerThatWasKilled() {
+        schedule(Duration.ZERO);
+        SimWorker worker = new SimWorker(simulator, outside);
+        simulator.await(
+                "a slice",
+                Duration.ofMinutes(3),
+                () -> worker.done.stream().anyMatch(Task.MergeSlice.class::isInstance));
+        worker.kill();
+        String id = ((Task.MergeSlice) worker.done.getLast()).id();
+
+        pass(30);
+        assertThat(merged()).extracting(BackupSummary::id).containsExactly(id);
+
+        pass(60);
+        assertThat(destination.files().keySet()).noneMatch(name -> name.startsWith("workers/"));
+        assertAllIsWell();
+    }
+
+    @Test
+    void aWorkerThatCannotWriteIsNamedAndLeftOut() {
+        MemoryDestination broken = destination.withoutFaults();
+        broken.beforeEachCall((_, name) -> {
+            if (name.startsWith("data/")) {
+                throw new SetupException("permission denied", null);
+            }
+        });
+        schedule(Duration.ZERO);
+        new SimWorker(simulator, new Archive(broken, null));
+
+        cluster.until(
+                Admin.GetStatus::new, status -> status.warnings().toString().contains("fails: permission denied"));
+        writeUntil(() -> !merged().isEmpty());
+        assertThat(exportedFulls()).isEqualTo(1);
+    }
+
+    @Test
+    void theNodesMergeWithinTheSchedulesRateAndGoOnAfterAPowerCut() {
+        cluster.completed(cluster.startFull());
+        schedule("0 */5 * * * *", null, Duration.ZERO, Pace.atMost(1024), false);
+        pass(100);
+        writeUntil(() -> merging().progress() == null);
+        int before = merged().size();
+        writeUntil(() -> outside.unfinished().stream().anyMatch(MergeId::isMerged));
+        String id = outside.unfinished().stream()
+                .filter(MergeId::isMerged)
+                .findFirst()
+                .orElseThrow();
+
+        pass(15);
+        assertThat(merged()).as("three nodes need 28 s").hasSize(before);
+        cluster.nodes.forEach(TestNode::cutPower);
+        cluster.nodes.forEach(TestNode::start);
+
+        assertExact(awaitBackup(backup -> backup.id().equals(id)));
+    }
+
+    @Test
+    void aDamagedBaseIsNamedAndAFullIsExported() {
+        schedule(Duration.ZERO);
+        String first = awaitBackup(BackupSummary::startsChain).id();
+        String file = destination.files().keySet().stream()
+                .filter(name -> Layout.belongsTo(first, name) && name.endsWith(".data"))
+                .findFirst()
+                .orElseThrow();
+        destination.files().get(file)[20] ^= 1;
+
+        writeUntil(() -> !merged().isEmpty());
+
+        assertThat(exportedFulls()).isEqualTo(2);
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains(file));
+        assertExact(merged().getFirst());
+    }
+
+    @Test
+    void aFullIsExportedOnceASpanHasBeenUnprovedForTooLong() {
+        cluster.nodes.forEach(node -> node.hang("audit"));
+        schedule(Duration.ZERO);
+        BackupSummary first = awaitBackup(BackupSummary::startsChain);
+        pass(5);
+        Map<String, Object> aged = Map.of(
+                "line",
+                List.of(first.id()),
+                "since",
+                first.asOf(),
+                "proved_at",
+                first.asOf() - ChainProof.UNPROVED_MAX.minusSeconds(100).toNanos());
+        // The next leader writes that row, and the one after reads it.
+        cluster.nodes.forEach(node -> node.whenLeading(leader -> leader.changes()
+                .put(leader.table("proof-passes.1", Object.class), Term.rowKey(1), aged)
+                .commit()));
+        for (int terms = 0; terms < 2; terms++) {
+            TestNode coordinator = cluster.coordinator();
+            coordinator.cutPower();
+            pass(10);
+            coordinator.start();
+            pass(10);
+        }
+
+        pass(40);
+        assertThat(exportedFulls()).isEqualTo(1);
+        pass(30);
+        assertThat(exportedFulls()).isEqualTo(2);
+        assertThat(cluster.status().unprovedSeconds()).isLessThan(30);
+    }
+
+    @Test
+    void aRestoreBesideTheProofRaisesNoAlarm() {
+        schedule(Duration.ZERO);
+        long asOf = awaitBackup(BackupSummary::startsChain).asOf();
+        cluster.load(KEYS, 200);
+        cluster.set("restore.rate", "1KiB");
+        JobInfo restore = cluster.startReplace(asOf, "key/001");
+        cluster.until(restore, job -> job.doneBytes() > 0);
+        cluster.call(new JobCalls.PauseJob(restore.job()));
+        pass(150);
+        assertThat(cluster.status().unprovedSeconds()).isGreaterThan(140);
+        cluster.call(new JobCalls.ResumeJob(restore.job()));
+        cluster.completed(restore);
+
+        pass(150);
+
+        assertThat(cluster.status().warnings()).isEmpty();
+        assertThat(cluster.status().unprovedSeconds()).isLessThan(120);
+        assertThat(exportedFulls()).isEqualTo(1);
+    }
+
+    @Test
+    void itGoesOnWithANewKeyAndRecordsFingerprints() {
+        schedule(EVERY_MINUTE, KeyFiles.path(0), Duration.ZERO, Pace.USUAL, true);
+        writeUntil(() -> merged().size() == 1);
+        cluster.call(new ScheduleCalls.ChangeKey(TestCluster.URI, KeyFiles.path(0), KeyFiles.path(1)));
+        writeUntil(() -> merged().size() == 2);
+        pass(20);
+
+        Verification verification =
+                new Archive(destination, EncryptionKey.read(Path.of(KeyFiles.path(1)))).verify(null, Runnable::run);
+
+        assertThat(verification.problems()).isEmpty();
+        assertThat(verification.proofs())
+                .extracting(Proof::backup)
+                .containsAll(merged().stream().map(BackupSummary::id).toList());
+        assertThat(verification.proofs()).allMatch(proof -> proof.against() == Proof.Witness.CLUSTER);
+        assertThat(exportedFulls()).isEqualTo(1);
+    }
+
+    @Test
+    void aScheduleThatSavesNoChangesCannotMerge() {
+        assertThatThrownBy(() -> cluster.call(new ScheduleCalls.CreateMergingSchedule(
+                        new ScheduleCalls.CreateSchedule(1, TestCluster.URI, null, EVERY_MINUTE, null, 0))))
+                .hasMessageContaining("--merge needs");
+    }
+
+    private void schedule(Duration keep) {
+        schedule(EVERY_MINUTE, null, keep, Pace.USUAL, false);
+    }
+
+    private void schedule(String full, String keyFile, Duration keep, Pace pace, boolean fingerprint) {
+        cluster.call(new ScheduleCalls.CreateMergingSchedule(new ScheduleCalls.CreateSchedule(
+                99, TestCluster.URI, keyFile, full, "*/10 * * * * *", keep.toNanos(), false, true, pace, fingerprint)));
+    }
+
+    private void watchNodes() {
+        destination.beforeEachCall((operation, name) -> {
+            if (name.endsWith(".data")
+                    && (operation == MemoryDestination.Operation.READ
+                            || (operation == MemoryDestination.Operation.PUT
+                                    && MergeId.isMerged(Layout.backupOf(name))))) {
+                dataCallsOfNodes.add(operation + " " + name);
+            }
+        });
+    }
+
+    private void writeUntil(BooleanSupplier condition) {
+        for (int seconds = 0; !condition.getAsBoolean(); seconds++) {
+            assertThat(seconds).as(() -> cluster.status().warnings().toString()).isLessThan(400);
+            cluster.write(List.of(TestCluster.key(simulator.random().nextInt(100))), simulator.chance(0.2) ? -1 : 200);
+            pass(1);
+        }
+    }
+
+    private BackupSummary awaitBackup(Predicate<BackupSummary> wanted) {
+        writeUntil(() -> outside.list().stream().anyMatch(wanted));
+        return outside.list().stream().filter(wanted).findFirst().orElseThrow();
+    }
+
+    private void assertAllIsWell() {
+        merged().forEach(this::assertExact);
+        assertThat(outside.verify(null, Runnable::run).problems()).isEmpty();
+        assertThat(cluster.status().warnings()).isEmpty();
+    }
+
+    private void assertExact(BackupSummary full) {
+        assertThat(outside.dump(full.id()))
+                .toIterable()
+                .containsExactlyElementsOf(cluster.acknowledged.stateAt(full.asOf()));
+    }
+
+    private List<BackupSummary> merged() {
+        return outside.list().stream()
+                .filter(backup -> MergeId.isMerged(backup.id()))
+                .toList();
+    }
+
+    private ScheduleCalls.Merging merging() {
+        return cluster.call(new ScheduleCalls.ListSchedules())
+                .schedules()
+                .getFirst()
+                .merge();
+    }
+
+    private long exportedFulls() {
+        return cluster.call(new JobCalls.ListJobs()).jobs().stream()
+                .filter(job -> job.kind() == JobKind.FULL)
+                .count();
+    }
+}
