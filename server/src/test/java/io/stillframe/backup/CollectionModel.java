@@ -6,10 +6,12 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.Contents;
 import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.Period;
+import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Identity;
+import io.stillframe.archive.format.MergeId;
 import io.stillframe.archive.log.CollectionLog;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
@@ -23,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,9 @@ final class CollectionModel {
     private final Duration keep;
     private final Map<String, Acknowledged> writesByCluster = new HashMap<>();
     private final Set<String> checked = new HashSet<>();
+    /** The unproved merged fulls whose times could also be restored without any such one, at the last look. */
+    private Set<String> withWayBack = Set.of();
+
     private List<Period> listedBefore = List.of();
 
     CollectionModel(Simulator simulator, MemoryDestination files, Duration keep) {
@@ -81,7 +87,11 @@ final class CollectionModel {
     }
 
     Archive withPresentKey() {
-        return new Archive(files, presentKey() == PLAIN ? null : key(presentKey()));
+        return withPresentKey(files);
+    }
+
+    Archive withPresentKey(MemoryDestination share) {
+        return new Archive(share, presentKey() == PLAIN ? null : key(presentKey()));
     }
 
     /** As an operator would choose: the key, unless the moment is covered only by plain backups. */
@@ -93,6 +103,7 @@ final class CollectionModel {
     }
 
     void onDeletion() {
+        withWayBack = Set.of();
         listedBefore = List.of();
     }
 
@@ -107,10 +118,49 @@ final class CollectionModel {
                     .isTrue();
             if (checked.add(backup.id())) {
                 check(backup.clusterId(), backup.asOf());
+                if (MergeId.isMerged(backup.id())) {
+                    checkMerged(backup);
+                }
             }
         }
         listedBefore.forEach(period -> requireCovered(period.clusterId(), period.from(), period.to(), now));
         listedBefore = periods;
+        requireWaysBack(contents.backups(), now - keep.minus(SKEW).toNanos());
+    }
+
+    /** Whether it was merged, and has no proof. */
+    boolean isUnproved(BackupSummary backup) {
+        return MergeId.isMerged(backup.id()) && !files.files().containsKey(Layout.proofOf(backup.id()));
+    }
+
+    /** Nothing is pruned on the word of an unproved merge. Only a later full that can be trusted takes its way back. */
+    private void requireWaysBack(List<BackupSummary> backups, long prunedUpTo) {
+        List<BackupSummary> trusted =
+                backups.stream().filter(backup -> !isUnproved(backup)).toList();
+        List<Period> periods = new Contents(trusted, new TreeMap<>(), Set.of()).restorable();
+        Set<String> now = new HashSet<>();
+        for (BackupSummary merged : backups.stream().filter(this::isUnproved).toList()) {
+            if (covers(periods, merged.clusterId(), merged.asOf(), merged.asOf())) {
+                now.add(merged.id());
+            } else if (withWayBack.contains(merged.id())) {
+                assertThat(trusted)
+                        .as("what is left beside the unproved %s", merged.id())
+                        .anyMatch(full -> full.startsChain()
+                                && full.clusterId().equals(merged.clusterId())
+                                && full.asOf() >= merged.asOf()
+                                && full.asOf() <= prunedUpTo);
+            }
+        }
+        withWayBack = now;
+    }
+
+    private void checkMerged(BackupSummary full) {
+        Archive archive = full.encrypted() ? withPresentKey() : new Archive(files, null);
+        assertThat(archive.dump(full.id()))
+                .toIterable()
+                .as(full.id())
+                .containsExactlyElementsOf(writesOf(full.clusterId()).stateAt(full.asOf()));
+        simulator.count("merged fulls");
     }
 
     /** Only the part that pruning must keep. */

@@ -17,7 +17,7 @@ import java.util.Set;
 
 /**
  * Two clusters with short retentions share one collection, and their operators give random commands through outages,
- * lost answers and power cuts. {@link CollectionModel} judges the collection after each.
+ * lost answers and power cuts. {@link Mergers} work beside them. {@link CollectionModel} judges the collection after each.
  */
 public final class CollectionScenario {
     private static final int STEPS = 50;
@@ -26,6 +26,7 @@ public final class CollectionScenario {
     private final MemoryDestination files = new MemoryDestination();
     private final CollectionModel model;
     private final List<CollectionUser> users;
+    private final Mergers mergers;
     private final boolean deletes;
 
     public CollectionScenario(Simulator simulator) {
@@ -36,6 +37,7 @@ public final class CollectionScenario {
                 new CollectionUser(simulator, "a", files, model, keep),
                 new CollectionUser(simulator, "b", files, model, keep));
         deletes = simulator.chance(0.4);
+        mergers = new Mergers(simulator, files, model);
     }
 
     public void run() {
@@ -50,6 +52,9 @@ public final class CollectionScenario {
             } else {
                 (simulator.chance(0.85) ? active : otherThan(active)).doSomething();
             }
+            if (simulator.chance(0.4)) {
+                mergers.doSomething(active.now());
+            }
             simulator.runFor(Duration.ofMillis(simulator.random().nextInt(simulator.chance(0.1) ? 20_000 : 3_000)));
             model.look(active.now());
             users.forEach(CollectionUser::noteCover);
@@ -58,6 +63,8 @@ public final class CollectionScenario {
         active.requireBackedUp();
         model.checkEveryMoment();
         restoreSomeMoment();
+        users.forEach(CollectionUser::requireNoFalseAlarm);
+        active.requireAnOmissionToBeCured();
     }
 
     private CollectionUser otherThan(CollectionUser user) {

@@ -5,7 +5,9 @@ import static io.stillframe.backup.TestCluster.URI;
 import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.archive.Archive;
 import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.format.MergeId;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -14,11 +16,16 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.sim.Simulator;
 import io.stillframe.sim.cluster.KeyFiles;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One cluster of a {@link CollectionScenario}, with its operator and its faults. Any command may be refused. */
@@ -148,6 +155,56 @@ final class CollectionUser {
         model.look(now());
     }
 
+    void requireNoFalseAlarm() {
+        assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("differ from the cluster"));
+    }
+
+    /** Takes a key out of an incremental of a schedule that merges. No merge that lacks it is proved, and it comes back. */
+    void requireAnOmissionToBeCured() {
+        if (Objects.requireNonNull(schedule()).merge() == null) {
+            return;
+        }
+        Key key = Key.of("omitted");
+        long written = cluster.await(() -> cluster.client.put(key, new byte[1]));
+        Archive archive = model.withPresentKey();
+        Predicate<Long> lacksIt = asOf -> !archive.liveKeys(archive.chain(asOf, clusterId), Span.ofPrefix(key))
+                .hasNext();
+        await(
+                "an incremental",
+                () -> Omissions.tryPlant(archive, clusterId, written)
+                        || (!isCovered(written) && model.contents().newestAsOf(clusterId) > written));
+        if (!lacksIt.test(null)) {
+            simulator.count("omissions: overtaken by a full");
+            return;
+        }
+        await("the omission to be cured", () -> {
+            assertThat(archive.list())
+                    .filteredOn(
+                            full -> MergeId.isMerged(full.id()) && full.asOf() >= written && !model.isUnproved(full))
+                    .noneMatch(full -> lacksIt.test(full.asOf()));
+            return !lacksIt.test(null);
+        });
+        if (!MergeId.isMerged(archive.chain(null, clusterId).ids().getFirst())
+                && cluster.status().warnings().toString().contains("differ")) {
+            await(
+                    "the key to be named",
+                    () -> cluster.status().warnings().toString().contains("lack key 'omitted'"));
+            simulator.count("omissions: named and cured");
+        }
+    }
+
+    private void await(String what, BooleanSupplier condition) {
+        // A pass may just have begun, and without a new full the next one follows five minutes later.
+        long deadline = simulator.nowNanos() + 2 * PATIENCE.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (simulator.nowNanos() > deadline) {
+                throw new AssertionError("waited in vain for " + what + ": " + schedule()
+                        + cluster.status().warnings());
+            }
+            simulator.runFor(Duration.ofSeconds(2));
+        }
+    }
+
     private boolean isCovered(long moment) {
         return CollectionModel.covers(model.restorable(), clusterId, moment, moment);
     }
@@ -174,8 +231,8 @@ final class CollectionUser {
         }
     }
 
-    private ScheduleCalls.CreateSchedule newSchedule(boolean takeOver, @Nullable String keyFile) {
-        return new ScheduleCalls.CreateSchedule(
+    private Call<ScheduleInfo> newSchedule(boolean takeOver, @Nullable String keyFile) {
+        ScheduleCalls.CreateSchedule create = new ScheduleCalls.CreateSchedule(
                 cluster.newRequestId(),
                 URI,
                 keyFile,
@@ -186,6 +243,7 @@ final class CollectionUser {
                 simulator.chance(0.5),
                 Pace.USUAL,
                 false);
+        return simulator.chance(0.5) ? new ScheduleCalls.CreateMergingSchedule(create) : create;
     }
 
     private void changeKey() {

@@ -3,8 +3,10 @@ package io.stillframe.sim.cluster;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.format.MergeId;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.meta.Admin;
 import io.stillframe.meta.Setting;
 import io.stillframe.meta.Settings;
 import io.stillframe.mvcc.Selection;
@@ -50,17 +52,19 @@ final class Schedules {
         simulator = world.simulator();
         continuous = simulator.chance(0.5);
         keep = Duration.ofSeconds(continuous ? 12 : 6);
-        schedule = terminal.call(new ScheduleCalls.CreateSchedule(
-                        simulator.random().nextLong(),
-                        URI,
-                        null,
-                        continuous ? "*/15 * * * * *" : "*/5 * * * * *",
-                        continuous ? "*/12 * * * * *" : "*/2 * * * * *",
-                        keep.toNanos(),
-                        false,
-                        continuous,
-                        Pace.USUAL,
-                        false))
+        ScheduleCalls.CreateSchedule create = new ScheduleCalls.CreateSchedule(
+                simulator.random().nextLong(),
+                URI,
+                null,
+                continuous ? "*/15 * * * * *" : "*/5 * * * * *",
+                continuous ? "*/12 * * * * *" : "*/2 * * * * *",
+                keep.toNanos(),
+                false,
+                continuous,
+                Pace.USUAL,
+                false);
+        boolean merges = create.requestId() % 2 == 0 && !world.shape().has(Extra.UPGRADE);
+        schedule = terminal.call(merges ? new ScheduleCalls.CreateMergingSchedule(create) : create)
                 .schedule();
         keepLooking();
     }
@@ -79,6 +83,10 @@ final class Schedules {
                     "a round",
                     patience(),
                     () -> seen.values().stream().skip(earlier).anyMatch(Schedules::isRound));
+        }
+        List<String> warnings = terminal.call(new Admin.GetStatus()).warnings();
+        if (warnings.stream().anyMatch(warning -> warning.contains("differ from the cluster"))) {
+            throw new AssertionError("The proof of exact backups raised an alarm: " + warnings);
         }
         terminal.call(new ScheduleCalls.DropSchedule(schedule));
         stopped = true;
@@ -129,7 +137,8 @@ final class Schedules {
         List<BackupSummary> listed = archive.list();
         for (BackupSummary backup : listed) {
             if (seen.putIfAbsent(backup.id(), backup) == null) {
-                simulator.count("scheduled backups: " + (isRound(backup) ? "rounds" : backup.kind()));
+                simulator.count("scheduled backups: "
+                        + (isRound(backup) ? "rounds" : MergeId.isMerged(backup.id()) ? "merged" : backup.kind()));
                 Backups.checkVersions(world, archive, backup.id(), selectionOf(backup));
             }
         }
