@@ -3,18 +3,24 @@ package io.stillframe.cli;
 import static io.stillframe.runtime.Futures.await;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.Chain;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Timestamp;
 import io.stillframe.protocol.Timestamps;
+import io.stillframe.protocol.Validation;
 import io.stillframe.protocol.Version;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -26,21 +32,33 @@ final class DataCommands {
     private DataCommands() {}
 
     @Command(name = "get", description = "Print a key's value. The exit status is 1 if it has none.")
-    static final class Get extends ClusterAction {
+    static final class Get extends ReadCommand {
         @Parameters(paramLabel = "KEY", description = Arguments.KEY_HELP)
         Key key;
-
-        @Option(names = "--as-of", paramLabel = "T", description = "Read the past: " + Moment.FORMS + ".")
-        @Nullable
-        Moment asOf;
 
         @Option(names = "--raw", description = "Print the exact bytes, without escapes or a newline.")
         boolean raw;
 
         @Override
-        void run() throws IOException {
-            AsyncClient client = cluster().client();
-            Version version = await(asOf == null ? client.get(key) : client.getAsOf(key, timestampOf(asOf)));
+        void checkUsage() {
+            Validation.checkKey(key);
+        }
+
+        @Override
+        void read(AsyncClient client, long timestamp) throws IOException {
+            print(await(timestamp == Request.LATEST ? client.get(key) : client.getAsOf(key, timestamp)));
+        }
+
+        @Override
+        void read(Archive archive, Chain chain) throws IOException {
+            Iterator<Version> found = archive.scan(chain, new Span(key, key.next()));
+            if (!found.hasNext()) {
+                throw new Failure("the key " + key + " has no value as of " + Timestamps.format(chain.asOf()) + ".");
+            }
+            print(found.next());
+        }
+
+        private void print(Version version) throws IOException {
             byte[] value = version.value();
             if (value == null) {
                 throw new Failure("the key " + key + " has no value.");

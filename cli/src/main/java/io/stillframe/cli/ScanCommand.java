@@ -1,16 +1,19 @@
 package io.stillframe.cli;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.Chain;
+import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ScanPage;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Printable;
-import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Futures;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Iterator;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +22,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "scan", description = "Print keys and values in order, from one snapshot, with a tab between them.")
-final class ScanCommand extends ClusterAction {
+final class ScanCommand extends ReadCommand {
     private static final int PAGE_ROWS = 4000;
 
     @Parameters(index = "0", arity = "0..1", paramLabel = "START", description = "The first key. " + Arguments.KEY_HELP)
@@ -31,10 +34,6 @@ final class ScanCommand extends ClusterAction {
     @Option(names = "--prefix", paramLabel = "P", description = "Only the keys that start with P.")
     Key prefix = Key.EMPTY;
 
-    @Option(names = "--as-of", paramLabel = "T", description = "Read the past: " + Moment.FORMS + ".")
-    @Nullable
-    Moment asOf;
-
     @Option(names = "--limit", paramLabel = "N", description = "Stop after N keys. Default: no limit.")
     long limit = Long.MAX_VALUE;
 
@@ -44,8 +43,14 @@ final class ScanCommand extends ClusterAction {
         void print(Version row) throws IOException;
     }
 
+    private interface Rows {
+        /** Returns the key to go on from if the limit cut the scan short. */
+        @Nullable
+        Key printWith(RowPrinter printer) throws IOException;
+    }
+
     @Override
-    void run() throws IOException {
+    void checkUsage() {
         if (limit < 1) {
             throw badUsage("--limit must be at least 1.");
         }
@@ -53,18 +58,40 @@ final class ScanCommand extends ClusterAction {
         if (!bounds.endsAfter(start) || !bounds.overlaps(Span.ofPrefix(prefix))) {
             throw badUsage("no key can lie within these bounds. Check START, END and --prefix.");
         }
-        Span span = bounds.intersect(Span.ofPrefix(prefix));
-        ScanPage first = Futures.await(read(span, asOf == null ? Request.LATEST : timestampOf(asOf), limit));
-        if (json) {
-            printJson(span, first);
-        } else {
-            printText(span, first);
-        }
     }
 
-    private void printText(Span span, ScanPage first) throws IOException {
+    @Override
+    void read(AsyncClient client, long timestamp) throws IOException {
+        ScanPage first = Futures.await(readPage(span(), timestamp, limit));
+        print(first.timestamp(), printer -> printRows(span(), first, printer));
+    }
+
+    @Override
+    void read(Archive archive, Chain chain) throws IOException {
+        Iterator<Version> rows = archive.scan(chain, span());
+        // Before the answer begins, so that a failure to open the backups can still be the answer.
+        boolean hasAny = rows.hasNext();
+        print(chain.asOf(), printer -> {
+            boolean more = hasAny;
+            for (long left = limit; left > 0 && more; left--) {
+                printer.print(rows.next());
+                more = rows.hasNext();
+            }
+            return more ? rows.next().key() : null;
+        });
+    }
+
+    private Span span() {
+        return new Span(start, end).intersect(Span.ofPrefix(prefix));
+    }
+
+    private void print(long timestamp, Rows rows) throws IOException {
+        if (json) {
+            printJson(timestamp, rows);
+            return;
+        }
         try (OutputStream out = streamAnswer()) {
-            printRows(span, first, row -> printLine(row, out));
+            rows.printWith(row -> printLine(row, out));
         }
     }
 
@@ -80,14 +107,14 @@ final class ScanCommand extends ClusterAction {
         out.write(line, 0, length);
     }
 
-    private void printJson(Span span, ScanPage first) throws IOException {
+    private void printJson(long timestamp, Rows rows) throws IOException {
         try (JsonGenerator out = Json.MAPPER.createGenerator(streamAnswer())) {
             // A scan that fails half-way must not leave a document that looks whole.
             out.disable(JsonGenerator.Feature.AUTO_CLOSE_JSON_CONTENT);
             out.writeStartObject();
-            out.writeStringField("as_of", Long.toString(first.timestamp()));
+            out.writeStringField("as_of", Long.toString(timestamp));
             out.writeArrayFieldStart("rows");
-            Key resume = printRows(span, first, row -> VersionJson.write(out, row));
+            Key resume = rows.printWith(row -> VersionJson.write(out, row));
             out.writeEndArray();
             out.writeObjectField("resume", resume);
             out.writeEndObject();
@@ -103,7 +130,7 @@ final class ScanCommand extends ClusterAction {
             left -= page.rows().size();
             Key resume = page.resume();
             CompletableFuture<ScanPage> next =
-                    resume == null || left == 0 ? null : read(span.withStart(resume), first.timestamp(), left);
+                    resume == null || left == 0 ? null : readPage(span.withStart(resume), first.timestamp(), left);
             for (Version row : page.rows()) {
                 printer.print(row);
             }
@@ -114,7 +141,7 @@ final class ScanCommand extends ClusterAction {
         }
     }
 
-    private CompletableFuture<ScanPage> read(Span span, long timestamp, long rowsLeft) {
+    private CompletableFuture<ScanPage> readPage(Span span, long timestamp, long rowsLeft) {
         return cluster().client().scan(span, timestamp, (int) Math.min(rowsLeft, PAGE_ROWS));
     }
 }

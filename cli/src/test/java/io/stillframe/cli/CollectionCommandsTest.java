@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -181,6 +182,52 @@ class CollectionCommandsTest {
     }
 
     @Test
+    void keysAndTheirHistoryAreReadFromACollectionAsFromTheCluster() {
+        cli.json("backup", "new-key", "read.key");
+        String first = cli.json("put", "read/a", "one").get("ts").textValue();
+        backUp("read", "--key-file", "read.key", "--as-of", first);
+        cli.json("put", "read/b", "two");
+        cli.json("put", "read/c", "");
+        cli.json("del", "read/a");
+        String end = cli.json("backup", "create", "read", "--key-file", "read.key", "--incremental")
+                .get("as_of")
+                .textValue();
+        Launcher alone = new Launcher(dir, Map.of());
+
+        for (String command : List.of(
+                "get read/b", "scan --prefix read/", "history read/a", "history read/a --limit 1", "history nobody")) {
+            String atEnd = command + " --as-of " + end;
+            assertThat(alone.json(words(atEnd + " --from read --key-file read.key")))
+                    .isEqualTo(cli.json(words(atEnd)));
+        }
+        assertThat(alone.run(words("get read/a --from read --key-file read.key --as-of " + first))
+                        .output())
+                .isEqualTo("one\n");
+        assertThat(cli.run("history", "read/a").output()).matches("\\d+\t\\S+\tdel\n" + first + "\t\\S+\tput\tone\n");
+        assertRefused(alone.run(words("get read/a --from read --key-file read.key")), "has no value as of " + end);
+        assertRefused(alone.run(words("scan --from read")), "--key-file");
+        assertThat(cli.run(words("get read/b --key-file read.key")).status()).isEqualTo(2);
+    }
+
+    @Test
+    void aTenantsPastCanBeLookedAtAndCountedBeforeItIsRolledBack() {
+        cli.json("put", "shop/a", "right");
+        backUp("shop");
+        cli.json("put", "shop/a", "wrong");
+        cli.json("put", "shop/b", "added");
+
+        cli.json(words("restore shop --prefix shop/ --into old-shop/"));
+        assertThat(cli.run(words("scan --prefix old-shop/")).output()).isEqualTo("old-shop/a\tright\n");
+        assertThat(cli.run(words("restore shop --prefix shop/ --replace --dry-run"))
+                        .output())
+                .containsPattern("add +0\nKeys to change +1\nKeys to delete +1");
+        assertThat(cli.run(words("restore shop --prefix shop/ --dry-run")).status())
+                .isEqualTo(2);
+        assertThat(cli.json(words("restore shop --prefix shop/ --replace")).get("changes"))
+                .hasToString("{\"added\":0,\"changed\":1,\"deleted\":1}");
+    }
+
+    @Test
     void aPlaceWithoutACollectionIsNotListedAsEmpty() {
         assertRefused(cli.run("backup", "list", "mistyped"), "no collection of backups");
     }
@@ -189,6 +236,10 @@ class CollectionCommandsTest {
         Object[] command = Stream.concat(Stream.of("backup", "create", collection), Stream.of(options))
                 .toArray();
         return cli.json(command).get("id").asText();
+    }
+
+    private static Object[] words(String command) {
+        return command.split(" ", -1);
     }
 
     private static List<String> listed(String collection) {

@@ -33,6 +33,7 @@ import io.stillframe.archive.format.Section;
 import io.stillframe.archive.format.SectionsAhead;
 import io.stillframe.archive.format.VersionSource;
 import io.stillframe.archive.log.CollectionLog;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import java.nio.file.Path;
@@ -478,6 +479,19 @@ public final class Archive implements AutoCloseable {
         });
     }
 
+    /** As {@link #liveKeys}, but if rounds are folded meanwhile, it goes on with the backups that replace them. */
+    public Iterator<Version> scan(Chain chain, Span span) {
+        return new LastingRead(this, chain).liveKeys(span);
+    }
+
+    /**
+     * Gives the key's versions up to the chain's time, from all backups of its cluster, in no order and some of them more
+     * than once. Of those that a restore wrote it gives only the last, once that restore has ended.
+     */
+    public void forEachVersion(Chain chain, Key key, Consumer<Version> action) {
+        new KeyHistory(inventory, manifests, keys, files).forEachVersion(chain, key, action);
+    }
+
     /** Keeps what a restore of the cluster's backups to {@code from} or later needs. It replaces the reader's last hold. */
     public void hold(String reader, String clusterId, long from, long expiresAt) {
         requireMounted();
@@ -621,7 +635,8 @@ public final class Archive implements AutoCloseable {
         List<T> results = new ArrayList<>();
         Parallel<T> reads = new Parallel<>(executor, results::add);
         for (RestoreSlice slice : read.withChain(used -> Slicer.forReading(files, used, span))) {
-            reads.submit(() -> reader.apply(action -> read.forEachLiveKey(slice.span(), action)));
+            reads.submit(
+                    () -> reader.apply(action -> read.liveKeys(slice.span()).forEachRemaining(action)));
         }
         reads.awaitAll();
         return results;

@@ -4,8 +4,11 @@ import io.stillframe.archive.format.RoundReplaced;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
-import java.util.function.Consumer;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A reading of one state that may outlast its rounds, and goes on with the backups that replace them. Any thread may call. */
 final class LastingRead {
@@ -33,18 +36,36 @@ final class LastingRead {
         }
     }
 
-    /** Gives each of the span's live keys once, in order. */
-    void forEachLiveKey(Span span, Consumer<Version> action) {
-        Key[] last = new Key[1];
-        withChain(used -> {
-            if (last[0] == null || span.contains(last[0].next())) {
-                Span rest = last[0] == null ? span : span.withStart(last[0].next());
-                archive.liveKeys(used, rest).forEachRemaining(version -> {
-                    action.accept(version);
-                    last[0] = version.key();
+    /** The span's live keys, each once and in order. */
+    Iterator<Version> liveKeys(Span span) {
+        return new Iterator<>() {
+            private @Nullable Chain opened;
+            private Iterator<Version> keys = Collections.emptyIterator();
+            private @Nullable Key last;
+
+            @Override
+            public boolean hasNext() {
+                return withChain(used -> {
+                    if (used != opened) {
+                        Span rest = last == null ? span : span.withStart(last.next());
+                        keys = span.endsAfter(rest.start())
+                                ? archive.liveKeys(used, rest)
+                                : Collections.emptyIterator();
+                        opened = used;
+                    }
+                    return keys.hasNext();
                 });
             }
-            return true;
-        });
+
+            @Override
+            public Version next() {
+                if (!hasNext()) {
+                    throw new NoSuchElementException();
+                }
+                Version version = keys.next();
+                last = version.key();
+                return version;
+            }
+        };
     }
 }

@@ -32,7 +32,9 @@ public final class Messages {
                 combine(LONGS, SPANS).as(Request.Fence::new),
                 combine(LONGS, SPANS).as(Request.Discard::new),
                 combine(SPANS, LONGS, COUNTS, LONGS)
+                        .filter((_, _, _, job) -> job != Request.NO_JOB)
                         .as((span, asOf, limit, job) -> new Request.Scan(span, asOf, limit, job, true)),
+                combine(KEYS, LONGS, LONGS, COUNTS).as(Request.Scan::versionsOf),
                 combine(SPANS, LONGS, COUNTS, LONGS).as(Request.Scan::undoing),
                 combine(LONGS, few(VERSIONS)).as(Request.Load::new),
                 combine(LONGS, SPANS, LONGS).as(Request.Unfence::new)));

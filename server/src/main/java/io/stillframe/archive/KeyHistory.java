@@ -1,0 +1,96 @@
+package io.stillframe.archive;
+
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.BackupReader;
+import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.DataFiles;
+import io.stillframe.archive.format.Keyring;
+import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.Parallel;
+import io.stillframe.archive.format.ReadAhead;
+import io.stillframe.archive.format.RestoreNote;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+
+/** Finds one key's versions in all of a cluster's backups, also in those of earlier chains. */
+record KeyHistory(Inventory inventory, Manifests manifests, Keyring keys, DataFiles files) {
+    private static final ReadAhead READ_AHEAD = new ReadAhead(256 << 10, false);
+
+    /** See {@link Archive#forEachVersion}. */
+    void forEachVersion(Chain chain, Key key, Consumer<Version> action) {
+        List<BackupSummary> backups = backupsUpTo(chain);
+        while (true) {
+            try {
+                read(manifests.open(new Route(backups, chain.asOf())), key, action);
+                return;
+            } catch (ArchiveException failure) {
+                List<BackupSummary> present = backupsUpTo(chain);
+                // Unless some were folded or pruned meanwhile, another reading would fail too.
+                if (Set.copyOf(present).containsAll(backups)) {
+                    throw failure;
+                }
+                backups = present;
+            }
+        }
+    }
+
+    private List<BackupSummary> backupsUpTo(Chain chain) {
+        String clusterId = chain.backups().getFirst().clusterId();
+        Predicate<BackupSummary> wanted = backup ->
+                backup.clusterId().equals(clusterId) && backup.firstRestorable() <= chain.asOf() && keys.opens(backup);
+        View view = inventory.view(Scope.ALL);
+        view.contents().damaged().forEach((id, damage) -> {
+            BackupSummary listed = view.hidden().get(id);
+            if (listed == null || wanted.test(listed)) {
+                throw ArchiveException.refused("the key's history may have a gap. " + damage);
+            }
+        });
+        return view.contents().backups().stream().filter(wanted).toList();
+    }
+
+    private void read(Chain all, Key key, Consumer<Version> action) {
+        NavigableMap<Long, Long> restores = restoresOf(key, all.backups());
+        Map<Long, Version> restored = new TreeMap<>();
+        Span span = new Span(key, key.next());
+        all.backups().stream()
+                .gather(Gatherers.windowFixed(Parallel.UNFINISHED_MAX))
+                .forEach(some -> {
+                    List<BackupReader> readers = some.stream()
+                            .map(backup -> new BackupReader(files, backup, span, READ_AHEAD, files.fetcher()))
+                            .toList();
+                    readers.forEach(reader -> reader.forEachRemaining(version -> {
+                        Map.Entry<Long, Long> restore = restores.floorEntry(version.timestamp());
+                        if (restore == null || restore.getValue() < version.timestamp()) {
+                            if (version.timestamp() <= all.asOf()) {
+                                action.accept(version);
+                            }
+                        } else if (restore.getValue() < all.asOf()) {
+                            restored.merge(restore.getKey(), version, (a, b) -> a.timestamp() > b.timestamp() ? a : b);
+                        }
+                    }));
+                });
+        restored.values().forEach(action);
+    }
+
+    /** The first and last time of each. A backup notes a restore only up to its own time. */
+    private NavigableMap<Long, Long> restoresOf(Key key, List<Manifest> backups) {
+        NavigableMap<Long, Long> restores = new TreeMap<>();
+        for (Manifest backup : backups) {
+            for (RestoreNote note : backup.restoresRunning()) {
+                if (note.open(backup.id(), keys.keyOf(backup)).span().contains(key)) {
+                    restores.merge(note.first(), note.last(), Math::max);
+                }
+            }
+        }
+        return restores;
+    }
+}
