@@ -1,0 +1,98 @@
+"""A read-only stand-in for S3 on loopback. It serves a folder, and waits before each answer, as a distant store does."""
+
+import contextlib
+import http.server
+import re
+import threading
+import time
+import urllib.parse
+from collections.abc import Iterator
+from pathlib import Path
+from xml.sax.saxutils import escape
+
+ENVIRONMENT = {"AWS_ACCESS_KEY_ID": "none", "AWS_SECRET_ACCESS_KEY": "none", "AWS_EC2_METADATA_DISABLED": "true"}
+
+
+class SlowBucket(http.server.ThreadingHTTPServer):
+    request_queue_size = 1024
+
+    def __init__(self, folder: Path, delay_seconds: float) -> None:
+        super().__init__(("127.0.0.1", 0), _Handler)
+        self.folder, self.delay_seconds, self.requests = folder.resolve(), delay_seconds, 0
+        self.uri = f"s3://backups?endpoint=http://127.0.0.1:{self.server_port}"
+
+
+@contextlib.contextmanager
+def serving(folder: Path, delay_seconds: float) -> Iterator[SlowBucket]:
+    with SlowBucket(folder, delay_seconds) as bucket:
+        threading.Thread(target=bucket.serve_forever, daemon=True).start()
+        try:
+            yield bucket
+        finally:
+            bucket.shutdown()
+
+
+class _Handler(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+    server: SlowBucket
+
+    def handle(self) -> None:
+        with contextlib.suppress(ConnectionError):
+            super().handle()
+
+    def log_message(self, *_: object) -> None:
+        pass
+
+    def do_PUT(self) -> None:
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self._refuse(403, "AccessDenied")
+
+    do_POST = do_DELETE = do_PUT
+
+    def do_GET(self) -> None:
+        self.server.requests += 1
+        time.sleep(self.server.delay_seconds)
+        url = urllib.parse.urlsplit(self.path)
+        query = dict(urllib.parse.parse_qsl(url.query))
+        name = query.get("prefix", urllib.parse.unquote(url.path).removeprefix("/backups").lstrip("/"))
+        path = (self.server.folder / name).resolve()
+        if not path.is_relative_to(self.server.folder):
+            self._refuse(403, "AccessDenied")
+        elif "list-type" in query:
+            self._list(path, name, query.get("start-after", ""))
+        elif path.is_file():
+            self._send_range(path)
+        else:
+            self._refuse(404, "NoSuchKey")
+
+    def _list(self, folder: Path, prefix: str, after: str) -> None:
+        entries = [
+            f"<CommonPrefixes><Prefix>{escape(prefix + path.name)}/</Prefix></CommonPrefixes>" if path.is_dir()
+            else f"<Contents><Key>{escape(prefix + path.name)}</Key><Size>{path.stat().st_size}</Size></Contents>"
+            for path in sorted(folder.glob("*")) if prefix + path.name > after
+        ]
+        self._answer(200, f"<ListBucketResult>{''.join(entries)}</ListBucketResult>")
+
+    def _send_range(self, path: Path) -> None:
+        size = path.stat().st_size
+        first, last = map(int, re.findall(r"\d+", self.headers.get("Range", f"0-{size}")))
+        last = min(last, size - 1)
+        if first > last:
+            self._refuse(416, "InvalidRange")
+            return
+        self.send_response(206)
+        self.send_header("Content-Range", f"bytes {first}-{last}/{size}")
+        self.send_header("Content-Length", str(last - first + 1))
+        self.end_headers()
+        with open(path, "rb") as file:
+            self.connection.sendfile(file, first, last - first + 1)
+
+    def _refuse(self, status: int, code: str) -> None:
+        self._answer(status, f"<Error><Code>{code}</Code></Error>")
+
+    def _answer(self, status: int, xml: str) -> None:
+        self.send_response(status)
+        self.send_header("Content-Length", str(len(xml.encode())))
+        self.end_headers()
+        self.wfile.write(xml.encode())
