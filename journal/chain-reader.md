@@ -60,5 +60,5 @@ grows by two blocks for each incremental, up to 8 MiB. On a heap of 1 GiB that m
 ## Left
 
 - A reader that is dropped does not cancel the requests that it has under way.
-- Early fetches from S3 run on virtual threads, which do not have the lowered priority of a collection's own.
+- Early fetches from S3 run on threads that do not have the lowered priority of a collection's own.
 - `backup verify` still reads the catalogs of its backups one after another.

@@ -1,4 +1,4 @@
-"""A read-only stand-in for S3 on loopback. It serves a folder, and waits before each answer, as a distant store does."""
+"""A read-only stand-in for S3 on loopback. It serves a folder, and waits before each answer."""
 
 import contextlib
 import http.server

@@ -2,6 +2,12 @@ package io.stillframe.cli;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.destination.Destinations;
+import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.DataFileWriter;
+import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.format.Positions;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.machine.NettyEnvironment;
@@ -11,11 +17,13 @@ import io.stillframe.net.Tls;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Locate;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
 import io.stillframe.rpc.Self;
 import io.stillframe.rpc.server.RpcServer;
 import java.io.IOException;
@@ -24,6 +32,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
 
 /**
@@ -37,15 +46,19 @@ final class Rehearsal {
 
     private static final Duration TIME_MAX = Duration.ofSeconds(10);
 
+    /** A client refuses a node that is in no cluster. */
+    private record StandIn(String clusterId, int nodeId, long now) implements Self {}
+
     private Rehearsal() {}
 
     public static void main(String[] args) throws IOException, InterruptedException {
         WarmUp.begin("--certs");
         WarmUp.await();
         Path certs = Path.of(args[0]);
+        readABackup(certs);
         String address = LocalPorts.HOST + ":" + LocalPorts.freeBasePort(1);
         try (NettyEnvironment environment = NettyEnvironment.forClient(Tls.load(certs, Role.NODE));
-                RpcServer node = new RpcServer(environment, Self.CLIENT)) {
+                RpcServer node = new RpcServer(environment, new StandIn("rehearsal", 1, 1))) {
             standIn(node, address).listen(address);
             // The user's first command waits for this, so it must end even if a command does not.
             environment.newLoop("deadline").schedule(TIME_MAX, () -> System.exit(0));
@@ -55,6 +68,25 @@ final class Rehearsal {
             }
         }
         run("--help");
+    }
+
+    /** Without this, loading classes takes most of the time of a read from a collection. */
+    private static void readABackup(Path folder) {
+        Path collection = folder.resolve("collection");
+        Path keyFile = folder.resolve("backup.key");
+        run("backup new-key", keyFile.toString());
+        try (Archive archive = Archive.open(collection.toString(), keyFile)) {
+            Random random = new Random();
+            archive.ownership().claim("rehearsal", false, random);
+            archive.mark("full");
+            DataFileWriter file = archive.newFile("full", random);
+            file.add(new Version(Key.of("a"), 1, new byte[1]));
+            file.endPiece(Positions.EDGE, Positions.EDGE);
+            archive.publish(new BackupSpec("full", "rehearsal", Kind.FULL, 0, 1, List.of()), file.upload(), random);
+        }
+        run("get a --json", "--from=" + collection, "--key-file=" + keyFile);
+        run("history a", "--from=" + collection, "--key-file=" + keyFile);
+        Destinations.rehearse();
     }
 
     private static void run(String command, String... more) {

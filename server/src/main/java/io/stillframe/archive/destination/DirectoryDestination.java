@@ -167,10 +167,9 @@ public final class DirectoryDestination implements Destination {
         }
     }
 
-    /** Not virtual threads: a read of a hung share keeps its carrier, and all collections share the few carriers. */
     @Override
     public Executor concurrentReads() {
-        return Thread.ofPlatform().name("manifest-read").daemon()::start;
+        return ReadThreads.POOL;
     }
 
     @Override

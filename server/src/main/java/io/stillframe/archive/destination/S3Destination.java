@@ -160,7 +160,7 @@ final class S3Destination implements Destination {
 
     @Override
     public Executor concurrentReads() {
-        return Thread::startVirtualThread;
+        return ReadThreads.POOL;
     }
 
     /** Old versions are left alone: keeping them from whoever holds these credentials is what versioning is for. */

@@ -92,7 +92,7 @@ final class S3Past implements Destination {
 
     @Override
     public Executor concurrentReads() {
-        return Thread::startVirtualThread;
+        return ReadThreads.POOL;
     }
 
     @Override
