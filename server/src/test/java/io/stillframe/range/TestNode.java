@@ -25,6 +25,7 @@ final class TestNode implements RangeListener {
     final int id;
     final SimMachine machine;
     SimFolder logFolder = new SimFolder();
+    WalOptions logOptions = WalOptions.DEFAULT;
     MemoryDisk storeDisk = new MemoryDisk();
     SimProcess process;
     Store store;
@@ -55,7 +56,7 @@ final class TestNode implements RangeListener {
             RangeHost.found(store, founding, false);
         }
         try {
-            wal = Wal.open(process, loop, logFolder.mount(), WalOptions.DEFAULT);
+            wal = Wal.open(process, loop, logFolder.mount(), logOptions);
             ranges = RangeHost.start(new RangeHostConfig(
                     id, process, loop, this::write, wal, store, peers, diskInDoubt, () -> true, this));
         } catch (IOException failure) {

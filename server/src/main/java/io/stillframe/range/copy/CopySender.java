@@ -7,6 +7,7 @@ import io.stillframe.environment.Knob;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.flow.Reservation;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.raft.Leadership;
 import io.stillframe.raft.Promises;
@@ -24,7 +25,9 @@ import io.stillframe.range.replica.Messenger;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaScheduler;
 import io.stillframe.range.replica.ReplicaServices;
+import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.reshape.LeaseShedder;
+import io.stillframe.range.state.LogPosition;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.Trust;
 import io.stillframe.storage.Store;
@@ -65,6 +68,7 @@ public final class CopySender {
 
     public final CopyPace pace;
     private final LocalNode node;
+    private final ReplicaTable replicas;
     private final Store store;
     private final StoreWriter writer;
     private final ReplicaScheduler scheduler;
@@ -82,6 +86,7 @@ public final class CopySender {
 
     public CopySender(
             ReplicaServices services,
+            ReplicaTable replicas,
             Store store,
             StoreWriter writer,
             LogHolds logHolds,
@@ -91,6 +96,7 @@ public final class CopySender {
             LeaseShedder leaseShedder,
             Comparisons comparisons) {
         this.node = services.node();
+        this.replicas = replicas;
         this.store = store;
         this.writer = writer;
         this.scheduler = services.scheduler();
@@ -162,6 +168,21 @@ public final class CopySender {
 
     private boolean isWanted(Wish wish) {
         return !wish.replica().isGone() && wish.replica().descriptor().hasMember(wish.target());
+    }
+
+    /**
+     * Whether the range's last change was a split whose right half has committed nothing yet. That half's other keys may
+     * then lie only in replicas that have not heard of the split's commit. If the left half went on without them, they
+     * would be erased for copies of it. See {@code journal/bugs/copy-of-a-left-half-erases-the-right-half.md}.
+     */
+    private boolean hasUnfoundedRightHalf(Replica left) {
+        Key end = left.shape().span().end();
+        Replica right = end.isEmpty() ? null : replicas.floor(end);
+        return right != null
+                && right.start.equals(end)
+                && right.shape().generation() == left.shape().generation()
+                && right.log.lastIndex() >= LogPosition.FIRST_INDEX
+                && Math.max(right.raft.commit(), right.log.baseIndex()) <= LogPosition.FIRST_INDEX;
     }
 
     private void report(Wish wish, long index) {
@@ -264,7 +285,14 @@ public final class CopySender {
             CopySource from = requireNonNull(source);
             unanswered = null;
             switch (verdict) {
-                case SEND_NEXT -> background.execute(() -> read(from));
+                case SEND_NEXT -> {
+                    if (number == 0 && hasUnfoundedRightHalf(wish.replica())) {
+                        // The offer has cleared the receiver's unsplit range, so the right half can be copied first.
+                        withdraw();
+                    } else {
+                        background.execute(() -> read(from));
+                    }
+                }
                 case UP_TO_DATE -> end(from.index);
                 case REFUSED -> end(0);
             }

@@ -130,6 +130,7 @@ final class LoopParts implements Replica.Events {
         comparisons = new Comparisons(services, new Quarantine(services, writer, flusher, shared.damage, leaseShedder));
         copySender = new CopySender(
                 services,
+                replicas,
                 shared.store,
                 writer,
                 logHolds,
