@@ -76,12 +76,16 @@ public final class Roster {
         return members.get(node);
     }
 
-    /** Whether the disk that answers at a member's address has taken its place, and has not only swapped addresses. */
+    /**
+     * Whether the disk that answers at a member's address has taken its place, and has not only swapped addresses. Of a
+     * disk that the leader has told of, the leader would have said so.
+     */
     public boolean isReplacedBy(Member former, String token) {
         return members.values().stream()
                 .filter(member -> member.token().equals(token))
-                .allMatch(
-                        member -> member.id() > former.id() && member.address().equals(former.address()));
+                .allMatch(member -> member.version() == 0
+                        && member.id() > former.id()
+                        && member.address().equals(former.address()));
     }
 
     /** The nodes that may be running, by id. */
@@ -139,7 +143,7 @@ public final class Roster {
         }
     }
 
-    /** Notes a member heard of from a peer. It gets version 0, so that the leader still sends all that came before. */
+    /** Notes a member heard of from a peer. Its version does not rise, so that the leader still sends all that came before. */
     public void hint(Member member) {
         Member known = members.get(member.id());
         if (known == null
@@ -148,8 +152,9 @@ public final class Roster {
             return;
         }
         if (known == null || (known.version() < member.version() && changesWhereItIs(known, member))) {
+            long version = known == null ? 0 : known.version();
             putAll(List.of(
-                    new Member(member.id(), member.token(), member.address(), member.zone(), member.state(), 0)));
+                    new Member(member.id(), member.token(), member.address(), member.zone(), member.state(), version)));
         }
     }
 

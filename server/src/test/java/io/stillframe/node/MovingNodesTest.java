@@ -3,6 +3,7 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.meta.Admin;
+import io.stillframe.meta.NodeStatus;
 import io.stillframe.range.clock.Standing;
 import io.stillframe.sim.Scenario;
 import io.stillframe.sim.SimDisk;
@@ -58,6 +59,25 @@ class MovingNodesTest {
                 "a rebooted node to keep time again",
                 () -> second.isReady() && standingOf(second).isMember());
         cluster.put("k", "v");
+    }
+
+    @Test
+    void aNodeWhoseAddressAPeerTakesIsNotTakenForLost() {
+        TestCluster cluster = TestCluster.of(4);
+        cluster.runFor(Duration.ofSeconds(10));
+        TestNode absent = cluster.withId(3);
+        TestNode mover = cluster.withId(4);
+        absent.kill();
+        mover.kill();
+
+        absent.disk = mover.disk;
+        absent.start();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(cluster.status().nodes())
+                .filteredOn(node -> node.addr().equals(absent.address))
+                .extracting(NodeStatus::state)
+                .containsExactly(NodeStatus.State.ACTIVE, NodeStatus.State.ACTIVE);
     }
 
     @Test

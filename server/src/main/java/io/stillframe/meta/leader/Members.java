@@ -184,8 +184,13 @@ final class Members {
                 ramp.leasesKept(id));
     }
 
-    /** Saves a member at its address. One address has one node, so whichever had it before is gone. */
+    /**
+     * Saves a member at its address. A new disk there, or one that is back, takes the place of whichever node had it. A member
+     * that has moved shows nothing of that node, which may have moved too, and whose peers must still count on its disk.
+     */
     private void settleAt(Member member) {
+        Member known = byId.get(member.id());
+        boolean moves = known != null && !known.address().equals(member.address());
         List<Member> previous = all().stream()
                 .filter(other -> other.id() != member.id() && other.state().mayReturn())
                 .filter(other -> other.address().equals(member.address()))
@@ -196,7 +201,9 @@ final class Members {
             }
         }
         Changes changes = rows.changes();
-        previous.forEach(other -> save(other.withState(NodeStatus.State.REPLACED), changes));
+        if (!moves) {
+            previous.forEach(other -> save(other.withState(NodeStatus.State.REPLACED), changes));
+        }
         save(member, changes);
         changes.commit();
     }
