@@ -13,9 +13,12 @@ public final class ApplyMeter {
     /** Fewer say more about chance than about the node. */
     private static final int SAMPLES_MIN = 20;
 
+    private static final int LEADING_WINDOWS_MAX = 2;
+
     private final LongSupplier clusterTime;
     private final Histogram followingMicros = new Histogram(2);
     private final Histogram leadingMicros = new Histogram(2);
+    private int leadingWindows;
     private volatile ApplyDelays delays = ApplyDelays.NONE;
 
     public ApplyMeter(LongSupplier clusterTime) {
@@ -28,9 +31,14 @@ public final class ApplyMeter {
     }
 
     public void endWindow() {
-        delays = new ApplyDelays(p99Of(followingMicros), p99Of(leadingMicros));
+        // A node with few leases would otherwise never be judged as a leader, and be given more.
+        boolean gathering = leadingMicros.getTotalCount() < SAMPLES_MIN && ++leadingWindows < LEADING_WINDOWS_MAX;
+        delays = new ApplyDelays(p99Of(followingMicros), gathering ? delays.leadingP99Micros() : p99Of(leadingMicros));
         followingMicros.reset();
-        leadingMicros.reset();
+        if (!gathering) {
+            leadingMicros.reset();
+            leadingWindows = 0;
+        }
     }
 
     private static long p99Of(Histogram micros) {

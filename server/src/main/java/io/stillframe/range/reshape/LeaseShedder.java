@@ -66,11 +66,24 @@ public final class LeaseShedder {
         int underWay = 0;
         for (Replica replica : replicas.all()) {
             Leadership leadership = replica.raft.leadership();
-            if (leadership != null && underWay < node.valueOf(HANDOVERS_PER_TICK) && handOver(replica, leadership)) {
+            if (leadership != null
+                    && underWay < node.valueOf(HANDOVERS_PER_TICK)
+                    && (handOver(replica, leadership) || maySoonHaveHeir(replica))) {
                 underWay++;
             }
         }
         return underWay;
+    }
+
+    /** Just after a split or an election, no follower counts as caught up yet. */
+    private boolean maySoonHaveHeir(Replica replica) {
+        return refusalIsNews()
+                && replica.raft.members().voters().stream()
+                        .anyMatch(voter -> liveness.seemsAlive(voter) && !liveness.refusesLeases(voter));
+    }
+
+    private boolean refusalIsNews() {
+        return health.refusesLeases() && node.loop().nanoTime() - refusingSinceNanos < Liveness.PROMISE.toNanos();
     }
 
     /**
@@ -78,8 +91,7 @@ public final class LeaseShedder {
      * had to {@link #abdicate}. But one that has just handed it over may only not have heard yet that this node refuses.
      */
     public boolean handOver(Replica replica, Leadership leadership) {
-        boolean refusalIsNews =
-                health.refusesLeases() && node.loop().nanoTime() - refusingSinceNanos < Liveness.PROMISE.toNanos();
+        boolean refusalIsNews = refusalIsNews();
         return handOverTo(
                 replica,
                 leadership,
