@@ -48,4 +48,4 @@ Three more rules were needed:
 If peers disagree on which twin got further, both set their data aside, which is one lost disk.
 
 **Left.** A peer keeps the last rule's evidence only in memory. If it restarts at that moment, the copy is let in with its log in doubt, as after a reboot.
-An original that no peer reaches runs on. It [may no longer change cluster time](bugs/unreachable-original-keeps-replacing-cluster-time.md).
+An original that no peer reaches [asks them, and goes](bugs/unreachable-original-keeps-replacing-cluster-time.md).

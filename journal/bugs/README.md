@@ -305,6 +305,8 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A node that had skipped 0.6.0 was ready, though no peer could talk to it](node-that-skipped-a-release-is-ready.md)
 - [`put KEY -hello` exited with 0 and wrote nothing](put-of-a-dash-h-value-exits-0-unwritten.md)
 - [One seed sometimes gave another run](same-seed-gives-another-run.md)
+- [Copies of a split's left half erased the last keys of its right half](copy-of-a-left-half-erases-the-right-half.md)
+- [A node whose old address passed to a peer was taken for lost](node-whose-address-a-peer-took-counts-as-lost.md)
 - [An original that no peer reached kept replacing cluster time](unreachable-original-keeps-replacing-cluster-time.md)
 - [A checkpoint that the store would not read stopped everything](unreadable-checkpoint-stops-everything.md)
 - [Backups were built on an old manifest that had gone bad](backups-built-on-an-old-bad-manifest.md)

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Finds out when a node that has started counts for its ranges again, so that a rolling restart may stop the next one.
  * It asks the peers themselves, since the metadata group is off the data path. Once the node counts, it asks no more,
  * or one node's failure would take all its peers out of a load balancer.
+ *
+ * <p>It must still hold a promise from some peer. Peers let a copy of its disk in only once theirs have lapsed.
  */
 final class Readiness {
     private static final Duration PAUSE = Duration.ofMillis(250);
@@ -72,6 +74,9 @@ final class Readiness {
     @Nullable
     String waitingFor() {
         String obstacle = waitingFor;
+        if (obstacle == null && ranges.isForsaken()) {
+            return "any of its peers to reach it";
+        }
         // A full node turns its leaders' entries away, which would read as if they were missing.
         return obstacle != null && diskIsFull.getAsBoolean() ? "room on its disk, so that it can catch up" : obstacle;
     }

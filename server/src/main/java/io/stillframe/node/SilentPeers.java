@@ -4,9 +4,12 @@ import io.stillframe.meta.Member;
 import io.stillframe.meta.PeerWait;
 import io.stillframe.meta.Roster;
 import io.stillframe.meta.agent.Agent;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.Call;
 import io.stillframe.range.olddisk.Absences;
 import io.stillframe.range.olddisk.DiskAge;
 import io.stillframe.range.olddisk.PeerNews;
+import io.stillframe.range.olddisk.Sighting;
 import io.stillframe.range.olddisk.Vouching;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.runtime.Loop;
@@ -27,7 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Looks into silent peers. One may never have heard of this node, and is told of it. One may have lost its data for
- * good, and then the replicas stop waiting for its word. Neither needs a metadata leader, since that group may be among those that wait.
+ * good, and then the replicas stop waiting for its word. One may be sending its heartbeats to a copy of this node's disk,
+ * and then this process must go. None of it needs a metadata leader, since that group may be among those that wait.
  */
 final class SilentPeers {
     private static final Logger LOG = LoggerFactory.getLogger(SilentPeers.class);
@@ -37,6 +41,9 @@ final class SilentPeers {
 
     /** By now a replica that could do without its missing peers has been let in. */
     private static final Duration PATIENCE = Duration.ofSeconds(4);
+
+    /** Unlike a heartbeat, a call is answered to the process that made it, wherever its node's address leads. */
+    record AskSighting(int node, long incarnation) implements Call<Sighting> {}
 
     private final NodeConfig config;
     private final Loop loop;
@@ -55,6 +62,8 @@ final class SilentPeers {
         this.replicas = replicas;
         this.agent = agent;
         unhinderedNanos = loop.nanoTime();
+        agent.handle(
+                AskSighting.class, Role.NODE, call -> replicas.ranges().sightingOf(call.node(), call.incarnation()));
         look();
     }
 
@@ -89,6 +98,7 @@ final class SilentPeers {
                         absences.silent().contains(node) && !absences.accusers().contains(node))
                 .toList());
         agent.explainSilence(absences.silent(), absences.heard());
+        absences.silent().forEach(this::askAboutTwin);
         declaredLost.removeIf(
                 node -> absences.heard().contains(node) && !absences.silent().contains(node));
         Set<Integer> lost = new TreeSet<>(declaredLost);
@@ -102,6 +112,13 @@ final class SilentPeers {
                         .map(node -> isLost(node).thenAccept(isLost -> addIf(isLost, node, lost)))
                         .toArray(CompletableFuture[]::new))
                 .handle((_, _) -> lost);
+    }
+
+    private void askAboutTwin(int peer) {
+        if (agent.isUpgraded()) {
+            agent.call(peer, new AskSighting(agent.nodeId(), replicas.ranges().incarnation()), PROBE_TIMEOUT)
+                    .thenAccept(replicas.ranges()::hear);
+        }
     }
 
     private PeerNews news(Absences absences, Set<Integer> lost) {

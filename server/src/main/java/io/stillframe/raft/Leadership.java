@@ -82,9 +82,9 @@ public final class Leadership {
         return lease;
     }
 
-    /** Whether this term has committed an entry and is still the latest, on the word of a majority without the node. */
-    public boolean isConfirmedWithout(int node) {
-        return raft.commit() >= firstIndex && leaseWithout(node).isValid();
+    /** Whether this term has committed an entry and is still the latest, on the word of a majority without the nodes. */
+    public boolean isConfirmedWithout(List<Integer> nodes) {
+        return raft.commit() >= firstIndex && leaseWithout(nodes).isValid();
     }
 
     /** False during the last stage of a handover. */
@@ -432,13 +432,13 @@ public final class Leadership {
     }
 
     private Lease currentLease() {
-        return leaseWithout(NO_NODE);
+        return leaseWithout(List.of());
     }
 
-    private Lease leaseWithout(int node) {
+    private Lease leaseWithout(List<Integer> absent) {
         Membership members = raft.members();
         List<Progress> voters = others.stream()
-                .filter(member -> members.isVoter(member.node) && member.node != node)
+                .filter(member -> members.isVoter(member.node) && !absent.contains(member.node))
                 .toList();
         int[] nodes = voters.stream().mapToInt(member -> member.node).toArray();
         long[] epochs = voters.stream().mapToLong(member -> member.epoch).toArray();

@@ -79,6 +79,13 @@ final class Progress {
     }
 
     void onRejected(Rejected reply) {
+        if (mode != Mode.COPYING && reply.previousIndex() == match && reply.hint() < match) {
+            // It runs on a copy of the disk that acknowledged those entries.
+            match = 0;
+            commit = 0;
+            probeAfter(reply.hint());
+            return;
+        }
         boolean current = switch (mode) {
             case PROBING -> reply.previousIndex() == next - 1;
             case STREAMING -> reply.previousIndex() > match;

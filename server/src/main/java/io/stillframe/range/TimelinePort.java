@@ -6,6 +6,7 @@ import io.stillframe.range.clock.ClockMemo;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.clock.Standing;
 import io.stillframe.range.peer.Liveness;
+import io.stillframe.range.peer.Partners;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -24,6 +25,7 @@ public interface TimelinePort {
      * @param covered the spans in which the silent nodes that it was told of could not take writes by themselves
      * @param resumed whether it has kept its clock in the established timeline through a restart
      * @param fellows the members of its replicas' ranges; null from version 0.5.0 and before
+     * @param partners null from version 0.6.0 and before
      */
     record Survey(
             Standing standing,
@@ -31,7 +33,8 @@ public interface TimelinePort {
             long highest,
             List<Span> covered,
             boolean resumed,
-            @Nullable List<Integer> fellows) {}
+            @Nullable List<Integer> fellows,
+            @Nullable Partners partners) {}
 
     /** As of the last tick. */
     Standing standing();

@@ -212,6 +212,9 @@ public final class AddressScenario {
                 counters.forEach(counter -> counter.check(node, ranges.latestAtHand(counter.key)));
             }
         }
+        if (cluster.timelinesOfWriters().size() > 1) {
+            simulator.fail("Two writers have no timeline in common", new IllegalStateException());
+        }
         simulator.after(Duration.ofMillis(40).toNanos(), this::readFromEveryProcess);
     }
 

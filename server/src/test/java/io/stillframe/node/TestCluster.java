@@ -8,6 +8,8 @@ import io.stillframe.client.ClientOptions;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
+import io.stillframe.range.clock.Charter;
+import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.host.RangeHost;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
@@ -147,6 +149,19 @@ final class TestCluster {
 
     List<Admin.RangeInfo> ranges() {
         return call(new Admin.ListRanges()).ranges();
+    }
+
+    /** The timelines that some leaseholder obeys alone. If there are two, nothing orders their writes. */
+    List<Long> timelinesOfWriters() {
+        return nodes.stream()
+                .filter(TestNode::isUp)
+                .flatMap(node -> Stream.ofNullable(node.node.ranges()))
+                .filter(ranges -> !ranges.leaseTime().spans().isEmpty())
+                .map(ranges -> ranges.timelines().clock())
+                .filter(clock -> clock.mayStampWrites() && clock.timeline() != Charter.NONE)
+                .map(ClusterClock::timeline)
+                .distinct()
+                .toList();
     }
 
     void runFor(Duration duration) {

@@ -6,12 +6,14 @@ import io.stillframe.range.TimelinePort;
 import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.Standing;
 import io.stillframe.range.clock.WallLead;
+import io.stillframe.range.peer.Partners;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -35,6 +37,50 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, NavigableMap<Integer,
 
     List<Integer> silent() {
         return nodes.stream().filter(node -> !answers.containsKey(node)).toList();
+    }
+
+    /** The nodes that may have given promises before a restart, to processes that they cannot name. */
+    List<Integer> justStarted() {
+        return partners().entrySet().stream()
+                .filter(each -> !each.getValue().complete())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Counts a node as silent if another node answered at its address, or a peer has promises with another process of it. */
+    TimeSurvey withoutStandIns() {
+        Map<Integer, Partners.Run> answerers = answerers();
+        NavigableMap<Integer, Surveyed> kept = new TreeMap<>(answers);
+        kept.keySet()
+                .removeIf(node ->
+                        answerers.containsKey(node) && answerers.get(node).node() != node);
+        List<Partners.Run> promised = partners().values().stream()
+                .flatMap(partners -> partners.runs().stream())
+                .toList();
+        promised.stream()
+                .filter(run -> !answerers.getOrDefault(run.node(), run).equals(run))
+                .forEach(run -> kept.remove(run.node()));
+        // One that has just been replaced is not asked, and may still hold leases.
+        Stream<Integer> all = Stream.concat(nodes.stream(), promised.stream().map(Partners.Run::node));
+        return new TimeSurvey(all.distinct().toList(), dead, kept);
+    }
+
+    /** The process that answered for each node, if it said. */
+    Map<Integer, Partners.Run> answerers() {
+        Map<Integer, Partners.Run> byNode = new TreeMap<>();
+        partners().forEach((node, partners) -> byNode.put(node, partners.own()));
+        return byNode;
+    }
+
+    private Map<Integer, Partners> partners() {
+        Map<Integer, Partners> byNode = new TreeMap<>();
+        answers.forEach((node, answer) -> {
+            Partners partners = answer.survey().partners();
+            if (partners != null) {
+                byNode.put(node, partners);
+            }
+        });
+        return byNode;
     }
 
     int highestNodeId() {
@@ -125,9 +171,11 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, NavigableMap<Integer,
     /** How far cluster time should move up to the wall clocks, given how much of their lead has passed its probation. */
     long jumpNanos(long dueNanos) {
         long leadNanos = Math.max(0, wallTime() - highestTimestamp());
-        return believesWallClocks() && (isColdStart() || isAhead(wallTime()))
-                ? leadNanos
-                : Math.min(leadNanos, dueNanos);
+        if (believesWallClocks() && (isColdStart() || isAhead(wallTime()))) {
+            return leadNanos;
+        }
+        // The members alone may see a lead that a majority of all nodes does not. No jump would ever end that.
+        return isAhead(wallTime()) ? Math.min(leadNanos, dueNanos) : 0;
     }
 
     /** Whether most of these nodes' wall clocks show about this time. */

@@ -37,6 +37,9 @@ import org.slf4j.LoggerFactory;
  * bound, or a majority of every range's voters: each names the timeline in every frame, also after a restart, and a lease
  * needs frames from one of them. Otherwise the silent nodes could be serving some range on their own, and the only proof
  * left is that their bounds have grown too wide to write by. See journal/cluster-clock.md.
+ *
+ * <p>A call may reach a copy of a node's disk while the original holds the leases, or the other way round. So an answer
+ * counts only if every peer that has promises with that node has them with the process that answered.
  */
 final class TimelineChange {
     private static final Logger LOG = LoggerFactory.getLogger(TimelineChange.class);
@@ -94,7 +97,9 @@ final class TimelineChange {
                 return CompletableFuture.completedFuture(first.settlesTime());
             }
             // A timeline that binds and is never established would only be a burden, so the proof is tried out first.
-            return prove(first, first, 0).thenCompose(before -> replace(before).thenApply(_ -> before.settlesTime()));
+            TimeSurvey counted = counted(first);
+            return prove(counted, counted, 0)
+                    .thenCompose(before -> replace(before).thenApply(_ -> before.settlesTime()));
         });
     }
 
@@ -120,7 +125,7 @@ final class TimelineChange {
                             "no readings of their clocks reach this process. Check that its address leads here, and"
                                     + " not to a copy of its disk");
                     giveWayToRivals(charter, before);
-                    return survey(before.answering(), new BindTimeline(charter));
+                    return survey(before.answering(), new BindTimeline(charter)).thenApply(this::counted);
                 })
                 .thenCompose(bound -> outlastPromises(bound).thenCompose(_ -> prove(bound, before, 1)))
                 .thenCompose(after -> {
@@ -167,9 +172,10 @@ final class TimelineChange {
                 });
     }
 
-    /** A single silent node is not shown to have lost its leases, so it is given the time to need new ones. */
+    /** Release 0.6.0 does not show that a single silent node has lost its leases, so it is given the time to need new ones. */
     private CompletableFuture<Void> outlastPromises(TimeSurvey bound) {
-        return Futures.delay(cluster.loop(), bound.silent().size() == 1 ? TimelinePort.LEASE_LENGTH : Duration.ZERO);
+        boolean unproven = bound.silent().size() == 1 && !cluster.isUpgraded();
+        return Futures.delay(cluster.loop(), unproven ? TimelinePort.LEASE_LENGTH : Duration.ZERO);
     }
 
     /** Shows that the nodes which did not answer cannot take writes by themselves. Gives the newest answers. */
@@ -178,14 +184,17 @@ final class TimelineChange {
         if (silent.isEmpty()) {
             return CompletableFuture.completedFuture(answered);
         }
-        return survey(answered.answering(), new SurveyTime(silent)).thenApply(again -> {
-            require(again.silent().equals(silent), "a node stopped answering");
-            require(
-                    again.coversKeyspace() || hasExpired(before, again, ownTimelines),
-                    "nodes " + silent
-                            + " do not answer, and may be serving some range by themselves. Start them, or empty nodes at the addresses of those that are gone for good");
-            return again;
-        });
+        return survey(answered.answering(), new SurveyTime(silent))
+                .thenApply(this::counted)
+                .thenApply(again -> {
+                    require(again.silent().equals(silent), "a node stopped answering");
+                    require(again.answerers().equals(answered.answerers()), "another process answers for a node");
+                    require(
+                            again.coversKeyspace() || hasExpired(before, again, ownTimelines),
+                            "nodes " + silent
+                                    + " do not answer, and may be serving some range by themselves. Start them, or empty nodes at the addresses of those that are gone for good");
+                    return again;
+                });
     }
 
     /** Only this attempt's own timeline may have been added. Of two such attempts, one sees the other at an old member. */
@@ -194,6 +203,14 @@ final class TimelineChange {
         return outlivedHoldover.test(before)
                 && old.stream().allMatch(again::hasStopped)
                 && again.binding().size() <= old.size() + ownTimelines;
+    }
+
+    /** The answers that surely speak for their nodes' leases. */
+    private TimeSurvey counted(TimeSurvey survey) {
+        require(survey.justStarted().isEmpty(), "nodes " + survey.justStarted() + " have only just started");
+        TimeSurvey counted = survey.withoutStandIns();
+        require(counted.answers().containsKey(cluster.nodeId()), "peers deal with another process as this node");
+        return counted;
     }
 
     private CompletableFuture<TimeSurvey> survey(List<Integer> asked, Call<Surveyed> call) {

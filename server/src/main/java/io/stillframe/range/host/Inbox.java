@@ -27,6 +27,7 @@ import io.stillframe.range.reshape.Merges;
 import io.stillframe.range.reshape.Tombstones;
 import io.stillframe.range.state.Tombstone;
 import io.stillframe.wal.Wal;
+import java.util.List;
 
 /** Takes each message from a peer to whatever deals with it. */
 final class Inbox {
@@ -177,7 +178,7 @@ final class Inbox {
 
     private void onRejoinRequest(int from, Replica replica, PeerMessage.RejoinRequest request) {
         Leadership leadership = replica.raft.leadership();
-        if (leadership != null && leadership.isConfirmedWithout(from)) {
+        if (leadership != null && leadership.isConfirmedWithout(List.of(from))) {
             messenger.send(from, new PeerMessage.RejoinGrant(replica.id, request.incarnation(), leadership.term()));
         }
     }

@@ -47,7 +47,7 @@ final class NodeParts {
         Timelines knownTimelines = new Timelines(self, environment, clock);
         diskCheck = new DiskCheck(wal, config.diskInDoubt(), config.listener()::onStaleDisk);
         outbox = new Outbox(self, environment, random.nextLong(), config.peers(), diskCheck, clock, knownTimelines);
-        timeExchange = new TimeExchange(self, environment, outbox, knownTimelines);
+        timeExchange = new TimeExchange(self, environment, outbox, knownTimelines, diskCheck.hasRunBefore());
         NodeHealth health = new NodeHealth(self);
         Liveness liveness = new Liveness(environment, diskCheck, outbox, clock, timeExchange, health);
         Vouching vouching = new Vouching(self, wal, loop, diskCheck, liveness, config.listener()::onVouchedFor);

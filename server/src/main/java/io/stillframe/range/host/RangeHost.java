@@ -29,6 +29,7 @@ import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.copy.Mending;
 import io.stillframe.range.olddisk.Absences;
 import io.stillframe.range.olddisk.PeerNews;
+import io.stillframe.range.olddisk.Sighting;
 import io.stillframe.range.olddisk.Vouching;
 import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.peer.PeerCodec;
@@ -166,8 +167,27 @@ public final class RangeHost implements Ranges, AutoCloseable {
         return CompletableFuture.supplyAsync(vouching::absences, node.loop());
     }
 
+    public void hear(Sighting sighting) {
+        node.loop().execute(() -> shared.diskCheck.onSighting(sighting));
+    }
+
     public void hear(PeerNews news) {
         node.loop().execute(() -> vouching.hear(news));
+    }
+
+    /** Tells this process from others that run, or ran, as the same node. */
+    public long incarnation() {
+        return shared.outbox.incarnation;
+    }
+
+    public CompletableFuture<Sighting> sightingOf(int peer, long incarnation) {
+        return CompletableFuture.supplyAsync(
+                () -> new Sighting(node.id(), shared.diskCheck.witnessed(peer, incarnation)), node.loop());
+    }
+
+    /** See {@link Liveness#isForsaken}. */
+    public boolean isForsaken() {
+        return shared.services.liveness().isForsaken();
     }
 
     /** See {@link Vouching#hearOfAllNodes}. */

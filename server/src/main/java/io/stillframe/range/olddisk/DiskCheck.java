@@ -174,8 +174,7 @@ public final class DiskCheck {
     /** Takes in how far a run of the peer remembers this node's log to have been. */
     public void onAnswer(int node, long incarnation, long witnessed) {
         Peer peer = peer(node);
-        if (peer.vouched && witnessed - wal.durablePosition() > OUTRUN_BY) {
-            giveUp("node %d has seen another copy of this directory get further".formatted(node));
+        if (peer.vouched && giveUpIfOutrun(node, witnessed)) {
             return;
         }
         if (peer.vouched) {
@@ -204,6 +203,21 @@ public final class DiskCheck {
         } else if (!peer.answerSyncing) {
             peer.vouched = true;
         }
+    }
+
+    /** Takes in the word of a peer whose heartbeats do not arrive. That can show a twin, but vouches for nothing. */
+    public void onSighting(Sighting sighting) {
+        if (!stale && !doubts.awaitAnswerFrom(sighting.peer())) {
+            giveUpIfOutrun(sighting.peer(), sighting.position());
+        }
+    }
+
+    private boolean giveUpIfOutrun(int node, long witnessed) {
+        boolean outrun = witnessed - wal.durablePosition() > OUTRUN_BY;
+        if (outrun) {
+            giveUp("node %d has seen another copy of this directory get further".formatted(node));
+        }
+        return outrun;
     }
 
     /** Notes a peer's position. The first of each of its runs, and a leap, are reported back only once they are on disk. */

@@ -101,11 +101,7 @@ public final class Liveness implements Promises, Heartbeats {
     @Override
     public long heldFrom(int node) {
         Peer peer = peers.find(node);
-        if (peer == null) {
-            return NO_EPOCH;
-        }
-        Peer.Held held = peer.held;
-        return environment.steadyNanos() - held.untilNanos() < 0 ? held.epoch() : NO_EPOCH;
+        return peer == null ? NO_EPOCH : peer.held.epochAt(environment.steadyNanos());
     }
 
     /** It is asked several times for each entry, so it reads no clock. */
@@ -127,6 +123,13 @@ public final class Liveness implements Promises, Heartbeats {
                 .filter(peer -> peer.sharesRanges && heldFrom(peer.id) == NO_EPOCH)
                 .map(peer -> peer.id)
                 .toList();
+    }
+
+    /** Whether this node shares ranges, and holds a promise from none of their other nodes. Any thread. */
+    public boolean isForsaken() {
+        List<Peer> fellows =
+                peers.all().stream().filter(peer -> peer.sharesRanges).toList();
+        return !fellows.isEmpty() && fellows.stream().allMatch(peer -> heldFrom(peer.id) == NO_EPOCH);
     }
 
     public boolean refusesLeases(int node) {
@@ -221,8 +224,7 @@ public final class Liveness implements Promises, Heartbeats {
      * then the sender cannot resign for it, and gets none of the echoes that would let a disk in doubt in.
      */
     public boolean mayFormerRunLead(PeerFrame frame) {
-        OptionalLong untilNanos = peers.get(frame.from()).formerPromisesUntilNanos;
-        return untilNanos.isPresent() && environment.steadyNanos() - untilNanos.getAsLong() < 0;
+        return peers.get(frame.from()).mayFormerRunLead(environment.steadyNanos());
     }
 
     public void onHeartbeat(PeerFrame frame, Heartbeat heartbeat) {
@@ -290,7 +292,7 @@ public final class Liveness implements Promises, Heartbeats {
         boolean stalled = now - lastTickNanos > STALL_NANOS;
         lastTickNanos = now;
         boolean beat = now - lastHeartbeatNanos >= HEARTBEAT_NANOS;
-        for (Peer peer : List.copyOf(peers.all())) {
+        for (Peer peer : peers.all()) {
             lapse(peer, now, stalled);
             announce(peer);
             if (beat && (peer.sharesRanges || peer.asksForHeartbeats)) {

@@ -5,10 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 
-/** What this node knows of another. Only {@link #held} is read off the range loop. */
+/** What this node knows of another. Only the volatile fields are read off the range loop. */
 final class Peer {
     /** A promise from the peer, good until a time on this node's steady clock. */
-    record Held(long epoch, long untilNanos) {}
+    record Held(long epoch, long untilNanos) {
+        long epochAt(long nowNanos) {
+            return nowNanos - untilNanos < 0 ? epoch : Promises.NO_EPOCH;
+        }
+    }
 
     final int id;
 
@@ -34,7 +38,7 @@ final class Peer {
     /** When it last came back from a restart or a silence, or began to refuse leases. */
     OptionalLong cameOrWentNanos = OptionalLong.empty();
 
-    boolean sharesRanges;
+    volatile boolean sharesRanges;
     boolean asksForHeartbeats;
     boolean refusesLeases;
 
@@ -53,5 +57,9 @@ final class Peer {
 
     Peer(int id) {
         this.id = id;
+    }
+
+    boolean mayFormerRunLead(long nowNanos) {
+        return formerPromisesUntilNanos.isPresent() && nowNanos - formerPromisesUntilNanos.getAsLong() < 0;
     }
 }

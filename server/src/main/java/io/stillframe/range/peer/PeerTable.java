@@ -1,13 +1,13 @@
 package io.stillframe.range.peer;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Every peer heard of since this node started. */
 final class PeerTable {
-    private final List<Peer> all = new ArrayList<>();
+    private final List<Peer> all = new CopyOnWriteArrayList<>();
     private volatile @Nullable Peer[] byId = new Peer[0];
 
     /** Any thread. */

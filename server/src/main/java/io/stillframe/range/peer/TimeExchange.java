@@ -1,12 +1,14 @@
 package io.stillframe.range.peer;
 
 import io.stillframe.environment.Environment;
+import io.stillframe.raft.Promises;
 import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.Timelines;
 import io.stillframe.range.peer.PeerMessage.TimeAnswer;
 import io.stillframe.range.peer.PeerMessage.TimeQuery;
 import io.stillframe.range.peer.Peers.Lane;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -28,9 +30,13 @@ public final class TimeExchange {
     private final Outbox outbox;
     private final Timelines timelines;
     private final long periodNanosPerNode;
+    private final boolean hasRunBefore;
+    private final long startNanos;
     private volatile int clusterSize;
 
-    public TimeExchange(int self, Environment environment, Outbox outbox, Timelines timelines) {
+    public TimeExchange(int self, Environment environment, Outbox outbox, Timelines timelines, boolean hasRunBefore) {
+        this.hasRunBefore = hasRunBefore;
+        this.startNanos = environment.steadyNanos();
         this.self = self;
         this.environment = environment;
         this.outbox = outbox;
@@ -85,6 +91,24 @@ public final class TimeExchange {
             outbox.peers.get(node).timeAskedNanos = nowNanos;
             outbox.sendNow(node, Lane.HEARTBEAT, new TimeQuery(nowNanos));
         }
+    }
+
+    /** Those whose leases may rest on frames from before a timeline was bound here. */
+    public Partners partners() {
+        long nowNanos = environment.steadyNanos();
+        List<Partners.Run> runs = new ArrayList<>();
+        for (Peer peer : outbox.peers.all()) {
+            if (peer.givenEpoch != Promises.NO_EPOCH || peer.held.epochAt(nowNanos) != Promises.NO_EPOCH) {
+                runs.add(new Partners.Run(peer.id, peer.incarnation));
+            }
+            if (peer.mayFormerRunLead(nowNanos)) {
+                runs.add(new Partners.Run(peer.id, peer.formerIncarnation));
+            }
+        }
+        return new Partners(
+                new Partners.Run(self, outbox.incarnation),
+                runs,
+                !hasRunBefore || nowNanos - startNanos > Liveness.PROMISE.toNanos());
     }
 
     /** What answers a heartbeat. Nodes of version 0.3.0 know no readings, and are gone before any timeline binds. */

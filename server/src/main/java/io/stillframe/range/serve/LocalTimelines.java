@@ -1,6 +1,7 @@
 package io.stillframe.range.serve;
 
 import io.stillframe.protocol.Span;
+import io.stillframe.raft.Leadership;
 import io.stillframe.range.TimelinePort;
 import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.ClockMemo;
@@ -149,21 +150,20 @@ public final class LocalTimelines implements TimelinePort {
                 highest,
                 covered,
                 timelines.isResumed(),
-                List.copyOf(fellows));
+                List.copyOf(fellows),
+                timeExchange.partners());
     }
 
     /**
-     * Only the leaseholder knows a range's voters for sure. But one silent node is a majority only as the sole voter,
-     * and a range that has had several never goes back to that, so then any replica can speak, even with no leader.
+     * Only the leaseholder knows a range's voters for sure, and which processes act for them. That a voter has answered
+     * shows nothing: a copy of its disk may have, while the original serves the range with a silent node.
      */
     private static boolean covers(Replica replica, List<Integer> silent) {
-        if (silent.size() == 1) {
-            List<Integer> voters = replica.descriptor().voters();
-            return replica.hasData() && !voters.equals(silent);
-        }
-        return replica.view().holdsLease()
-                && isMinority(silent, replica.descriptor().voters())
-                && isMinority(silent, replica.raft.members().voters());
+        Leadership leadership = replica.raft.leadership();
+        return leadership != null
+                && replica.view().holdsLease()
+                && leadership.isConfirmedWithout(silent)
+                && isMinority(silent, replica.descriptor().voters());
     }
 
     private static boolean isMinority(List<Integer> silent, List<Integer> voters) {
