@@ -31,6 +31,7 @@ three flushed memtables on the heap, and 8 GiB of log or a quarter of the spare 
 
 In 600 `cluster` seeds the simulated operator had to vouch 74 times, often for several ranges of one seed. That is the price. Of about 15 cases that were
 traced in an earlier build, nearly all had a leader that had restarted, and two followers that both needed a copy.
+The `recovery` scenario had no such operator at first, and 5 of 120 of its seeds stalled.
 
 **A wrong turn.** At first a state counted as confirmed while its hash equalled a confirmed one. But a write that is wrongly skipped leaves the hash
 as it was. Confirmation now goes by index, and passes only over entries without data.

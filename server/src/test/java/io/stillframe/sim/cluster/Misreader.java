@@ -1,6 +1,5 @@
 package io.stillframe.sim.cluster;
 
-import io.stillframe.audit.DifferingReplicas.TrustReplica;
 import io.stillframe.audit.Mismatches;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Step;
@@ -19,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * Makes one host's replicas apply some writes differently: its store finds a value under keys that have none. The writes only
@@ -53,45 +51,13 @@ final class Misreader {
         return key.toString().endsWith(SUFFIX) ? new Version(key, 1, new byte[1]) : found;
     }
 
-    /**
-     * From now on an operator who knows the culprit ends each dispute that lasts, as when the third replica needs a copy. The
-     * operator also vouches for a leader that nothing is left to confirm.
-     */
+    /** From now on an operator who knows the culprit ends each dispute that lasts, as when the third replica needs a copy. */
     void stop(List<Host> hosts) {
         stopped = true;
         if (!suspects.isEmpty()) {
-            settleDisputes(hosts, List.of());
+            List<Host> sound = hosts.stream().filter(each -> each != host).toList();
+            new TrustingOperator(simulator, terminal, sound, Needs::disputed, "disputes ended by an operator").start();
         }
-        vouchForLastReplicas(hosts, List.of());
-    }
-
-    private void vouchForLastReplicas(List<Host> hosts, List<TrustReplica> seenBefore) {
-        List<TrustReplica> seen =
-                trustIfSeenAgain(hosts, Needs::uncompared, seenBefore, "uncompared leaders vouched for");
-        simulator.after(SETTLING.toNanos(), () -> vouchForLastReplicas(hosts, seen));
-    }
-
-    private void settleDisputes(List<Host> hosts, List<TrustReplica> seenBefore) {
-        List<Host> sound = hosts.stream().filter(each -> each != host).toList();
-        List<TrustReplica> seen = trustIfSeenAgain(sound, Needs::disputed, seenBefore, "disputes ended by an operator");
-        simulator.after(SETTLING.toNanos(), () -> settleDisputes(hosts, seen));
-    }
-
-    private List<TrustReplica> trustIfSeenAgain(
-            List<Host> hosts, Function<Needs, List<Long>> which, List<TrustReplica> seenBefore, String counter) {
-        List<TrustReplica> seen = new ArrayList<>();
-        for (Host each : hosts) {
-            Ranges ranges = each.ranges();
-            if (ranges != null) {
-                which.apply(ranges.integrity().damage().needs())
-                        .forEach(id -> seen.add(new TrustReplica(id, each.nodeId())));
-            }
-        }
-        seen.stream().filter(seenBefore::contains).forEach(trust -> {
-            simulator.count(counter);
-            terminal.send(trust);
-        });
-        return seen;
     }
 
     private void strikeLater() {
