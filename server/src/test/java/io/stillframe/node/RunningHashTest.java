@@ -326,10 +326,31 @@ class RunningHashTest {
     }
 
     @Test
+    void aSplitJustBeforeTheRestartLeavesBothHalvesCompared() {
+        start(3);
+        leaveNode1AloneWith(() -> cluster.result(
+                ranges(1).change(ranges(1).route(KEY).range().id(), new RangeChange.Split(KEY, 100, true))));
+        nodes.get(1).disk.store().flush();
+        nodes.get(1).kill();
+        nodes.get(3).kill();
+        nodes.get(3).start();
+        cluster.eventually("the start", () -> ranges(3) != null);
+        cluster.runFor(SOON);
+        ranges(3).discardData(ranges(3).route(KEY).range().id());
+
+        nodes.get(1).start();
+
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(isSound(3, "10")).isTrue();
+    }
+
+    @Test
     void aNewMemberDoesNotRepeatTheErrorOfALeaderWhoseFollowerAppliesNothing() {
         start(5);
         cluster.place(KEY, List.of(3, 2, 1));
         cluster.runFor(Duration.ofSeconds(5));
+        // Node 3 must not ask for its repair while node 2 still seems alive.
+        nodes.get(3).stall("jobs", Duration.ofSeconds(4));
         corrupt(3, "500");
         write(new Step.Increment(KEY, 1));
         within(SOON, () -> !serves(3));

@@ -3,7 +3,6 @@ package io.stillframe.range.reshape;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.protocol.RangeDescriptor;
-import io.stillframe.raft.Entry;
 import io.stillframe.raft.Leadership;
 import io.stillframe.raft.Raft;
 import io.stillframe.range.apply.Applier;
@@ -96,9 +95,7 @@ public final class Lifecycle implements Applier.Listener {
     @Override
     public void onApplied(Replica replica, ApplyTask task, Applied result) {
         RangeShape before = replica.shape();
-        // Entries without data change no key and give no reply, so they leave nothing to confirm.
-        boolean staysConfirmed =
-                replica.isConfirmed() && task.entries().stream().noneMatch(entry -> entry.kind() == Entry.Kind.DATA);
+        boolean staysConfirmed = replica.isConfirmed() && !task.hasData();
         if (task.absorbed() != null) {
             Replica right = requireNonNull(replicas.get(task.absorbed().shape().id()));
             staysConfirmed &= right.isConfirmed();

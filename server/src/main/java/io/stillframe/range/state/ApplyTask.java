@@ -29,4 +29,9 @@ public record ApplyTask(
         LogCommand first = LogCommand.decode(entries.getFirst().payload());
         return fetched.keySet().containsAll(EntryApplier.keysRead(first));
     }
+
+    /** Entries without data change no key and give no reply, so they leave nothing for another replica to confirm. */
+    public boolean hasData() {
+        return entries.stream().anyMatch(entry -> entry.kind() == Entry.Kind.DATA);
+    }
 }

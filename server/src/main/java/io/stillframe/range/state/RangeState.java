@@ -85,7 +85,7 @@ public final class RangeState {
     public static byte[] endorseOffer(byte[] offer, int receiver) {
         RangeState state = decodeOffer(offer);
         state.trust = Trust.TRUSTED;
-        state.confirmedIndex = state.applied.index();
+        state.confirm();
         RangeDescriptor range = state.shape.descriptor();
         if (!range.hasMember(receiver)) {
             Membership members = state.shape.membership().withLearner(receiver);
@@ -195,6 +195,14 @@ public final class RangeState {
 
     public Trust trust() {
         return trust;
+    }
+
+    boolean isConfirmed() {
+        return hash == 0 || confirmedIndex == applied.index();
+    }
+
+    void confirm() {
+        confirmedIndex = applied.index();
     }
 
     public long confirmedIndex() {

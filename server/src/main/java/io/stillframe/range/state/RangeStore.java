@@ -142,7 +142,16 @@ public final class RangeStore {
         RangeState state = task.state();
         RangeShape before = state.shape;
         LogForm formBefore = state.form;
+        boolean staysConfirmed = state.isConfirmed()
+                && !task.hasData()
+                && (task.absorbed() == null || task.absorbed().isConfirmed());
         Applied result = new EntryApplier(task, batch, journal, replies).run();
+        if (staysConfirmed) {
+            state.confirm();
+            if (result.born() != null) {
+                result.born().confirm();
+            }
+        }
         if (state.shape == before && state.form == formBefore) {
             journal.addPosition(state, batch);
         } else {
