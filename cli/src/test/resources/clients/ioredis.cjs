@@ -21,7 +21,8 @@ async function main() {
 
   const timestamp = await client.call("SF.PUT", "{io}a", "new");
   assert.deepEqual(await client.call("SF.GET", "{io}a"), ["new", timestamp]);
-  await assert.rejects(client.mset({ a: "1", b: "2" }), /CROSSGROUP/);
+  assert.equal(await client.mset({ a: "1", b: "2" }), "OK");
+  await assert.rejects(client.mset({ a: "1", ["b".repeat(9000)]: "2" }), /TOOLARGE/);
 
   await Promise.all([client.quit(), rival.quit()]);
   console.log("done");

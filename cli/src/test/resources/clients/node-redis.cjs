@@ -23,7 +23,8 @@ async function main() {
 
   const timestamp = await client.sendCommand(["SF.PUT", "{node}a", "new"]);
   assert.deepEqual(await client.sendCommand(["SF.GET", "{node}a"]), ["new", timestamp]);
-  await assert.rejects(client.mSet({ a: "1", b: "2" }), /CROSSGROUP/);
+  assert.equal(await client.mSet({ a: "1", b: "2" }), "OK");
+  await assert.rejects(client.mSet({ a: "1", ["b".repeat(9000)]: "2" }), /TOOLARGE/);
 
   await Promise.all([client.close(), rival.close()]);
   console.log("done");

@@ -25,6 +25,7 @@ check.assertIn("get", client.command())
 
 timestamp = client.execute_command("SF.PUT", "{py}a", "new")
 check.assertEqual(client.execute_command("SF.GET", "{py}a"), [b"new", timestamp])
-with check.assertRaisesRegex(redis.ResponseError, "CROSSGROUP"):
-    client.mset({"a": 1, "b": 2})
+check.assertTrue(client.mset({"a": 1, "b": 2}))
+with check.assertRaisesRegex(redis.ResponseError, "TOOLARGE"):
+    client.mset({"a": 1, "b" * 9000: 2})
 print("done")

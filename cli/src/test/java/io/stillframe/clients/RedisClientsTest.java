@@ -105,7 +105,9 @@ class RedisClientsTest {
                     .containsExactly("{jedis}a", "{jedis}n");
             assertThat(watcher.sendCommand(() -> "SF.PUT".getBytes(UTF_8), "{jedis}a", "3", "IFVERSION", "0"))
                     .isNull();
-            assertThatThrownBy(() -> client.mset("a", "1", "b", "2")).hasMessageStartingWith("CROSSGROUP");
+            assertThat(client.mset("a", "1", "b", "2")).isEqualTo("OK");
+            assertThatThrownBy(() -> client.mset("a", "1", "b".repeat(9000), "2"))
+                    .hasMessageStartingWith("TOOLARGE");
         }
     }
 
@@ -134,7 +136,9 @@ class RedisClientsTest {
             ScanIterator.scan(redis, ScanArgs.Builder.matches("{lettuce}*").limit(1))
                     .forEachRemaining(keys::add);
             assertThat(keys).containsExactly("{lettuce}a", "{lettuce}n");
-            assertThatThrownBy(() -> redis.mset(Map.of("a", "1", "b", "2"))).hasMessageStartingWith("CROSSGROUP");
+            assertThat(redis.mset(Map.of("a", "1", "b", "2"))).isEqualTo("OK");
+            assertThatThrownBy(() -> redis.mset(Map.of("a", "1", "b".repeat(9000), "2")))
+                    .hasMessageStartingWith("TOOLARGE");
         }
     }
 

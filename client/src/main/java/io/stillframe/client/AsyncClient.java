@@ -36,12 +36,14 @@ import java.util.function.LongSupplier;
  * with {@code cancel} or {@code orTimeout}, does not recall what has been sent.
  *
  * <p>Writes to one key that one thread makes take effect in that order, even when all are in flight at once. A read is
- * not ordered with a write that has not completed.
+ * not ordered with a write that has not completed. Nor is a write across groups ordered with another write on a key
+ * that both only increment, so transfers that share an account run side by side.
  */
 public final class AsyncClient implements AutoCloseable {
     private final Loop loop;
     private final ClientOptions options;
     private final Attachments attachments;
+    private final Anchors anchors = new Anchors();
 
     /** A node never reuses the arrays of a write, and its budgets allow for no copy of them. */
     private final boolean inNode;
@@ -239,7 +241,7 @@ public final class AsyncClient implements AutoCloseable {
             Validation.checkWatches(write);
             Write own = attachment.withOwnConditions(inNode ? write : WriteCopy.of(write));
             Dispatcher dispatcher = attachment.dispatcher();
-            Operation<T> operation = new WriteOperation<>(dispatcher, own, toResult);
+            Operation<T> operation = new WriteOperation<>(dispatcher, anchors.choose(own), !inNode, toResult);
             operation.goneNanos = goneNanos;
             return dispatcher.submit(operation);
         });

@@ -27,7 +27,10 @@ final class RepeatableOperation<T> extends Operation<T> {
 
     @Override
     boolean mayWrite() {
-        return !(request instanceof Request.Get || request instanceof Request.Scan || request instanceof Request.Time);
+        return !(request instanceof Request.Get
+                || request instanceof Request.Scan
+                || request instanceof Request.Time
+                || request instanceof Request.Inquire);
     }
 
     @Override
@@ -39,7 +42,7 @@ final class RepeatableOperation<T> extends Operation<T> {
                 }
             }
         }
-        return true;
+        return !(request instanceof Request.Prepare prepare) || prepare.part().liesIn(range.span);
     }
 
     /** A timestamp that some node has already given out is not in the future: this node's clock will catch up. */

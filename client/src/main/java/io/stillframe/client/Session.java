@@ -12,6 +12,8 @@ final class Session {
     /** It is odd, so no two ranges get the same id. */
     private static final long ID_SPREAD = 0x9e3779b97f4a7c15L;
 
+    final TransactionOrder transactions = new TransactionOrder();
+
     private final long id;
     private final Map<Long, Lane> busyLanes = new HashMap<>();
     private final Map<Key, Place> lastByKey = new HashMap<>();
@@ -87,6 +89,20 @@ final class Session {
         }
         lastByKey.put(key, place);
         return place;
+    }
+
+    /** An earlier write in the keys' queues that the transaction must wait for, or null. */
+    @Nullable
+    WriteOperation<?> blockerOf(WriteOperation<?> transaction) {
+        for (Map.Entry<Key, Boolean> use : transaction.uses().entrySet()) {
+            for (Place place = lastByKey.get(use.getKey()); place != null; place = place.earlier) {
+                if (place.write.serial < transaction.serial
+                        && !(use.getValue() && place.write.uses().getOrDefault(place.key, false))) {
+                    return place.write;
+                }
+            }
+        }
+        return null;
     }
 
     void leave(Place place) {

@@ -155,7 +155,7 @@ public final class StillframeClient implements AutoCloseable {
         return settle(() -> async.increment(key, delta));
     }
 
-    /** Applies all the steps atomically if all the conditions hold. Several keys must start with the same {tag}. */
+    /** Applies all the steps atomically if all the conditions hold. The keys may lie anywhere. */
     public Response.Written write(Write write) {
         return settle(() -> async.write(write));
     }

@@ -20,13 +20,16 @@ final class WriteCopy {
         write.conditions().forEach(condition -> conditions.add(of(condition)));
         List<Step> steps = new ArrayList<>(write.steps().size());
         write.steps().forEach(step -> steps.add(of(step)));
-        return new Write(conditions, steps, write.continueOnError(), write.deadline());
+        Key anchor = write.anchor();
+        return new Write(
+                conditions, steps, write.continueOnError(), write.deadline(), anchor == null ? null : of(anchor));
     }
 
     private static Condition of(Condition condition) {
         return switch (condition) {
             case Condition.HasVersion(Key key, long timestamp) -> new Condition.HasVersion(of(key), timestamp);
             case Condition.UnchangedSince(Key key, long timestamp) -> new Condition.UnchangedSince(of(key), timestamp);
+            case Condition.AtLeast(Key key, long least) -> new Condition.AtLeast(of(key), least);
         };
     }
 

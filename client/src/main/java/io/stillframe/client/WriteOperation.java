@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An attempt that went unanswered may still be on its way. So an attempt goes only to a node whose own clock, as
  * heard on that connection, will have passed its expiry by the write's deadline: nothing can land after its caller has
  * been told UNKNOWN. A retry keeps the expiry, since receipts go by it.
+ *
+ * <p>A write across groups is in no key's queue: see {@link TransactionOrder}.
  */
 final class WriteOperation<T> extends Operation<T> {
     private static final long[] NOTHING = {};
@@ -42,6 +45,15 @@ final class WriteOperation<T> extends Operation<T> {
     private final Write write;
     private final Session session;
     private final List<Session.Place> places = new ArrayList<>(1);
+    private final boolean crossesGroups;
+    private final boolean ordered;
+    private @Nullable Map<Key, Boolean> uses;
+
+    /** Until it has no earlier transaction to wait for, or as a transaction no earlier write. */
+    private boolean mayBeBlocked;
+
+    private boolean blocked;
+    private @Nullable List<WriteOperation<?>> blocking;
 
     /** It gets these with its first attempt. */
     private Session.@Nullable Lane lane;
@@ -61,24 +73,43 @@ final class WriteOperation<T> extends Operation<T> {
     private boolean awaitingTime;
     private @Nullable RpcConnection askedForTime;
 
-    /** Nobody may change the write's arrays, even after its future has completed. */
-    WriteOperation(Dispatcher dispatcher, Write write, Function<Response, T> toResult) {
+    /**
+     * Nobody may change the write's arrays, even after its future has completed.
+     *
+     * @param ordersTransactions false for a proxy, which orders those of each of its callers apart
+     */
+    WriteOperation(Dispatcher dispatcher, Write write, boolean ordersTransactions, Function<Response, T> toResult) {
         super(dispatcher, Validation.check(write), write.routingKey(), toResult);
         this.write = write;
         this.session = dispatcher.session;
+        this.crossesGroups = write.crossesGroups();
+        this.ordered = ordersTransactions || !crossesGroups;
+    }
+
+    /** See {@link TransactionOrder#usesOf}. */
+    Map<Key, Boolean> uses() {
+        if (uses == null) {
+            uses = TransactionOrder.usesOf(write);
+        }
+        return uses;
     }
 
     @Override
     void onStarted() {
-        write.conditions().forEach(condition -> queueFor(condition.key()));
-        write.steps().forEach(step -> queueFor(step.key()));
+        if (!crossesGroups) {
+            write.conditions().forEach(condition -> queueFor(condition.key()));
+            write.steps().forEach(step -> queueFor(step.key()));
+        } else if (ordered) {
+            session.transactions.add(this);
+        }
+        mayBeBlocked = !session.transactions.isEmpty();
     }
 
     /** By an old reading a new write would expire too early to ride out a failover, and a retry would not be sent. */
     @Override
     boolean prepareFor(RpcConnection connection) {
-        if (write.hasDeadline() && !connection.knowsDeadlines()) {
-            onRefused(Response.Failure.DEADLINE_NEEDS_UPGRADE);
+        if (write.hasNewFields() && !connection.knowsDeadlines()) {
+            onRefused(Response.Failure.needsUpgrade(write));
             return false;
         }
         boolean asked = connection == askedForTime;
@@ -116,7 +147,7 @@ final class WriteOperation<T> extends Operation<T> {
 
     @Override
     boolean isHeldBack() {
-        if (awaitingTime) {
+        if (awaitingTime || isBlocked()) {
             return true;
         }
         // It can name only writes of its own lane, so it waits while those before it are in several.
@@ -128,6 +159,27 @@ final class WriteOperation<T> extends Operation<T> {
             }
         }
         return false;
+    }
+
+    private boolean isBlocked() {
+        if (mayBeBlocked && !blocked) {
+            WriteOperation<?> blocker = session.transactions.blockerOf(this);
+            if (blocker == null && crossesGroups) {
+                blocker = session.blockerOf(this);
+            }
+            if (blocker == null) {
+                mayBeBlocked = false;
+            } else {
+                blocker.block(this);
+            }
+        }
+        return blocked;
+    }
+
+    private void block(WriteOperation<?> later) {
+        blocking = blocking == null ? new ArrayList<>(1) : blocking;
+        blocking.add(later);
+        later.blocked = true;
     }
 
     @Override
@@ -206,12 +258,24 @@ final class WriteOperation<T> extends Operation<T> {
                     giveUp("the write was refused");
                 }
             }
+            case OUT_OF_TIME -> {
+                // One more attempt would still be unanswered at the timeout, and leave the outcome unknown.
+                if (isUnsettled()
+                        || lifeNanos()
+                                <= 2
+                                        * (Math.min(dispatcher.timeout.toNanos(), Limits.RETRY_WINDOW_NANOS)
+                                                / MARGIN_ONE_IN)) {
+                    giveUp("the write ran out of time");
+                } else {
+                    retry();
+                }
+            }
             case NOT_UPGRADED -> {
                 // Another leader may have heard of the upgrade first, and applied an earlier attempt.
                 if (isUnsettled()) {
                     retry();
                 } else {
-                    fail(ErrorCode.ERR, failure.message());
+                    fail(crossesGroups ? ErrorCode.CROSSGROUP : ErrorCode.ERR, failure.message());
                 }
             }
             // These depend only on the write, or are its recorded outcome, so they hold for every attempt.
@@ -233,6 +297,15 @@ final class WriteOperation<T> extends Operation<T> {
         }
         places.forEach(session::leave);
         wakeFollowers();
+        if (crossesGroups && ordered) {
+            session.transactions.remove(this);
+        }
+        if (blocking != null) {
+            for (WriteOperation<?> later : blocking) {
+                later.blocked = false;
+                later.wake();
+            }
+        }
     }
 
     private void askForTime(RpcConnection connection, Duration pause) {

@@ -13,4 +13,7 @@ public sealed interface Condition {
      * then has expired. The timestamp of an absent key's version, 0, is refused: it does not say since when.
      */
     record UnchangedSince(Key key, long timestamp) implements Condition {}
+
+    /** The key's integer, which is 0 if it is absent, is at least this before the write. It fails for any other value. */
+    record AtLeast(Key key, long least) implements Condition {}
 }

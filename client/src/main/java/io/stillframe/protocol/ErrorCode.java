@@ -4,7 +4,7 @@ package io.stillframe.protocol;
 public enum ErrorCode {
     /** A bad request. Nothing was written. */
     ERR,
-    /** A write names keys of more than one group. Nothing was written. */
+    /** A write names keys of more than one group, and some node still runs 0.6.0. Nothing was written. */
     CROSSGROUP,
     /** A key, value, request or reply is over its limit. Nothing was written. */
     TOOLARGE,
@@ -33,5 +33,9 @@ public enum ErrorCode {
     /** The write's own deadline has passed. It was not applied, and never will be. */
     EXPIRED,
     /** Internal: the request needs a release that some node does not run yet. This attempt wrote nothing. Callers see ERR. */
-    NOT_UPGRADED
+    NOT_UPGRADED,
+    /** Internal: a transaction holds some of the keys. This attempt wrote nothing. Only nodes see it. */
+    KEYS_HELD,
+    /** Internal: a write across ranges expired before it could be decided. This attempt wrote nothing. Callers see UNAVAILABLE. */
+    OUT_OF_TIME
 }

@@ -14,6 +14,11 @@ public final class Limits {
     /** A request that names more keys than this is large: it is handled away from the threads that others share. */
     public static final int ORDINARY_KEYS_MAX = 4096;
 
+    /** The most conditions and steps in a write whose keys are of several groups. */
+    public static final int TRANSACTION_KEYS_MAX = ORDINARY_KEYS_MAX;
+
+    public static final int TRANSACTION_BYTES_MAX = 4 << 20;
+
     /** Room for the largest request together with the headers that replication adds. */
     public static final int FRAME_BYTES_MAX = 24 << 20;
 

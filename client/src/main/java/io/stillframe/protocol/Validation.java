@@ -26,25 +26,33 @@ public final class Validation {
             case Request.Load load -> checkJob(load.job(), checkRows(load.rows()));
             case Request.Discard discard -> checkJob(discard.job(), checkSpan(discard.span()));
             case Request.Unfence unfence -> checkJob(unfence.job(), checkSpan(unfence.span()));
+            case Request.Prepare prepare -> checkKey(prepare.anchor()) + check(prepare.part());
+            case Request.Resolve resolve -> checkSpan(resolve.span()) + checkKeys(resolve.wanted());
+            case Request.Inquire inquire -> checkKey(inquire.routingKey());
         };
     }
 
     public static int check(Write write) {
         require(!write.steps().isEmpty() || !write.conditions().isEmpty(), "a write must name at least one key");
         require(write.deadline() > 0, "a deadline is a timestamp, which is a positive integer");
-        Key first = write.routingKey();
+        require(
+                write.anchor() == null || write.anyKey(write.routingKey()::equals),
+                "a write's anchor must be one of its keys");
         long bytes = 0;
         for (Condition condition : write.conditions()) {
-            bytes += checkMember(first, condition.key());
+            bytes += checkKey(condition.key());
         }
         for (Step step : write.steps()) {
-            bytes += checkMember(first, step.key());
+            bytes += checkKey(step.key());
             if (step instanceof Step.Set set) {
                 require(
                         set.when() != Step.When.IF_EQUAL || set.expected() != null,
                         "IF_EQUAL needs a value to compare");
                 bytes += checkValue(set.value()) + checkValue(set.expected());
             }
+        }
+        if (write.crossesGroups()) {
+            checkTransaction(write.conditions().size() + write.steps().size(), bytes);
         }
         return checkTotal(bytes);
     }
@@ -73,6 +81,10 @@ public final class Validation {
             case Request.Fence unused -> 1;
             case Request.Discard unused -> 1;
             case Request.Unfence unused -> 1;
+            case Request.Prepare prepare ->
+                prepare.part().conditions().size() + prepare.part().steps().size();
+            case Request.Resolve resolve -> Math.max(1, resolve.wanted().size());
+            case Request.Inquire unused -> 1;
         };
     }
 
@@ -97,8 +109,12 @@ public final class Validation {
     private static int checkGet(Request.Get get) {
         require(!get.keys().isEmpty(), "a read must name at least one key");
         checkTimestamp(get.asOf());
+        return checkKeys(get.keys());
+    }
+
+    private static int checkKeys(List<Key> keys) {
         long bytes = 0;
-        for (Key key : get.keys()) {
+        for (Key key : keys) {
             bytes += checkKey(key);
         }
         return checkTotal(bytes);
@@ -138,15 +154,14 @@ public final class Validation {
         return checkTotal(bytes);
     }
 
-    private static int checkMember(Key first, Key key) {
-        int bytes = checkKey(key);
-        if (key != first && !key.isInGroupOf(first)) {
+    private static void checkTransaction(int keys, long bytes) {
+        if (keys > Limits.TRANSACTION_KEYS_MAX || bytes > Limits.TRANSACTION_BYTES_MAX) {
             throw new StillframeException(
-                    ErrorCode.CROSSGROUP,
-                    "keys '%s' and '%s' are in different groups; start both with the same {tag} to write them together"
-                            .formatted(first, key));
+                    ErrorCode.TOOLARGE,
+                    ("a write of %d keys and %d bytes is over the limit of %d keys and %d bytes;"
+                                    + " divide it, or start all its keys with the same {tag}")
+                            .formatted(keys, bytes, Limits.TRANSACTION_KEYS_MAX, Limits.TRANSACTION_BYTES_MAX));
         }
-        return bytes;
     }
 
     /** A bound may be the successor of the longest key, which is one byte longer. */

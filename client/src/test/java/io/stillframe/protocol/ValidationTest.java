@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -12,14 +13,24 @@ class ValidationTest {
     private static final Key KEY = Key.of("{a}k");
 
     @Test
-    void aWriteStaysWithinOneGroup() {
+    void aWriteAcrossGroupsHasLowerLimits() {
         assertThat(Validation.check(deleting("{a}1", "{a}2", "{a}"))).isPositive();
         assertThat(Validation.check(deleting("plain", "plain"))).isPositive();
-        assertThat(refusalOf(deleting("{a}1", "{b}1"))).isEqualTo(ErrorCode.CROSSGROUP);
-        assertThat(refusalOf(deleting("one", "two"))).isEqualTo(ErrorCode.CROSSGROUP);
-        assertThat(refusalOf(
-                        new Write(List.of(new Condition.HasVersion(Key.of("x"), 0)), List.of(Step.delete(KEY)), false)))
-                .isEqualTo(ErrorCode.CROSSGROUP);
+        List<Step> most = IntStream.range(0, Limits.TRANSACTION_KEYS_MAX)
+                .mapToObj(i -> Step.put(Key.of("k" + i), new byte[1000]))
+                .toList();
+        assertThat(Validation.check(of(most))).isPositive();
+        assertThat(refusalOf(new Write(List.of(new Condition.HasVersion(KEY, 0)), most, false)))
+                .isEqualTo(ErrorCode.TOOLARGE);
+        assertThat(refusalOf(of(List.of(most.getFirst(), Step.put(KEY, new byte[Limits.TRANSACTION_BYTES_MAX])))))
+                .isEqualTo(ErrorCode.TOOLARGE);
+    }
+
+    @Test
+    void anAnchorIsOneOfItsWritesKeys() {
+        assertThat(Validation.check(deleting("one", "two").withAnchor(Key.of("two"))))
+                .isPositive();
+        assertThat(refusalOf(deleting("one", "two").withAnchor(KEY))).isEqualTo(ErrorCode.ERR);
     }
 
     @Test

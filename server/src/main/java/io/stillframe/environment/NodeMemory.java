@@ -20,7 +20,7 @@ public final class NodeMemory {
     /** What a node spends its memory on, in hundredths of its heap. */
     public enum Share {
         /** The store's caches and memtables on the heap. The store sizes them to fit. */
-        STORE(34),
+        STORE(32),
         /** The log's recent entries. The log sizes its cache to fit. */
         LOG(4),
         /** Requests to this node's ranges, until they are answered. */
@@ -33,6 +33,8 @@ public final class NodeMemory {
         CONDITIONS(1),
         /** Receipts of recent writes. Those of the least busy ranges go to the store when it is full. */
         RECEIPTS(4),
+        /** Keys and values that unfinished transactions hold. While it is full, this node's leaders prepare no more. */
+        TRANSACTIONS(2),
         /** Operators' and nodes' calls, apart from requests so that an overloaded cluster can still be run. */
         CALLS(1),
         /** Backups' pages and files, from being read until the destination has them. */

@@ -88,7 +88,7 @@ sealed interface Reply {
             case FUTURE, NOT_UPGRADED -> ErrorCode.ERR;
             case RESTORING, NOT_HERE, DISK_FULL -> ErrorCode.UNAVAILABLE;
             // These speak of the last attempt only. An earlier one may have been applied.
-            case ISSUED_TOO_LONG_AGO, OUT_OF_ORDER -> ErrorCode.UNKNOWN;
+            case ISSUED_TOO_LONG_AGO, OUT_OF_ORDER, KEYS_HELD, OUT_OF_TIME -> ErrorCode.UNKNOWN;
         };
     }
 }

@@ -19,6 +19,7 @@ final class Task {
     int grantedLanes;
 
     private final Consumer<Reply> onReply;
+    private final boolean orderedWrite;
 
     /** The next of the reads of the same key that share this read's answer. */
     private @Nullable Task sharer;
@@ -30,10 +31,13 @@ final class Task {
         this.operation = operation;
         this.keys = operation.keys();
         this.onReply = onReply;
+        this.orderedWrite = operation instanceof RedisOperation.OrderedWrite ordered
+                && (keys.size() == 1 || !ordered.write().crossesGroups());
     }
 
+    /** The backend orders no write across groups, or all connections would wait for each other on a hot key. */
     boolean isOrderedWrite() {
-        return operation instanceof RedisOperation.OrderedWrite;
+        return orderedWrite;
     }
 
     boolean canShareRead() {

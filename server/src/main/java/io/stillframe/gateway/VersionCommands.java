@@ -49,6 +49,12 @@ final class VersionCommands {
                     }
                     conditions.add(hasVersion(arguments.key(), arguments));
                 }
+                case "IFATLEAST" -> {
+                    if (!steps.isEmpty()) {
+                        throw new Refusal("ERR every IFATLEAST must come before the first PUT, DEL or INCRBY");
+                    }
+                    conditions.add(new Condition.AtLeast(arguments.key(), arguments.integer()));
+                }
                 case "PUT" -> steps.add(Step.put(arguments.key(), arguments.bytes()));
                 case "DEL" -> steps.add(Step.delete(arguments.key()));
                 case "INCRBY" -> steps.add(new Step.Increment(arguments.key(), arguments.integer()));

@@ -9,6 +9,7 @@ import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
 import io.stillframe.range.Ranges;
 import io.stillframe.range.ReadTimer;
 import io.stillframe.range.WriteTrace;
@@ -126,7 +127,7 @@ final class FrontDoor {
         }
         int named = disk.full() ? nodeId : full.getFirst();
         return new Response.Failure(
-                hopeless && request instanceof Request.Attempt ? ErrorCode.DISK_FULL : ErrorCode.UNAVAILABLE,
+                hopeless && isWrite(request) ? ErrorCode.DISK_FULL : ErrorCode.UNAVAILABLE,
                 "the disk of node " + named + " is full; free some space, delete keys or add nodes");
     }
 
@@ -138,13 +139,21 @@ final class FrontDoor {
         if (request instanceof Request.Load load && FenceToken.undoes(load.job()) && disk.spareBytes() > 0) {
             return false;
         }
-        return addsData(request) || (request instanceof Request.Attempt && disk.spareBytes() <= 0);
+        return addsData(request) || (isWrite(request) && disk.spareBytes() <= 0);
+    }
+
+    private static boolean isWrite(Request request) {
+        return request instanceof Request.Attempt || request instanceof Request.Prepare;
+    }
+
+    private static boolean onlyDeletes(Write write) {
+        return write.steps().stream().allMatch(step -> step instanceof Step.Set set && set.value() == null);
     }
 
     private static boolean addsData(Request request) {
         return switch (request) {
-            case Request.Attempt attempt ->
-                !attempt.write().steps().stream().allMatch(step -> step instanceof Step.Set set && set.value() == null);
+            case Request.Attempt attempt -> !onlyDeletes(attempt.write());
+            case Request.Prepare prepare -> !onlyDeletes(prepare.part());
             case Request.Load load -> load.rows().stream().anyMatch(Version::isLive);
             default -> false;
         };

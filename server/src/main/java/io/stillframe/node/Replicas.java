@@ -32,6 +32,7 @@ record Replicas(
         Wal log,
         PeerLinks links,
         PeerLinks copyLinks,
+        ClientCourier courier,
         RangeHost ranges) {
 
     /** Waits for the disk. */
@@ -96,6 +97,7 @@ record Replicas(
         PeerLinks copyLinks = new PeerLinks(environment, copyLoop, self, roster::addressOf);
         Peers peers =
                 (node, lane, frame) -> (lane == Peers.Lane.BULK ? copyLinks : links).send(node, lane.ordinal(), frame);
+        ClientCourier courier = new ClientCourier(environment, config.address(), self);
         RangeHost ranges = RangeHost.start(new RangeHostConfig(
                 identity.nodeId(),
                 environment,
@@ -104,10 +106,12 @@ record Replicas(
                 log,
                 store,
                 peers,
+                courier,
                 diskAge != DiskAge.CURRENT,
                 roster::isUpgraded,
                 listener));
-        return new Replicas(identity, roster, diskAge, store, rangeLoop, copyLoop, log, links, copyLinks, ranges);
+        return new Replicas(
+                identity, roster, diskAge, store, rangeLoop, copyLoop, log, links, copyLinks, courier, ranges);
     }
 
     /** Takes a peer's frame, and gives the loop that its link belongs on. */
@@ -120,6 +124,7 @@ record Replicas(
         ranges.close();
         links.close();
         copyLinks.close();
+        courier.close();
         Futures.await(CompletableFuture.runAsync(() -> {}, rangeLoop));
         log.close();
     }

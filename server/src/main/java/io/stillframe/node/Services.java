@@ -117,6 +117,7 @@ final class Services implements AgentConfig.Host {
         fullPeers = new FullPeers(agent, ranges);
         frontDoor = new FrontDoor(identity.nodeId(), ranges, fullPeers, loop, governor, onWrite);
         ranges.watchFullDisks(frontDoor::hasFullDisk);
+        replicas.courier().serveHereWith(frontDoor::serve);
         server.onPeerFrame(replicas::receive).onRequest(frontDoor::serve);
         agent.reportWarnings(() -> hasOldDisk() ? List.of(OLD_DISK) : List.of());
         dateLastDoubt(loop);

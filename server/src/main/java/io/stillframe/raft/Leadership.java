@@ -12,6 +12,7 @@ import io.stillframe.raft.RaftMessage.Rejected;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,8 +104,13 @@ public final class Leadership {
 
     /** Appends an entry stamped above every earlier one, and no lower than the host's clock. */
     public Entry propose(Entry.Kind kind, byte[] payload) {
+        return propose(kind, payload, LongUnaryOperator.identity());
+    }
+
+    /** The function may raise the stamp. */
+    public Entry propose(Entry.Kind kind, byte[] payload, LongUnaryOperator stamping) {
         check(acceptsProposals(), "nothing is proposed during a handover");
-        long timestamp = Math.max(log.lastTimestamp() + 1, host.clock());
+        long timestamp = stamping.applyAsLong(Math.max(log.lastTimestamp() + 1, host.clock()));
         Entry entry = new Entry(log.lastIndex() + 1, term, timestamp, kind, payload);
         raft.append(entry);
         if (kind == Entry.Kind.DATA) {

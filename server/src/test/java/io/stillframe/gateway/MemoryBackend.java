@@ -91,6 +91,7 @@ class MemoryBackend implements Backend {
         Version newest = read(condition.key(), Request.LATEST);
         return switch (condition) {
             case Condition.HasVersion has -> has.timestamp() == (newest.isLive() ? newest.timestamp() : 0);
+            case Condition.AtLeast _ -> throw new UnsupportedOperationException("only real ranges test a bound");
             case Condition.UnchangedSince since -> newest.timestamp() <= since.timestamp();
         };
     }

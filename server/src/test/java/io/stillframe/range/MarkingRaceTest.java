@@ -80,6 +80,7 @@ class MarkingRaceTest {
                 wal,
                 store,
                 (_, _, _) -> {},
+                new TestCourier(loop, _ -> new CompletableFuture<>()),
                 false,
                 () -> true,
                 new Unheard()));

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** Five simulated nodes, with one range on the first three, for stories about the range layer. */
 final class TestCluster {
@@ -42,6 +43,7 @@ final class TestCluster {
     private BiPredicate<Integer, PeerMessage> lost = (_, _) -> false;
     private boolean framesCarryClocks = true;
     private long oneWayNanos = 300_000;
+    private Predicate<Request> delayed = _ -> false;
     private long sequence;
     private long nextRangeId = 3;
 
@@ -50,6 +52,7 @@ final class TestCluster {
         for (int id = 1; id <= 5; id++) {
             int from = id;
             nodes.add(new TestNode(id, simulator, (to, _, frame) -> deliver(from, to, frame)));
+            node(id).carrier = this::carry;
             node(id).start(first.hasMember(id) ? List.of(first) : List.of(), false);
         }
         moveLease("", 1);
@@ -59,6 +62,28 @@ final class TestCluster {
         if (!cutOff.contains(from) && !cutOff.contains(to) && !separated.containsAll(List.of(from, to))) {
             simulator.after(oneWayNanos, () -> node(to).ranges.receive(filter(to, frame)));
         }
+    }
+
+    /** The requests of transactions that this picks stay on their way until it is replaced. */
+    void delayRequests(Predicate<Request> which) {
+        delayed = which;
+    }
+
+    private CompletableFuture<Response> carry(Request request) {
+        CompletableFuture<Response> reply = new CompletableFuture<>();
+        carry(request, reply);
+        return reply;
+    }
+
+    private void carry(Request request, CompletableFuture<Response> reply) {
+        simulator.after(
+                oneWayNanos,
+                () -> nodes.stream()
+                        .filter(node -> !delayed.test(request)
+                                && holdsLease(node, request.routingKey().toString()))
+                        .findFirst()
+                        .ifPresentOrElse(
+                                node -> node.ranges.serve(request, reply::complete), () -> carry(request, reply)));
     }
 
     private byte[] filter(int to, byte[] bytes) {

@@ -1,6 +1,8 @@
 package io.stillframe.range;
 
 import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
 import io.stillframe.range.host.RangeHost;
 import io.stillframe.range.host.RangeHostConfig;
 import io.stillframe.range.peer.Peers;
@@ -17,7 +19,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** The range layer of one simulated node, with nothing above it. */
@@ -32,6 +36,7 @@ final class TestNode implements RangeListener {
     Wal wal;
     RangeHost ranges;
     String staleEvidence;
+    Function<Request, CompletableFuture<Response>> carrier = _ -> new CompletableFuture<>();
     UnaryOperator<Store> storeWrapper = UnaryOperator.identity();
 
     private final Simulator simulator;
@@ -58,7 +63,17 @@ final class TestNode implements RangeListener {
         try {
             wal = Wal.open(process, loop, logFolder.mount(), logOptions);
             ranges = RangeHost.start(new RangeHostConfig(
-                    id, process, loop, this::write, wal, store, peers, diskInDoubt, () -> true, this));
+                    id,
+                    process,
+                    loop,
+                    this::write,
+                    wal,
+                    store,
+                    peers,
+                    new TestCourier(loop, carrier),
+                    diskInDoubt,
+                    () -> true,
+                    this));
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

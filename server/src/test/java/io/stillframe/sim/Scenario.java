@@ -32,6 +32,8 @@ public enum Scenario {
     LARGE,
     /** A cluster whose every seed has a rolling upgrade. */
     UPGRADE,
+    /** A cluster whose every seed has a bank. */
+    BANK,
     /** Whole nodes as a standby, which is promoted and then has a prefix rolled back. */
     RECOVERY,
     /** Whole nodes and clients under continuous backup, with replacements, changes of key and deletions beside it. */
@@ -79,6 +81,7 @@ public enum Scenario {
             case REDIS -> new ClusterScenario(simulator, false, Extra.REDIS).run();
             case LARGE -> new ClusterScenario(simulator, false, Extra.LARGE_VALUES).run();
             case UPGRADE -> new ClusterScenario(simulator, false, Extra.UPGRADE).run();
+            case BANK -> new ClusterScenario(simulator, false, Extra.BANK).run();
             case ZONES -> new ClusterScenario(simulator, true).run();
         }
     }

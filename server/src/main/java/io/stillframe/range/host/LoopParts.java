@@ -49,6 +49,7 @@ import io.stillframe.range.serve.Requests;
 import io.stillframe.range.serve.SealedReplicas;
 import io.stillframe.range.state.Applied;
 import io.stillframe.range.state.RangeStore;
+import io.stillframe.range.txn.Transactions;
 import io.stillframe.runtime.Loop;
 import io.stillframe.wal.Wal;
 import java.util.List;
@@ -74,7 +75,7 @@ final class LoopParts implements Replica.Events {
     final Mending mending;
     final Inbox inbox;
     final Reads reads;
-    final Requests requests;
+    final Transactions requests;
     final HeldLeases leases;
     final LocalTimelines timelines;
 
@@ -177,7 +178,9 @@ final class LoopParts implements Replica.Events {
                 comparisons);
 
         reads = new Reads(node, replicas, shared.store, clock, mending);
-        requests = new Requests(services, replicas, shared.store, reads, new EarlyReads(node, replicas, shared.store));
+        Requests ofOneRange =
+                new Requests(services, replicas, shared.store, reads, new EarlyReads(node, replicas, shared.store));
+        requests = new Transactions(services, replicas, ofOneRange, writer, config.courier());
         leases = new HeldLeases(replicas, clock);
         timelines = new LocalTimelines(node, replicas, clock, shared.services.timelines(), shared.timeExchange);
     }
@@ -215,12 +218,14 @@ final class LoopParts implements Replica.Events {
     public void onNewState(Replica replica) {
         baselines.onNewState(replica);
         comparisons.onNewState(replica);
+        requests.onChanged(replica);
     }
 
     @Override
     public void onApplied(Replica replica, Applied result) {
         baselines.onApplied(replica, result);
         comparisons.onApplied(replica, result);
+        requests.onChanged(replica);
     }
 
     private void receiveFromSelf(PeerMessage.ForRange message) {

@@ -3,6 +3,7 @@ package io.stillframe.range.host;
 import io.stillframe.environment.Environment;
 import io.stillframe.range.RangeListener;
 import io.stillframe.range.peer.Peers;
+import io.stillframe.range.txn.Courier;
 import io.stillframe.runtime.Loop;
 import io.stillframe.storage.Store;
 import io.stillframe.wal.Wal;
@@ -25,6 +26,7 @@ public record RangeHostConfig(
         Wal wal,
         Store store,
         Peers peers,
+        Courier courier,
         boolean diskInDoubt,
         BooleanSupplier isUpgraded,
         RangeListener listener) {}

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * All that anyone knows of one leader's writes in flight: those that it has logged, and its store does not show yet.
  *
  * <p>A write's <i>mark</i> is the stamp of the entry before it, plus one. That is known before the clock is read, and the
- * write has been applied once the replica is sealed at its mark. <b>A write is marked before it is stamped,</b> so a
+ * write has been applied once the replica has applied up to its mark. <b>A write is marked before it is stamped,</b> so a
  * reader that finds no mark knows that the write will be stamped above the time at which it looked.
  *
  * <p>Only the range loop changes marks. Any thread may read them, and must look at the replica's view afterwards: marks
@@ -22,6 +22,7 @@ public final class WriteMarks {
     private volatile long newestMark;
     private volatile long anyKeyMark;
     private volatile long newestStamp;
+    private volatile long newestPrepare;
 
     /** The hashes of keys whose writes must wait; null while there are none. */
     private @Nullable Set<Integer> reserved;
@@ -41,6 +42,16 @@ public final class WriteMarks {
         }
         newestMark = mark;
         newestStamp = BEING_STAMPED;
+    }
+
+    /** For the range loop. The write that was marked last is a transaction's prepare. */
+    public void onPrepared() {
+        newestPrepare = newestMark;
+    }
+
+    /** At or above the mark of every prepare that this leader has logged. */
+    public long newestPrepare() {
+        return newestPrepare;
     }
 
     void onStamped(long stamp) {

@@ -5,6 +5,7 @@ import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.replica.ReplicaView;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,16 @@ import org.jspecify.annotations.Nullable;
 final class EarlierWrites {
     static final EarlierWrites NONE = new EarlierWrites(List.of());
 
-    private record Due(Replica replica, long mark) {}
+    /** A mark to be applied; or with a key, a timestamp up to which its holds are to be written. */
+    private record Due(Replica replica, long mark, @Nullable Key held) {
+        boolean isOver() {
+            if (held == null) {
+                return replica.hasApplied(mark);
+            }
+            ReplicaView view = replica.view();
+            return view.lease() == null || !view.held().mayWrite(held, mark);
+        }
+    }
 
     private final List<Due> dues;
 
@@ -49,6 +59,24 @@ final class EarlierWrites {
         return found;
     }
 
+    /** Any thread. The transactions that hold some of the read's keys, and may commit at or below the timestamp. */
+    static EarlierWrites ofHolds(Request request, long upTo, ReplicaTable replicas) {
+        Replica first = replicas.floor(request.routingKey());
+        List<Key> keys = switch (request) {
+            case Request.Get get -> get.keys();
+            case Request.Scan scan when first != null -> first.view().held().unwrittenIn(scan.span(), upTo);
+            default -> List.of();
+        };
+        List<Due> dues = new ArrayList<>(1);
+        for (Key key : keys) {
+            Replica replica = replicas.floor(key);
+            if (replica != null && replica.view().held().mayWrite(key, upTo)) {
+                dues.add(new Due(replica, upTo, key));
+            }
+        }
+        return new EarlierWrites(dues);
+    }
+
     private static Span spanOf(Replica replica) {
         return replica.view().shape().span();
     }
@@ -60,7 +88,7 @@ final class EarlierWrites {
         EarlierWrites more = this == NONE ? new EarlierWrites(new ArrayList<>(1)) : this;
         boolean sameRange = !dues.isEmpty() && dues.getLast().replica() == replica;
         more.dues.add(
-                new Due(replica, sameRange ? Math.max(mark, dues.removeLast().mark()) : mark));
+                new Due(replica, sameRange ? Math.max(mark, dues.removeLast().mark()) : mark, null));
         return more;
     }
 
@@ -69,7 +97,7 @@ final class EarlierWrites {
     Replica awaited() {
         while (!dues.isEmpty()) {
             Due due = dues.getLast();
-            if (!due.replica().hasApplied(due.mark())) {
+            if (!due.isOver()) {
                 return due.replica();
             }
             dues.removeLast();

@@ -4,6 +4,7 @@ import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Validity;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.range.replica.ReplicaTable;
 import java.util.List;
 
 /**
@@ -11,8 +12,25 @@ import java.util.List;
  *
  * @param passed what the clock showed before the earlier writes were looked up, if the answer is to state its validity
  * @param outlines whether the values may be left out, so that their size does not matter
+ * @param arrivedBy cluster time had not passed this when the read arrived
  */
-record Read(Request request, ClusterClock.Passed passed, EarlierWrites earlier, boolean outlines) {
+record Read(Request request, ClusterClock.Passed passed, EarlierWrites earlier, boolean outlines, long arrivedBy) {
+    Read(Request request, ClusterClock.Passed passed, EarlierWrites earlier, boolean outlines) {
+        this(request, passed, earlier, outlines, Long.MAX_VALUE);
+    }
+
+    /** It must wait for the transactions that may commit at or below this. */
+    long upTo() {
+        return asOf(request) == Request.LATEST ? arrivedBy : asOf(request);
+    }
+
+    /** The same read, to go on after the transactions that hold its keys. Later ones commit above the clock's upper bound. */
+    Read afterHolds(ClusterClock clock, ReplicaTable replicas) {
+        long bound = clock.mayStampWrites() ? Math.min(arrivedBy, clock.stamp()) : arrivedBy;
+        long upTo = asOf(request) == Request.LATEST ? bound : asOf(request);
+        return new Read(request, passed, EarlierWrites.ofHolds(request, upTo, replicas), outlines, bound);
+    }
+
     /** The timestamp that a read asks for. */
     static long asOf(Request request) {
         return switch (request) {

@@ -13,6 +13,7 @@ import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.runtime.Loop;
 import io.stillframe.storage.Store;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <p>For a key without a value the second says less: it also holds after a set and a delete. So the write is logged only
  * if no entry between the look-up and its own has marked such a key. If one has, the write reserves its keys, waits for
  * the writes in flight and looks again. So no stream of writes can starve it.
+ *
+ * <p>A transaction that holds a watched key changes it without a mark. So the look-up is refused until that has ended.
  */
 final class Watches {
     private static final long NO_SUCH_VERSION = Long.MAX_VALUE;
@@ -48,8 +51,8 @@ final class Watches {
         }
     }
 
-    /** An attempt with its watches replaced, and the watched keys that were found without a value. */
-    private record Resolved(Request.Attempt attempt, boolean changed, List<Key> absent) {}
+    /** A proposal with its watches replaced, and the watched keys that were found without a value. */
+    private record Resolved(Proposal proposal, boolean changed, List<Key> absent) {}
 
     Watches(Loop loop, ReplicaTable replicas, Store store, WaitingRoom room, ReadPath reads, WritePath writes) {
         this.loop = loop;
@@ -70,46 +73,48 @@ final class Watches {
     }
 
     /** Any thread. */
-    void attempt(Request.Attempt attempt, Consumer<Response> reply) {
-        Key key = attempt.routingKey();
+    void propose(Proposal proposal, Consumer<Response> reply) {
+        Key key = proposal.command().routingKey();
         Replica replica = replicas.floor(key);
         if (replica == null) {
             reply.accept(new Response.Redirect(null));
             return;
         }
         ReplicaView view = replica.view();
-        long since = attempt.write().latestSince();
-        if (since <= view.sealedAt()) {
-            lookUp(attempt, new Baseline(replica, view, null), reply);
+        long since = proposal.write().latestSince();
+        if (since <= view.appliedAt()) {
+            lookUp(proposal, new Baseline(replica, view, null), reply);
             return;
         }
         // Writes up to that time are no change, so the look-up must show them. A read seals it, or refuses the future.
         reads.serve(new Request.Get(List.of(key), since), found -> {
-            if (since <= replica.view().sealedAt() || found instanceof Response.Values) {
-                attempt(attempt, reply);
+            if (since <= replica.view().appliedAt() || found instanceof Response.Values) {
+                propose(proposal, reply);
             } else {
                 reply.accept(found);
             }
         });
     }
 
-    private void lookUp(Request.Attempt attempt, Baseline baseline, Consumer<Response> reply) {
-        List<Key> keys =
-                attempt.write().conditions().stream().map(Condition::key).toList();
+    private void lookUp(Proposal proposal, Baseline baseline, Consumer<Response> reply) {
+        List<Key> keys = proposal.write().conditions().stream()
+                .filter(Condition.UnchangedSince.class::isInstance)
+                .map(Condition::key)
+                .toList();
         reads.lookUp(baseline.replica(), keys, baseline.reserved() != null, found -> {
             if (!(found instanceof Response.Values values)) {
                 release(baseline);
                 reply.accept(found);
                 return;
             }
-            Resolved resolved = resolve(attempt, values.versions(), store.gcThreshold());
+            Resolved resolved = resolve(proposal, values.versions(), store.gcThreshold());
             // One that is bound to fail is logged all the same, since an earlier attempt may have been applied.
-            Footprint footprint = resolved.changed() ? Footprint.NONE : Footprint.of(attempt.write());
+            Footprint footprint = resolved.changed() ? Footprint.NONE : proposal.footprint();
             if (resolved.changed() || resolved.absent().isEmpty()) {
                 release(baseline);
-                writes.attempt(resolved.attempt(), footprint, reply);
+                writes.propose(resolved.proposal(), footprint, reply);
             } else {
-                room.submit(new GuardedWrite(attempt, resolved, footprint, baseline, reply));
+                room.submit(new GuardedWrite(proposal, resolved, footprint, baseline, reply));
             }
         });
     }
@@ -124,17 +129,17 @@ final class Watches {
 
     /** A write that may be logged only if its absent keys have not been written since they were looked up. */
     private final class GuardedWrite extends WritePath.PendingWrite {
-        private final Request.Attempt original;
+        private final Proposal original;
         private final Footprint absent;
         private final Baseline baseline;
 
         GuardedWrite(
-                Request.Attempt original,
+                Proposal original,
                 Resolved resolved,
                 Footprint footprint,
                 Baseline baseline,
                 Consumer<Response> reply) {
-            writes.super(resolved.attempt(), footprint, reply);
+            writes.super(resolved.proposal(), footprint, reply);
             this.original = original;
             this.absent = Footprint.of(resolved.absent());
             this.baseline = baseline;
@@ -152,7 +157,7 @@ final class Watches {
                 return true;
             }
             if (baseline.continuesIn(replica)
-                    && replica.marks.of(absent) <= baseline.view().sealedAt()) {
+                    && replica.marks.of(absent) <= baseline.view().appliedAt()) {
                 return super.tryLog(replica);
             }
             Footprint keys = footprint.plus(absent);
@@ -170,15 +175,15 @@ final class Watches {
         }
     }
 
-    private static Resolved resolve(Request.Attempt attempt, List<Version> versions, long gcThreshold) {
-        Write write = attempt.write();
+    private static Resolved resolve(Proposal proposal, List<Version> versions, long gcThreshold) {
+        Write write = proposal.write();
+        Iterator<Version> watched = versions.iterator();
         List<Condition> conditions = new ArrayList<>();
         List<Key> absent = new ArrayList<>();
         boolean changed = false;
-        for (int i = 0; i < versions.size(); i++) {
-            Condition condition = write.conditions().get(i);
+        for (Condition condition : write.conditions()) {
             if (condition instanceof Condition.UnchangedSince(Key key, long since)) {
-                long required = requiredVersion(versions.get(i), since, gcThreshold);
+                long required = requiredVersion(watched.next(), since, gcThreshold);
                 condition = new Condition.HasVersion(key, required);
                 changed |= required == NO_SUCH_VERSION;
                 if (required == 0) {
@@ -187,15 +192,7 @@ final class Watches {
             }
             conditions.add(condition);
         }
-        Request.Attempt resolved = new Request.Attempt(
-                attempt.session(),
-                attempt.sequence(),
-                attempt.settledBelow(),
-                attempt.issuedAt(),
-                attempt.after(),
-                attempt.follows(),
-                write.withConditions(conditions));
-        return new Resolved(resolved, changed, absent);
+        return new Resolved(proposal.resolved(write.withConditions(conditions)), changed, absent);
     }
 
     private static long requiredVersion(Version latest, long since, long gcThreshold) {

@@ -1,19 +1,20 @@
 package io.stillframe.range.serve;
 
-import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.range.WriteTrace;
 import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.range.hold.HeldKeys;
 import io.stillframe.range.replica.Footprint;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.state.LogCommand;
+import io.stillframe.range.state.LogForm;
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /**
- * Takes a write into its range's log, and its outcome back to its caller. A rule for when a write may be logged belongs
- * in {@link PendingWrite}, and one for when it may be answered in {@link LoggedWrite}. What it does is decided when its
+ * Takes a write into its range's log, and its outcome back to its caller. A rule for when a write may be logged or answered belongs in {@link PendingWrite}. What it does is decided when its
  * entry is applied, in {@code range.state}.
  */
 final class WritePath {
@@ -23,6 +24,7 @@ final class WritePath {
     private final EarlyReads earlyReads;
     private final CommitWait commitWait;
     private final LostReplies lostReplies;
+    private final Turns turns;
 
     WritePath(
             LocalNode node,
@@ -30,7 +32,9 @@ final class WritePath {
             WaitingRoom room,
             EarlyReads earlyReads,
             CommitWait commitWait,
-            LostReplies lostReplies) {
+            LostReplies lostReplies,
+            Turns turns) {
+        this.turns = turns;
         this.node = node;
         this.clock = clock;
         this.room = room;
@@ -39,14 +43,29 @@ final class WritePath {
         this.lostReplies = lostReplies;
     }
 
-    /** Any thread. The attempt's conditions must be such as every replica can evaluate; see {@link Watches}. */
-    void attempt(Request.Attempt attempt, Footprint footprint, Consumer<Response> reply) {
-        room.submit(new PendingWrite(attempt, footprint, reply));
+    /** Any thread. Its conditions must be such as every replica can evaluate; see {@link Watches}. */
+    void propose(Proposal proposal, Footprint footprint, Consumer<Response> reply) {
+        PendingWrite write = new PendingWrite(proposal, footprint, reply);
+        if (proposal.hasTurn() && node.loop().inLoop()) {
+            room.place(write);
+        } else {
+            room.submit(write);
+        }
+    }
+
+    /** For the range loop. A client whose write has waited in vain is told only to try again. */
+    void awaitTurn(Proposal proposal, Consumer<Response> reply) {
+        turns.await(
+                proposal,
+                outcome -> reply.accept(
+                        proposal.command() instanceof LogCommand.Attempt attempt && outcome.equals(HeldKeys.REFUSAL)
+                                ? new Response.Redirect(room.route(attempt.routingKey()))
+                                : outcome));
     }
 
     /** Any thread. For a step of a restore. */
     void restore(Request step, Consumer<Response> reply) {
-        room.submit(new PendingWrite(step, Footprint.ANY_KEY, 0, reply));
+        propose(new Proposal(LogCommand.of(step), 0), Footprint.ANY_KEY, reply);
     }
 
     /** Any thread. Lifting reveals the restore, so whatever its readers write next must be stamped above its visible time. */
@@ -58,7 +77,7 @@ final class WritePath {
         }
         commitWait.onceRevealable(
                 lift.visibleAt(),
-                () -> room.submit(new PendingWrite(lift, Footprint.ANY_KEY, lift.visibleAt(), reply)),
+                () -> propose(new Proposal(LogCommand.of(lift), lift.visibleAt()), Footprint.ANY_KEY, reply),
                 reply);
     }
 
@@ -67,21 +86,34 @@ final class WritePath {
         final Footprint footprint;
         private final byte[] command;
         private final boolean isAttempt;
+        private final boolean isPrepare;
+        private final boolean hasTurn;
+        private final Duration patience;
+        private final Proposal.Stamper stamper;
+        private long stamp;
 
-        PendingWrite(Request.Attempt attempt, Footprint footprint, Consumer<Response> reply) {
-            this(attempt, footprint, attempt.after() + 1, reply);
-            earlyReads.start(attempt.write());
-        }
-
-        private PendingWrite(Request request, Footprint footprint, long notBefore, Consumer<Response> reply) {
-            super(room, request.routingKey(), notBefore, reply);
+        PendingWrite(Proposal proposal, Footprint footprint, Consumer<Response> reply) {
+            super(room, proposal.command().routingKey(), proposal.notBefore(), reply);
+            LogCommand.Routed routed = proposal.command();
             this.footprint = footprint;
-            this.command = LogCommand.of(request).encode(node.logForm());
-            this.isAttempt = request instanceof Request.Attempt;
+            // A coordinator has seen that every node is upgraded, even if this one has not heard yet.
+            this.command = routed.encode(routed instanceof LogCommand.OfTransaction ? LogForm.TAGGED : node.logForm());
+            this.isAttempt = routed instanceof LogCommand.Attempt;
+            this.isPrepare = routed instanceof LogCommand.Prepare;
+            this.hasTurn = proposal.hasTurn();
+            this.patience = proposal.patience();
+            this.stamper = proposal.stamper();
+            if (routed instanceof LogCommand.OfWrite writing) {
+                earlyReads.start(writing.write());
+            }
         }
 
         @Override
         final boolean tryAt(Replica replica) {
+            if (!stamper.accepts(replica)) {
+                abandon();
+                return true;
+            }
             return replica.proposer() != null
                     && replica.view().serves(key)
                     && clock.mayStampWrites()
@@ -94,38 +126,42 @@ final class WritePath {
             if (replica.marks.isReserved(footprint)) {
                 return false;
             }
-            log(replica);
+            if (!hasTurn && turns.haveLineFor(footprint)) {
+                onHeld();
+            } else {
+                log(replica);
+            }
             return true;
         }
 
         final void log(Replica replica) {
-            LoggedWrite logged = new LoggedWrite(key, command, isAttempt, reply);
             replica.countRequest(key);
-            replica.propose(command, footprint, logged);
-            logged.stamp = replica.log.lastTimestamp();
+            replica.propose(command, footprint, stamper, this::onOutcome);
+            stamp = replica.log.lastTimestamp();
+            if (isPrepare) {
+                replica.marks.onPrepared();
+            }
             if (reply instanceof WriteTrace trace) {
                 replica.trace(trace);
             }
         }
-    }
 
-    /** A write that waits for the outcome of its entry, and then for cluster time to pass its stamp. */
-    private final class LoggedWrite implements Consumer<Response> {
-        private final Key key;
-        private final byte[] command;
-        private final boolean isAttempt;
-        private final Consumer<Response> reply;
-        private long stamp;
-
-        LoggedWrite(Key key, byte[] command, boolean isAttempt, Consumer<Response> reply) {
-            this.key = key;
-            this.command = command;
-            this.isAttempt = isAttempt;
-            this.reply = reply;
+        private void onHeld() {
+            if (patience.isZero()) {
+                reply.accept(HeldKeys.REFUSAL);
+            } else {
+                awaitTurn(
+                        new Proposal((LogCommand.Routed) LogCommand.decode(command), notBefore, patience, stamper),
+                        reply);
+            }
         }
 
-        @Override
-        public void accept(Response outcome) {
+        /** Its entry has been applied or given up. The answer waits for cluster time to pass its stamp. */
+        private void onOutcome(Response outcome) {
+            if (outcome.equals(HeldKeys.REFUSAL)) {
+                onHeld();
+                return;
+            }
             if (reply instanceof WriteTrace trace) {
                 trace.end(WriteTrace.Stage.APPLY);
             }
@@ -139,10 +175,10 @@ final class WritePath {
             }
         }
 
-        /** The receipt of an earlier attempt has only its timestamp. */
+        /** Its receipt has only a timestamp. */
         private void answerFromHistory(Response due) {
             if (due instanceof Response.Done applied) {
-                lostReplies.rebuild(command, applied.timestamp(), reply);
+                lostReplies.rebuild(key, command, applied.timestamp(), applied.timestamp() < stamp, reply);
             } else {
                 reply.accept(due);
             }

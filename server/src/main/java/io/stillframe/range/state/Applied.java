@@ -2,6 +2,7 @@ package io.stillframe.range.state;
 
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Response;
+import io.stillframe.range.hold.HeldKeys;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ public record Applied(
         long[] hashes,
         @Nullable RangeState born,
         Tombstone tombstoneOfBorn,
+        HeldKeys heldKeys,
         List<Key> coldKeys) {
 
     Applied(
@@ -30,10 +32,10 @@ public record Applied(
             long[] hashes,
             @Nullable RangeState born,
             List<Key> coldKeys) {
-        this(shape, position, outcomes, hashes, born, Tombstone.NONE, coldKeys);
+        this(shape, position, outcomes, hashes, born, Tombstone.NONE, HeldKeys.NONE, coldKeys);
     }
 
-    Applied with(Tombstone tombstone) {
-        return new Applied(shape, position, outcomes, hashes, born, tombstone, coldKeys);
+    Applied with(Tombstone tombstone, HeldKeys held) {
+        return new Applied(shape, position, outcomes, hashes, born, tombstone, held, coldKeys);
     }
 }

@@ -13,6 +13,8 @@ import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.raft.Entry;
 import io.stillframe.raft.Membership;
+import io.stillframe.range.hold.HeldKeys;
+import io.stillframe.range.hold.Holds;
 import io.stillframe.storage.Store;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -41,6 +43,7 @@ final class EntryApplier {
     private final ReplyRoom replies;
     private final Function<Key, Version> latest = this::latest;
     private final Consumer<Version> put = this::put;
+    private final TransactionApplier transactions;
     private RunningHash effects;
     private @Nullable RangeState born;
     private long timestamp;
@@ -55,6 +58,7 @@ final class EntryApplier {
         this.journal = journal;
         this.replies = replies;
         this.effects = new RunningHash(state.hash);
+        this.transactions = new TransactionApplier(state, journal, this::evaluate, put);
     }
 
     Applied run() {
@@ -89,7 +93,7 @@ final class EntryApplier {
             effects = new RunningHash(0);
         }
         RangeShape before = state.shape;
-        Response response = command == null ? applyBare(entry) : apply(command);
+        Response response = command == null ? applyBare(entry) : apply(command, entry);
         if (state.shape != before) {
             effects.addReshaped(state.shape, timestamp);
         }
@@ -119,12 +123,12 @@ final class EntryApplier {
         LargeWrite large = task.large();
         return switch (entry.kind()) {
             case EMPTY, MEMBERSHIP -> null;
-            case DATA, CONTROL -> large == null ? LogCommand.decode(entry.payload()) : large.attempt;
+            case DATA, CONTROL -> large == null ? LogCommand.decode(entry.payload()) : large.command;
         };
     }
 
     static List<Key> keysRead(@Nullable LogCommand command) {
-        return command instanceof LogCommand.Attempt attempt ? WriteEvaluator.keysRead(attempt.write()) : List.of();
+        return command instanceof LogCommand.OfWrite writing ? WriteEvaluator.keysRead(writing.write()) : List.of();
     }
 
     private boolean areAtHand(List<Key> keys) {
@@ -171,10 +175,10 @@ final class EntryApplier {
         return done();
     }
 
-    private Response apply(LogCommand command) {
+    private Response apply(LogCommand command, Entry entry) {
         switch (command) {
             case LogCommand.Routed routed -> {
-                return serve(routed);
+                return serve(routed, entry);
             }
             case LogCommand.Ingest ingest -> {
                 if (!ingest.fits(state.shape)) {
@@ -194,24 +198,44 @@ final class EntryApplier {
         return done();
     }
 
-    private Response serve(LogCommand.Routed command) {
+    private Response serve(LogCommand.Routed command, Entry entry) {
         Span span = state.shape.span();
-        if (state.shape.isFrozen() || !span.contains(command.routingKey())) {
+        if (state.shape.isFrozen() || !liesIn(command, span)) {
             return NOT_SERVED;
         }
         Fences fences = state.shape.fences();
         return switch (command) {
-            case LogCommand.Attempt attempt -> write(attempt);
+            case LogCommand.Attempt attempt -> write(attempt, null);
+            case LogCommand.Decide decide -> write(decide.attempt(), decide);
+            case LogCommand.Prepare prepare ->
+                isFenced(prepare.write()) ? Fences.REFUSAL : transactions.prepare(prepare, effects, replies);
+            case LogCommand.Resolve _, LogCommand.Raise _, LogCommand.Forget _ -> {
+                TransactionApplier.settle(state.openHolds(), command, put);
+                journal.addSettlement(state, entry.payload());
+                yield done();
+            }
             case LogCommand.Load load -> load(load);
-            case LogCommand.Fence fence ->
-                setFences(fences.raise(fence.job(), span.intersect(fence.span()), timestamp));
+            case LogCommand.Fence fence -> fence(fence.job(), span.intersect(fence.span()));
             case LogCommand.Discard discard -> discard(discard.job(), span.intersect(discard.span()));
             case LogCommand.Unfence lift ->
                 setFences(fences.lift(lift.job(), span.intersect(lift.span()), lift.visibleAt()));
         };
     }
 
-    private Response write(LogCommand.Attempt attempt) {
+    private static boolean liesIn(LogCommand.Routed command, Span span) {
+        return span.contains(command.routingKey())
+                && !(command instanceof LogCommand.OfWrite writing
+                        && writing.write().crossesGroups()
+                        && !writing.write().liesIn(span));
+    }
+
+    /** The fence stops new prepares at once. Its job hears of it only once the old ones have ended, and asks again until then. */
+    private Response fence(long job, Span part) {
+        Response raised = setFences(state.shape.fences().raise(job, part, timestamp));
+        return raised instanceof Response.Done && state.peekAtHolds().isAnyHeld(part) ? NOT_SERVED : raised;
+    }
+
+    private Response write(LogCommand.Attempt attempt, LogCommand.@Nullable Decide decide) {
         Sessions sessions = state.sessions(timestamp);
         Response screened = sessions.screen(attempt, timestamp);
         if (screened != null) {
@@ -220,16 +244,22 @@ final class EntryApplier {
         if (isFenced(attempt.write())) {
             return Fences.REFUSAL;
         }
-        Outcome outcome = evaluate(attempt.write());
+        Outcome outcome = decide == null ? transactions.write(null, attempt.write()) : transactions.decide(decide);
+        if (outcome == null) {
+            return HeldKeys.REFUSAL;
+        }
         effects.addOutcome(outcome);
-        Receipt receipt = sessions.add(Receipt.of(attempt, outcome), timestamp);
+        // A decider knows only its own part's results.
+        Outcome kept =
+                decide != null && outcome instanceof Outcome.Written ? new Outcome.ResultsDropped(timestamp) : outcome;
+        Receipt receipt = sessions.add(Receipt.of(attempt, kept), timestamp);
         journal.addReceipt(state, receipt);
         return receipt.hasLostItsReply() ? replies.admit(outcome) : outcome.toResponse();
     }
 
-    private Outcome evaluate(Write write) {
+    private Outcome evaluate(Write write, Consumer<Version> versions) {
         LargeWrite large = task.large();
-        return large == null ? WriteEvaluator.apply(write, timestamp, latest, put) : large.applyTo(put);
+        return large == null ? WriteEvaluator.apply(write, timestamp, latest, versions) : large.applyTo(versions);
     }
 
     private boolean isFenced(Write write) {
@@ -296,6 +326,9 @@ final class EntryApplier {
         RangeShape right =
                 whole.next(split.rightId(), whole.generation(), span.withStart(split.key()), members, split.pinned());
         born = new RangeState(right, LogPosition.first(timestamp), state.divideSessions(right.span(), timestamp));
+        List<Holds> holds = List.of(state.peekAtHolds());
+        born.holds = Holds.within(right.span(), holds);
+        state.holds = Holds.within(state.shape.span(), holds);
     }
 
     /** Freezing keeps the generation that the left range asked for. Any other step outdates requests still in flight. */
@@ -327,6 +360,7 @@ final class EntryApplier {
                         left.membership(),
                         left.descriptor().pinned());
         effects.addMerged(right.hash);
+        state.holds = Holds.within(span, List.of(state.peekAtHolds(), right.peekAtHolds()));
         state.sessions(timestamp).addAll(right.sessions(timestamp), timestamp);
     }
 

@@ -8,6 +8,9 @@ import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
+import io.stillframe.range.hold.Decision;
+import io.stillframe.range.hold.Hold;
+import io.stillframe.range.hold.Holds;
 import io.stillframe.storage.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -40,8 +43,13 @@ final class Journal {
     private static final int POSITION = 1;
     private static final int RECEIPT = 2;
 
-    /** A record with one field, whose number is one of those two. */
+    /** A record with one field, whose number is one of those two, or of the next two. */
     private static final int TAGGED = 3;
+
+    private static final int NEW_HOLDS = 4;
+
+    /** A log entry that changes or ends holds or decisions. */
+    private static final int HOLDS_ENTRY = 5;
 
     /** A range is saved once this many bytes of pages have followed its first unsaved change. */
     private static final Knob UNSAVED_BYTES_MAX = Knob.limit("unsaved bytes of the journal", 8 << 20);
@@ -89,6 +97,26 @@ final class Journal {
             page.writeByte(RECEIPT).writeVarint(state.shape.id()).writeLong(state.applied.timestamp());
             PositionalStates.writeReceipt(page, receipt);
         }
+    }
+
+    void addHold(RangeState state, Hold hold, long base) {
+        page.writeByte(TAGGED).writeVarint(state.shape.id());
+        int start = pageFields.begin(NEW_HOLDS);
+        TaggedTransactions.writeHold(pageFields, hold, base);
+        pageFields.end(start);
+    }
+
+    void addDecision(RangeState state, Decision decision) {
+        page.writeByte(TAGGED).writeVarint(state.shape.id());
+        int start = pageFields.begin(NEW_HOLDS);
+        TaggedTransactions.writeDecision(pageFields, decision);
+        pageFields.end(start);
+    }
+
+    /** Notes an entry that has gone to {@link TransactionApplier#settle}. */
+    void addSettlement(RangeState state, byte[] payload) {
+        page.writeByte(TAGGED).writeVarint(state.shape.id());
+        pageFields.bytes(HOLDS_ENTRY, payload);
     }
 
     /** Notes the entries that the range has applied in this batch, none of which changed its shape or form. */
@@ -258,6 +286,15 @@ final class Journal {
                     switch (field.number()) {
                         case POSITION -> replay(state, TaggedStates.readProgress(field.fields()), onMoved);
                         case RECEIPT -> replay(state, TaggedReceipts.readReceipt(field.fields()));
+                        case NEW_HOLDS ->
+                            TaggedTransactions.readInto(
+                                    state == null ? new Holds() : state.openHolds(), field.fields());
+                        case HOLDS_ENTRY -> {
+                            byte[] payload = field.bytes();
+                            if (state != null) {
+                                TransactionApplier.settle(state.openHolds(), LogCommand.decode(payload), _ -> {});
+                            }
+                        }
                         default -> field.skip();
                     }
                 }

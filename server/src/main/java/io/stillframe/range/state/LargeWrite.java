@@ -12,12 +12,12 @@ import java.util.function.Consumer;
  * from the store's writer, which meanwhile serves the other ranges.
  */
 public final class LargeWrite {
-    final LogCommand.Attempt attempt;
+    final LogCommand.OfWrite command;
     private final Outcome outcome;
     private final List<Version> versions;
 
-    private LargeWrite(LogCommand.Attempt attempt, Outcome outcome, List<Version> versions) {
-        this.attempt = attempt;
+    private LargeWrite(LogCommand.OfWrite command, Outcome outcome, List<Version> versions) {
+        this.command = command;
         this.outcome = outcome;
         this.versions = versions;
     }
@@ -28,10 +28,10 @@ public final class LargeWrite {
 
     /** The store must hold all earlier entries of the range, and take no later one until this has been applied. */
     public static LargeWrite evaluate(Entry entry, Store store) {
-        LogCommand.Attempt attempt = LogCommand.attemptIn(entry.payload());
+        LogCommand.OfWrite command = (LogCommand.OfWrite) LogCommand.decode(entry.payload());
         List<Version> versions = new ArrayList<>();
-        Outcome outcome = WriteEvaluator.apply(attempt.write(), entry.timestamp(), store::latest, versions::add);
-        return new LargeWrite(attempt, outcome, versions);
+        Outcome outcome = WriteEvaluator.apply(command.write(), entry.timestamp(), store::latest, versions::add);
+        return new LargeWrite(command, outcome, versions);
     }
 
     Outcome applyTo(Consumer<Version> put) {

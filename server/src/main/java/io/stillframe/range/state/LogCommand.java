@@ -3,12 +3,15 @@ package io.stillframe.range.state;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.TryId;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.raft.Entry;
 import io.stillframe.storage.run.Parcel;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The payload of a log entry. A leader proposes a control command only when it is valid, and one at a time. */
 public sealed interface LogCommand {
@@ -17,10 +20,30 @@ public sealed interface LogCommand {
         Key routingKey();
     }
 
+    /** One that evaluates conditions and steps. */
+    sealed interface OfWrite extends Routed {
+        Write write();
+
+        OfWrite with(Write other);
+    }
+
+    /** A step of a transaction across ranges. It has only the tagged form. */
+    sealed interface OfTransaction extends Routed {}
+
     /** What replicas need of a {@link Request.Attempt}. The leader has resolved its watches. */
     record Attempt(long session, long sequence, long settledBelow, long issuedAt, long[] follows, Write write)
-            implements Routed {
+            implements OfWrite {
         private static final long[] NO_SEQUENCES = {};
+
+        public static Attempt of(Request.Attempt attempt) {
+            return new Attempt(
+                    attempt.session(),
+                    attempt.sequence(),
+                    attempt.settledBelow(),
+                    attempt.issuedAt(),
+                    attempt.follows(),
+                    attempt.write());
+        }
 
         static long[] sequences(List<Long> numbers) {
             return numbers.isEmpty()
@@ -32,7 +55,60 @@ public sealed interface LogCommand {
         public Key routingKey() {
             return write.routingKey();
         }
+
+        @Override
+        public Attempt with(Write other) {
+            return new Attempt(session, sequence, settledBelow, issuedAt, follows, other);
+        }
     }
+
+    /** Votes on one range's part of a transaction, and holds its keys unless a condition is false. */
+    record Prepare(TryId id, Key anchor, Write write) implements OfWrite, OfTransaction {
+        @Override
+        public Key routingKey() {
+            return write.routingKey();
+        }
+
+        @Override
+        public Prepare with(Write other) {
+            return new Prepare(id, anchor, other);
+        }
+    }
+
+    /**
+     * Ends a transaction at its anchor. If the attempt is applied, the try has committed at this entry's timestamp.
+     *
+     * @param attempt has what no part has prepared, which may be nothing, and names the anchor
+     * @param parts the spans in which the try has holds
+     * @param falseAt if not 0, a part found a condition false at this timestamp
+     * @param failure of a step in some part
+     */
+    record Decide(TryId id, Attempt attempt, List<Span> parts, long falseAt, Response.@Nullable Failure failure)
+            implements OfWrite, OfTransaction {
+        @Override
+        public Key routingKey() {
+            return attempt.routingKey();
+        }
+
+        @Override
+        public Write write() {
+            return attempt.write();
+        }
+
+        @Override
+        public Decide with(Write other) {
+            return new Decide(id, attempt.with(other), parts, falseAt, failure);
+        }
+    }
+
+    /** Ends a try's holds in this range. The commit is its timestamp, or {@link Request.Resolve#ABORTED}. */
+    record Resolve(Key routingKey, TryId id, long commit) implements OfTransaction {}
+
+    /** Notes that an undecided try cannot commit at or below the floor. */
+    record Raise(Key routingKey, TryId id, long floor) implements OfTransaction {}
+
+    /** Drops decisions of which every part has heard. */
+    record Forget(Key routingKey, List<TryId> ids) implements OfTransaction {}
 
     /** Closes the span to all but a restore job. */
     record Fence(long job, Span span) implements Routed {
@@ -98,14 +174,7 @@ public sealed interface LogCommand {
     /** The request must not be a read. */
     static Routed of(Request request) {
         return switch (request) {
-            case Request.Attempt attempt ->
-                new Attempt(
-                        attempt.session(),
-                        attempt.sequence(),
-                        attempt.settledBelow(),
-                        attempt.issuedAt(),
-                        attempt.follows(),
-                        attempt.write());
+            case Request.Attempt attempt -> Attempt.of(attempt);
             case Request.Fence(long job, Span span) -> new Fence(job, span);
             case Request.Load(long job, List<Version> rows) -> new Load(job, rows);
             case Request.Discard(long job, Span span) -> new Discard(job, span);

@@ -16,7 +16,7 @@ sealed interface Outcome {
     /** Its conditions held, but its entry was stamped too late. */
     record PastDeadline(long timestamp, long deadline) implements Outcome {}
 
-    /** It was written, but its results were too large to keep. The leader works them out again for a retry. */
+    /** It was written, but its results were too large to keep, or not all known here. The leader works them out again for a retry. */
     record ResultsDropped(long timestamp) implements Outcome {}
 
     /** A step failed, so nothing was written. */

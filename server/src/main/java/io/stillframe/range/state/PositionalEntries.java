@@ -52,6 +52,7 @@ final class PositionalEntries {
             case LogCommand.Unfence(long job, Span span, long visibleAt) ->
                 writeJob(out, UNFENCE, job, span).writeLong(visibleAt);
             case LogCommand.Load load -> out = pack(load);
+            case LogCommand.OfTransaction _ -> throw new IllegalStateException("0.6.0 has no transactions");
             case LogCommand.Ingest(long job, long generation, Parcel parcel) ->
                 writeParcel(out.writeByte(INGEST).writeVarint(job).writeVarint(generation), parcel);
             case LogCommand.SetRows(List<Version> rows) ->
@@ -142,7 +143,7 @@ final class PositionalEntries {
         }
         if (attempt.write()
                 instanceof
-                Write(List<Condition> conditions, List<Step> steps, boolean continueOnError, long deadline)) {
+                Write(List<Condition> conditions, List<Step> steps, boolean continueOnError, long deadline, var _)) {
             check(deadline == Write.NO_DEADLINE, "only a tagged entry has a deadline");
             out.writeList(conditions, PositionalEntries::writeCondition)
                     .writeList(steps, PositionalEntries::writeStep)
@@ -168,6 +169,7 @@ final class PositionalEntries {
         switch (condition) {
             case Condition.HasVersion(Key key, long timestamp) ->
                 out.writeByte(HAS_VERSION).writeKey(key).writeLong(timestamp);
+            case Condition.AtLeast _ -> throw new IllegalStateException("0.6.0 has no such condition");
             case Condition.UnchangedSince _ -> throw new IllegalStateException("the leader resolves this condition");
         }
     }

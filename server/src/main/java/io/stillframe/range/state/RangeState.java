@@ -5,6 +5,8 @@ import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
 import io.stillframe.raft.Membership;
+import io.stillframe.range.hold.HeldKeys;
+import io.stillframe.range.hold.Holds;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,11 @@ public final class RangeState {
     /** Up to here another replica has confirmed what its writes did. It is stored only while it is the applied index. */
     long confirmedIndex;
 
+    /** Null while it has no part in any transaction. */
+    @Nullable
+    Holds holds;
+
+    private HeldKeys heldKeys = HeldKeys.NONE;
     private Sessions sessions;
 
     /** If present, it stands in for the sessions. */
@@ -65,10 +72,10 @@ public final class RangeState {
         return new RangeState(RangeShape.of(descriptor), LogPosition.NONE, new Sessions());
     }
 
-    /** All but its receipts, which follow by {@link #encodeReceipts}. */
+    /** All but its receipts and holds, which follow by {@link #encodeReceipts}. */
     public byte[] encodeOffer() {
         ByteWriter out = new ByteWriter(256);
-        return write(form == LogForm.TAGGED ? out.writeByte(TAGGED_OFFER) : out, new Sessions());
+        return write(form == LogForm.TAGGED ? out.writeByte(TAGGED_OFFER) : out, new Sessions(), null);
     }
 
     /** A sender of 0.6.0 that does not know its peers' releases yet puts a flat list of receipts in its offer. */
@@ -100,6 +107,7 @@ public final class RangeState {
         ByteWriter out = new ByteWriter(256);
         if (form == LogForm.TAGGED) {
             TaggedReceipts.writeSessions(new FieldWriter(out), all);
+            TaggedStates.writeHolds(new FieldWriter(out), holds);
         } else if (!all.isEmpty()) {
             PositionalStates.writeSessions(out, all);
         }
@@ -109,12 +117,21 @@ public final class RangeState {
     void decodeReceipts(byte[] bytes) {
         sessions = switch (form) {
             case POSITIONAL -> PositionalStates.readSessions(new ByteReader(bytes));
-            case TAGGED -> TaggedReceipts.readSessions(FieldReader.of(bytes, 0));
+            case TAGGED -> {
+                FieldReader in = FieldReader.of(bytes, 0);
+                yield TaggedReceipts.readSessions(in, () -> {
+                    if (in.number() == TaggedStates.HOLDS) {
+                        TaggedTransactions.readInto(openHolds(), in.fields());
+                    } else {
+                        in.skip();
+                    }
+                });
+            }
         };
     }
 
     byte[] encode() {
-        return write(new ByteWriter(256), peekAtSessions());
+        return write(new ByteWriter(256), peekAtSessions(), holds);
     }
 
     static RangeState decode(LogForm form, byte[] bytes) {
@@ -124,10 +141,13 @@ public final class RangeState {
         };
     }
 
-    private byte[] write(ByteWriter out, Sessions included) {
+    private byte[] write(ByteWriter out, Sessions included, @Nullable Holds includedHolds) {
         switch (form) {
             case POSITIONAL -> PositionalStates.writeState(out, this, included);
-            case TAGGED -> TaggedStates.writeState(new FieldWriter(out), this, included);
+            case TAGGED -> {
+                TaggedStates.writeState(new FieldWriter(out), this, included);
+                TaggedStates.writeHolds(new FieldWriter(out), includedHolds);
+            }
         }
         return out.toBytes();
     }
@@ -175,6 +195,30 @@ public final class RangeState {
     void shelve(Supplier<Sessions> saved) {
         shelved = new ShelvedSessions(saved, sessions.newestIssuedAt());
         sessions = new Sessions();
+    }
+
+    Holds openHolds() {
+        if (holds == null) {
+            holds = new Holds();
+        }
+        return holds;
+    }
+
+    /** Only for the store's writer, and only to read. */
+    public Holds peekAtHolds() {
+        return holds == null ? new Holds() : holds;
+    }
+
+    /** Call it only once the store shows all that has been applied. */
+    void publishHolds() {
+        if (holds != null) {
+            heldKeys = holds.publish();
+            holds = holds.isEmpty() ? null : holds;
+        }
+    }
+
+    public HeldKeys heldKeys() {
+        return heldKeys;
     }
 
     boolean hasReceipts() {

@@ -64,6 +64,7 @@ public final class RangeStore {
         try (Store.Snapshot snapshot = store.snapshot()) {
             Map<Long, RangeState> states = journal.recover(snapshot);
             states.values().forEach(this::noteForm);
+            states.values().forEach(RangeState::publishHolds);
             Map<Long, Tombstone> tombstones = new TreeMap<>();
             snapshot.forEachSystem(Span.ofPrefix(TOMBSTONES), (key, row) -> {
                 long id = Journal.numberOf(key);
@@ -128,14 +129,19 @@ public final class RangeStore {
                 } while (results.size() < tasks.size() && !journal.isBatchFull());
             });
         }
-        results.replaceAll(this::withTombstoneOfBorn);
+        for (int i = 0; i < results.size(); i++) {
+            results.set(i, onceCommitted(tasks.get(i).state(), results.get(i)));
+        }
         return results;
     }
 
-    private Applied withTombstoneOfBorn(Applied result) {
-        return result.born() == null
-                ? result
-                : result.with(tombstone(result.born().shape.id()));
+    private Applied onceCommitted(RangeState state, Applied result) {
+        state.publishHolds();
+        RangeState born = result.born();
+        if (born != null) {
+            born.publishHolds();
+        }
+        return result.with(born == null ? Tombstone.NONE : tombstone(born.shape.id()), state.heldKeys());
     }
 
     private Applied apply(ApplyTask task, Store.Batch batch, ReplyRoom replies) {
@@ -233,6 +239,7 @@ public final class RangeStore {
             copied.decodeReceipts(receipts);
         }
         noteForm(copied);
+        copied.publishHolds();
         commit(batch -> journal.save(copied, batch));
     }
 

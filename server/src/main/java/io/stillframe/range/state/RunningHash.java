@@ -7,6 +7,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StepResult;
 import io.stillframe.protocol.Version;
+import io.stillframe.range.hold.Hold;
 import io.stillframe.storage.run.Parcel;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -32,6 +33,7 @@ final class RunningHash {
     private static final int RESHAPED = 7;
     private static final int MERGED = 8;
     private static final int PAST_DEADLINE = 9;
+    private static final int HELD = 10;
 
     private final CRC32C checksum = new CRC32C();
     private long value;
@@ -68,9 +70,14 @@ final class RunningHash {
             case Outcome.PastDeadline(long timestamp, long _) ->
                 add(PAST_DEADLINE).add(timestamp);
             case Outcome.Failed(ErrorCode code, String _) -> add(FAILED).add(ERROR_CODES.numberOf(code));
-            case Outcome.ResultsDropped _, Outcome.Untold _ ->
-                throw new IllegalArgumentException("only a receipt has this outcome");
+            case Outcome.ResultsDropped(long timestamp) -> add(WRITTEN + timestamp);
+            case Outcome.Untold _ -> throw new IllegalArgumentException("only a receipt has this outcome");
         }
+    }
+
+    /** Its version is folded only once it is written, but a difference should show before the transaction commits. */
+    void addHeld(Hold hold, long base) {
+        add(HELD).add(hold.key.bytes()).add(hold.value).add(base);
     }
 
     void addCleared(Span span) {

@@ -6,6 +6,7 @@ import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StepResult;
+import io.stillframe.range.hold.Access;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -20,6 +21,7 @@ final class StoredNumbers<E extends Enum<E>> {
             StepResult.Status.NOT_AN_INTEGER,
             StepResult.Status.OVERFLOW));
 
+    static final StoredNumbers<Access> ACCESSES = new StoredNumbers<>(List.of(Access.READ, Access.ADD, Access.WRITE));
     static final StoredNumbers<Trust> TRUSTS =
             new StoredNumbers<>(List.of(Trust.TRUSTED, Trust.DISPUTED, Trust.DIFFERS));
 

@@ -31,6 +31,8 @@ final class TaggedAttempts {
     private static final int INCREMENT = 10;
     private static final int READ = 11;
     private static final int DEADLINE = 12;
+    private static final int AT_LEAST = 13;
+    private static final int ANCHOR = 14;
 
     // The fields of a condition or a step.
     private static final int KEY = 1;
@@ -40,6 +42,7 @@ final class TaggedAttempts {
     private static final int RETURN_PREVIOUS = 5;
     private static final int DELTA = 6;
     private static final int TIMESTAMP = 7;
+    private static final int LEAST = 8;
 
     private static final int HEAD_BYTES = 48;
     private static final int BYTES_PER_STEP = 24;
@@ -54,14 +57,30 @@ final class TaggedAttempts {
                 attempt.follows().length,
                 Math.max(write.conditions().size(), write.steps().size()));
         out.varint(skippable(ITEMS), items > Limits.ORDINARY_KEYS_MAX ? items : 0);
+        writeAttempt(out, attempt);
+        return bytes.toBytes();
+    }
+
+    static void writeAttempt(FieldWriter out, LogCommand.Attempt attempt) {
         out.fixed(SESSION, attempt.session()).varint(SEQUENCE, attempt.sequence());
         out.varint(SETTLED_BELOW, attempt.settledBelow()).fixed(ISSUED_AT, attempt.issuedAt());
         for (long sequence : attempt.follows()) {
             out.item(FOLLOWS, sequence);
         }
+        writeWrite(out, attempt.write());
+    }
+
+    /** By themselves, these fields read as an attempt of no session. */
+    static void writeWrite(FieldWriter out, Write write) {
         if (write
                 instanceof
-                Write(List<Condition> conditions, List<Step> steps, boolean continueOnError, long deadline)) {
+                Write(
+                        List<Condition> conditions,
+                        List<Step> steps,
+                        boolean continueOnError,
+                        long deadline,
+                        var anchor)) {
+            out.nullableBytes(ANCHOR, anchor == null ? null : anchor.bytes());
             if (write.hasDeadline()) {
                 out.item(DEADLINE, deadline);
             }
@@ -73,7 +92,6 @@ final class TaggedAttempts {
                 writeStep(out, step);
             }
         }
-        return bytes.toBytes();
     }
 
     static boolean isLarge(FieldReader in) {
@@ -87,6 +105,7 @@ final class TaggedAttempts {
         long issuedAt = 0;
         boolean continueOnError = false;
         long deadline = Write.NO_DEADLINE;
+        Key anchor = null;
         List<Long> follows = List.of();
         List<Condition> conditions = List.of();
         List<Step> steps = List.of();
@@ -99,6 +118,8 @@ final class TaggedAttempts {
                 case FOLLOWS -> follows = plus(follows, in.varint());
                 case CONTINUE_ON_ERROR -> continueOnError = in.flag();
                 case DEADLINE -> deadline = in.varint();
+                case ANCHOR -> anchor = in.key();
+                case AT_LEAST -> conditions = plus(conditions, readAtLeast(in.fields()));
                 case HAS_VERSION -> conditions = plus(conditions, readHasVersion(in.fields()));
                 case SET -> steps = plus(steps, readSet(in.fields()));
                 case INCREMENT -> steps = plus(steps, readIncrement(in.fields()));
@@ -106,13 +127,13 @@ final class TaggedAttempts {
                 default -> in.skip();
             }
         }
-        Write write = new Write(conditions, steps, continueOnError, deadline);
+        Write write = new Write(conditions, steps, continueOnError, deadline, anchor);
         return new LogCommand.Attempt(
                 session, sequence, settledBelow, issuedAt, LogCommand.Attempt.sequences(follows), write);
     }
 
     /** Most lists have one item or none, and need no array. */
-    private static <T> List<T> plus(List<T> items, T item) {
+    static <T> List<T> plus(List<T> items, T item) {
         if (items.isEmpty()) {
             return List.of(item);
         }
@@ -138,6 +159,10 @@ final class TaggedAttempts {
             case Condition.HasVersion(Key key, long timestamp) -> {
                 int start = out.begin(HAS_VERSION);
                 out.bytes(KEY, key.bytes()).fixed(TIMESTAMP, timestamp).end(start);
+            }
+            case Condition.AtLeast(Key key, long least) -> {
+                int start = out.begin(AT_LEAST);
+                out.bytes(KEY, key.bytes()).varint(LEAST, least).end(start);
             }
             case Condition.UnchangedSince _ -> throw new IllegalStateException("the leader resolves this condition");
         }
@@ -174,6 +199,19 @@ final class TaggedAttempts {
             }
         }
         return new Condition.HasVersion(key, timestamp);
+    }
+
+    private static Condition readAtLeast(FieldReader in) {
+        Key key = Key.EMPTY;
+        long least = 0;
+        while (in.next()) {
+            switch (in.number()) {
+                case KEY -> key = in.key();
+                case LEAST -> least = in.varint();
+                default -> in.skip();
+            }
+        }
+        return new Condition.AtLeast(key, least);
     }
 
     private static Step readSet(FieldReader in) {

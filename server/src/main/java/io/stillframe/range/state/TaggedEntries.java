@@ -30,6 +30,11 @@ final class TaggedEntries {
     private static final int SPLIT = 0x27;
     private static final int TAKE_ROLE = 0x28;
     private static final int MERGE = 0x29;
+    static final int PREPARE = 0x30;
+    static final int DECIDE = 0x31;
+    static final int RESOLVE = 0x32;
+    static final int RAISE = 0x33;
+    static final int FORGET = 0x34;
 
     // The fields of a restore's commands.
     private static final int JOB = 1;
@@ -62,6 +67,7 @@ final class TaggedEntries {
     static byte[] encode(LogCommand command) {
         return switch (command) {
             case LogCommand.Attempt attempt -> TaggedAttempts.encode(attempt);
+            case LogCommand.OfTransaction step -> TaggedTransactions.encode(step);
             case LogCommand.Fence(long job, Span span) -> encode(FENCE, out -> writeJob(out, job, span));
             case LogCommand.Discard(long job, Span span) -> encode(DISCARD, out -> writeJob(out, job, span));
             case LogCommand.Unfence(long job, Span span, long visibleAt) ->
@@ -95,6 +101,7 @@ final class TaggedEntries {
         FieldReader in = FieldReader.of(payload, 1);
         return switch (kind) {
             case ATTEMPT -> TaggedAttempts.read(in);
+            case PREPARE, DECIDE, RESOLVE, RAISE, FORGET -> TaggedTransactions.read(kind, in);
             case FENCE, DISCARD, UNFENCE -> readFencing(kind, in);
             case LOAD -> readLoad(in);
             case INGEST -> readIngest(in);
@@ -110,7 +117,7 @@ final class TaggedEntries {
         return payload[0] == ATTEMPT && TaggedAttempts.isLarge(FieldReader.of(payload, 1));
     }
 
-    private static byte[] encode(int kind, Consumer<FieldWriter> fields) {
+    static byte[] encode(int kind, Consumer<FieldWriter> fields) {
         ByteWriter out = new ByteWriter(128).writeByte(kind);
         fields.accept(new FieldWriter(out));
         return out.toBytes();

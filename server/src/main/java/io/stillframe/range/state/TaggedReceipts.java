@@ -66,12 +66,17 @@ final class TaggedReceipts {
     }
 
     static Sessions readSessions(FieldReader in) {
+        return readSessions(in, in::skip);
+    }
+
+    /** The task takes or skips each field that is not a session. */
+    static Sessions readSessions(FieldReader in, Runnable onOtherField) {
         Sessions sessions = new Sessions();
         while (in.next()) {
             if (in.number() == SESSION) {
                 sessions.addSaved(readSession(in.fields()));
             } else {
-                in.skip();
+                onOtherField.run();
             }
         }
         return sessions;

@@ -6,8 +6,10 @@ import static io.stillframe.range.state.StoredNumbers.TRUSTS;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
+import io.stillframe.range.hold.Holds;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@linkplain FieldWriter fields} of a range's state since 0.7.0. No number ever changes its meaning. Its receipts
@@ -20,6 +22,9 @@ final class TaggedStates {
     private static final int PROGRESS = 4;
     private static final int SESSIONS = 5;
     private static final int TRUST = 6;
+
+    /** A copy sends this field behind the sessions of its receipts. */
+    static final int HOLDS = 12;
 
     // The fields of a descriptor or a fence.
     private static final int ID = 1;
@@ -77,6 +82,14 @@ final class TaggedStates {
         out.end(start);
     }
 
+    static void writeHolds(FieldWriter out, @Nullable Holds holds) {
+        if (holds != null && !holds.isEmpty()) {
+            int start = out.begin(HOLDS);
+            TaggedTransactions.writeAll(out, holds);
+            out.end(start);
+        }
+    }
+
     static RangeState readState(FieldReader in) {
         RangeDescriptor descriptor = null;
         MergeRole role = new MergeRole.None();
@@ -84,6 +97,7 @@ final class TaggedStates {
         Progress progress = null;
         Sessions sessions = new Sessions();
         Trust trust = Trust.TRUSTED;
+        Holds holds = null;
         while (in.next()) {
             switch (in.number()) {
                 case DESCRIPTOR -> descriptor = readDescriptor(in.fields());
@@ -91,6 +105,10 @@ final class TaggedStates {
                 case FENCE -> fences.add(readFence(in.fields()));
                 case PROGRESS -> progress = readProgress(in.fields());
                 case SESSIONS -> sessions = TaggedReceipts.readSessions(in.fields());
+                case HOLDS -> {
+                    holds = new Holds();
+                    TaggedTransactions.readInto(holds, in.fields());
+                }
                 case TRUST -> trust = TRUSTS.constantOf(in.count());
                 default -> in.skip();
             }
@@ -103,6 +121,7 @@ final class TaggedStates {
         state.form = LogForm.TAGGED;
         progress.applyTo(state);
         state.trust = trust;
+        state.holds = holds;
         return state;
     }
 

@@ -13,7 +13,6 @@ import io.stillframe.protocol.StepResult;
 import io.stillframe.protocol.StepResult.Status;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
-import io.stillframe.storage.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -67,10 +66,9 @@ public final class WriteEvaluator {
     }
 
     /** The reply of a write that was applied at this timestamp, worked out again from the versions just before it. */
-    public static Response replyOf(Write write, long timestamp, Store.Snapshot history) {
+    public static Response replyOf(Write write, long timestamp, Function<Key, Version> before) {
         Write steps = new Write(List.of(), write.steps(), write.continueOnError());
-        return apply(steps, timestamp, key -> history.get(key, timestamp - 1), _ -> {})
-                .toResponse();
+        return apply(steps, timestamp, before, _ -> {}).toResponse();
     }
 
     /** The keys whose stored versions the write may look at. */
@@ -95,6 +93,10 @@ public final class WriteEvaluator {
         return switch (condition) {
             case Condition.HasVersion wanted ->
                 wanted.timestamp() == stored.outline(wanted.key()).timestamp();
+            case Condition.AtLeast(Key key, long least) -> {
+                OptionalLong number = integerOf(key);
+                yield number.isPresent() && number.getAsLong() >= least;
+            }
             case Condition.UnchangedSince _ -> throw new IllegalStateException("the leader resolves this condition");
         };
     }
@@ -159,9 +161,7 @@ public final class WriteEvaluator {
     }
 
     private StepResult increment(Step.Increment increment) {
-        OptionalLong current = lengthOf(increment.key()) > INTEGER_BYTES_MAX
-                ? OptionalLong.empty()
-                : parseInteger(valueOf(increment.key()));
+        OptionalLong current = integerOf(increment.key());
         if (current.isEmpty()) {
             return new StepResult(Status.NOT_AN_INTEGER, null);
         }
@@ -173,6 +173,10 @@ public final class WriteEvaluator {
         } catch (ArithmeticException overflow) {
             return new StepResult(Status.OVERFLOW, null);
         }
+    }
+
+    private OptionalLong integerOf(Key key) {
+        return lengthOf(key) > INTEGER_BYTES_MAX ? OptionalLong.empty() : parseInteger(valueOf(key));
     }
 
     /** Only the plain spelling counts, as in Redis: no plus sign, spaces or leading zeros. */

@@ -266,7 +266,8 @@ final class ServerConnection implements Network.Receiver {
             case Request.Get _, Request.Time _ -> Role.READ;
             case Request.Attempt _ -> Role.WRITE;
             case Request.Scan scan -> scan.restoreJob() == Request.NO_JOB ? Role.READ : Role.NODE;
-            case Request.Fence _, Request.Load _, Request.Discard _, Request.Unfence _ -> Role.NODE;
+            case Request.Fence _, Request.Load _, Request.Discard _, Request.Unfence _, Request.OfTransaction _ ->
+                Role.NODE;
         };
     }
 }

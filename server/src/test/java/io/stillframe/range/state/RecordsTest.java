@@ -8,6 +8,7 @@ import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
@@ -59,13 +60,17 @@ class RecordsTest {
     void everyPositionalCommandIgnoresTheBytesBehindIt(RepetitionInfo round) {
         random.setSeed(round.getCurrentRepetition());
         positional = true;
-        oneOfEach(LogCommand.class).forEach(command -> {
-            byte[] encoded = command.encode(LogForm.POSITIONAL);
-            byte[] followed = Arrays.copyOf(encoded, encoded.length + 9);
-            Arrays.fill(followed, encoded.length, followed.length, (byte) 1);
+        oneOfEach(LogCommand.class)
+                .filter(command -> !(command instanceof LogCommand.OfTransaction))
+                .forEach(command -> {
+                    byte[] encoded = command.encode(LogForm.POSITIONAL);
+                    byte[] followed = Arrays.copyOf(encoded, encoded.length + 9);
+                    Arrays.fill(followed, encoded.length, followed.length, (byte) 1);
 
-            assertThat(LogCommand.decode(followed)).usingRecursiveComparison().isEqualTo(command);
-        });
+                    assertThat(LogCommand.decode(followed))
+                            .usingRecursiveComparison()
+                            .isEqualTo(command);
+                });
     }
 
     @RepeatedTest(ROUNDS)
@@ -170,7 +175,14 @@ class RecordsTest {
             case "Key" -> Key.of(bytes);
             case "Version" -> new Version(Key.of(bytes), 0, random.nextBoolean() ? bytes : null);
             case "UnchangedSince" -> construct(Condition.HasVersion.class);
-            case "Write" -> ((Write) construct(kind)).withDeadline(positional ? Write.NO_DEADLINE : random.nextLong());
+            case "AtLeast" -> construct(positional ? Condition.HasVersion.class : kind);
+            case "Write" -> {
+                Write write = (Write) construct(kind);
+                yield positional
+                        ? new Write(write.conditions(), write.steps(), write.continueOnError())
+                        : write.withDeadline(random.nextLong());
+            }
+            case "Failure" -> new Response.Failure(ErrorCode.TOOLARGE, "text");
             case "Failed" -> new Outcome.Failed(ErrorCode.TOOLARGE, "text");
             default -> construct(kind);
         };

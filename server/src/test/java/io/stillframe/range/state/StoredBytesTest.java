@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
+import io.stillframe.protocol.TryId;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.raft.Entry;
@@ -95,10 +98,34 @@ class StoredBytesTest {
             Write late = new Write(List.of(), List.of(Step.delete(A)), false, START);
             apply(left, new LogCommand.Attempt(SESSION, 5, 5, START, new long[0], late));
             note("state", left.encode());
+            takePartInTransactions(left);
         }
 
         assertThat(String.join("", lines)).isEqualTo(pinned());
         assertThat(new RangeStore(store).recover().states().getFirst().encode()).isEqualTo(left.encode());
+    }
+
+    private void takePartInTransactions(RangeState state) {
+        Key anchor = Key.of("anchor");
+        TryId adder = new TryId(SESSION, 1);
+        TryId writer = new TryId(SESSION, 2);
+        TryId decided = new TryId(SESSION, 3);
+        Write debit = new Write(List.of(new Condition.AtLeast(B, -900)), List.of(new Step.Increment(B, -5)), false);
+        apply(state, new LogCommand.Prepare(adder, anchor, debit));
+        apply(
+                state,
+                new LogCommand.Prepare(
+                        writer, anchor, new Write(List.of(), List.of(Step.put(A, bytes("held"))), true)));
+        apply(state, new LogCommand.Raise(B, adder, timestamp));
+        LogCommand.Attempt rest = new LogCommand.Attempt(SESSION, 6, 6, START, new long[0], debit.withAnchor(B));
+        apply(state, new LogCommand.Decide(decided, rest, List.of(FENCED), 0, null));
+        apply(state, new LogCommand.Decide(decided, rest, List.of(), START, new Response.Failure(ErrorCode.ERR, "no")));
+        note("state", state.encode());
+        note("receipts", state.encodeReceipts());
+        assertThat(new RangeStore(store).recover().states().getFirst().encode()).isEqualTo(state.encode());
+        apply(state, new LogCommand.Resolve(B, adder, timestamp));
+        apply(state, new LogCommand.Forget(B, List.of(decided, adder)));
+        note("state", state.encode());
     }
 
     private String pinned() throws IOException {

@@ -27,6 +27,7 @@ interface Application {
         List<Application> all = new ArrayList<>(users);
         IntStream.rangeClosed(1, redisUsers).forEach(number -> all.add(new RedisUser(world, "redis" + number)));
         users.forEach(user -> user.introduce(all));
+        all.addAll(Bank.open(world, List.copyOf(all)));
         if (shape.has(Extra.LARGE_VALUES)) {
             all.add(new LargeValueUser(world));
         }

@@ -6,6 +6,7 @@ import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
@@ -41,6 +42,7 @@ final class Caller {
     private final SimProcess process;
     private final ClientOptions options;
     private final Map<Key, Long> knownVersions = new HashMap<>();
+    private final boolean upgrades;
     private AsyncClient client;
     private Runnable afterEachAnswer = () -> {};
     private long newestSeen;
@@ -49,6 +51,7 @@ final class Caller {
     Caller(World world, String name, Duration timeout) {
         simulator = world.simulator();
         history = world.history();
+        upgrades = world.shape().has(Extra.UPGRADE);
         machine = simulator.newMachine(name);
         process = machine.start();
         loop = process.newLoop("client");
@@ -82,17 +85,27 @@ final class Caller {
     }
 
     CompletableFuture<?> write(List<Condition> conditions, Step... steps) {
-        Write write = new Write(conditions, List.of(steps), false);
+        return write(new Write(conditions, List.of(steps), false));
+    }
+
+    CompletableFuture<?> write(Write write) {
         WriteCall call = history.beginWrite(machine.name(), write, newestSeen);
         CompletableFuture<?> answered = client.write(write).whenComplete((answer, failure) -> {
             if (failure == null) {
                 history.endWrite(call, answer);
+                if (write.crossesGroups()) {
+                    simulator.count("transactions: " + (answer.applied() ? "committed" : "a condition was false"));
+                }
                 newestSeen = Math.max(newestSeen, answer.timestamp());
                 if (answer.applied()) {
                     write.steps().forEach(step -> knownVersions.put(step.key(), answer.timestamp()));
                 }
             } else {
-                history.failWrite(call, Futures.codeOf(failure));
+                // The gate's ERR says nothing of the keys, unlike a failed step's.
+                boolean gated = upgrades
+                        && Futures.messageOf(failure)
+                                .equals(Response.Failure.needsUpgrade(write).message());
+                history.failWrite(call, gated ? ErrorCode.NOT_UPGRADED : Futures.codeOf(failure));
             }
         });
         track("writes", answered, false, _ -> {});
@@ -151,7 +164,8 @@ final class Caller {
             ErrorCode code = failure == null ? null : Futures.codeOf(failure);
             simulator.count(kind + ": " + (code == null ? "answered" : code));
             // The history judges whether a write had reason to fail.
-            boolean failedWrite = code == ErrorCode.ERR && kind.equals("writes");
+            boolean failedWrite =
+                    (code == ErrorCode.ERR || (upgrades && code == ErrorCode.CROSSGROUP)) && kind.equals("writes");
             if (code == null) {
                 afterEachAnswer.run();
             } else if (!failedWrite && !OUTAGES.contains(code) && !(usesTimestamp && BAD_TIMES.contains(code))) {

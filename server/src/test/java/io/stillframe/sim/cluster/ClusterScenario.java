@@ -93,6 +93,7 @@ public final class ClusterScenario {
         schedules.ifPresent(Schedules::finish);
         operator.finish();
         misreader.requireEqualHashes(hosts);
+        Bank.requireNothingUnfinished(world, hosts);
         restartEveryNode();
         if (zoned) {
             new ShortAbsences(world, terminal, hosts).play();
@@ -100,12 +101,14 @@ public final class ClusterScenario {
         }
         misreader.requireNoOtherMismatchFound();
         world.history().check(Keyspace.CLIENT_SPANS);
+        Bank.requireBalanced(world);
     }
 
     private void form() {
         terminal.call(new Admin.Init());
         world.shape().settings().forEach((name, value) -> terminal.call(new Admin.SetSetting(name, value)));
         replicas.awaitAgreement();
+        Bank.spread(world, terminal);
         simulator.log(() -> "FORMED");
     }
 

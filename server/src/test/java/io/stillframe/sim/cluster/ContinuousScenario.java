@@ -24,8 +24,8 @@ import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +52,7 @@ public final class ContinuousScenario {
 
     public ContinuousScenario(Simulator simulator) {
         this.simulator = simulator;
-        world = World.choose(simulator);
+        world = World.choose(simulator, simulator.chance(0.5) ? Set.of(Extra.BANK) : Set.of());
         simulator.log(world.shape()::toString);
         hosts = world.shape().hosts().stream()
                 .map(name -> new Host(world, name))
@@ -70,11 +70,10 @@ public final class ContinuousScenario {
         // At the shape's lowest rates a round would take longer than the faults last.
         terminal.call(new Admin.SetSetting("export.rate", simulator.pick(List.of("64KiB", "unlimited"))));
         replicas.awaitAgreement();
+        Bank.spread(world, terminal);
         long earlier = backUpTenant();
         createSchedule();
-        List<User> users = IntStream.rangeClosed(1, world.shape().users())
-                .mapToObj(number -> new User(world, "user" + number))
-                .toList();
+        List<Application> users = Application.startAll(world);
         Nemesis nemesis = new Nemesis(world, terminal, hosts, users);
         world.scheduleDestination().alsoAroundEachCall((operation, name) -> {
             watch.onCall(operation, name);
@@ -85,18 +84,20 @@ public final class ContinuousScenario {
         simulator.after(FAULTY_PERIOD.toNanos(), () -> {
             nemesis.heal();
             reshaper.stop();
-            users.forEach(User::stop);
+            users.forEach(Application::stop);
             healed = true;
         });
         while (!healed) {
             doSomething(jobs, earlier);
         }
         simulator.await(
-                "every request to end", Terminal.PATIENCE, () -> users.stream().allMatch(User::isIdle));
+                "every request to end", Terminal.PATIENCE, () -> users.stream().allMatch(Application::isIdle));
+        Bank.requireNothingUnfinished(world, hosts);
         long end = now();
         simulator.await("a round", Terminal.PATIENCE, () -> watch.newestRound() > end);
         replicas.awaitAgreement();
         world.history().check(Keyspace.CLIENT_SPANS);
+        Bank.requireBalanced(world);
         watch.judge(replacements);
         if (!mayHaveGaps) {
             // A full that is ahead of the rounds is a period of its own until they pass it.

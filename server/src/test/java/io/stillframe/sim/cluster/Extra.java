@@ -12,7 +12,9 @@ public enum Extra {
     /** A few values have the largest size. Such a seed takes several times as long. */
     LARGE_VALUES(0.04),
     /** The nodes begin on the previous release. */
-    UPGRADE(0.2);
+    UPGRADE(0.2),
+    /** Tellers move money between accounts, and all users write keys of several ranges at once. */
+    BANK(0.4);
 
     private final double share;
 

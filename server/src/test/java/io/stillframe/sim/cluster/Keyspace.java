@@ -18,16 +18,22 @@ final class Keyspace {
     final List<List<Key>> groups = new ArrayList<>();
     final List<Key> restored = new ArrayList<>();
 
+    /** The bank's, if the run has one. */
+    final List<Key> accounts = new ArrayList<>();
+
     /** Every key that clients use. */
     final List<Key> all = new ArrayList<>();
 
-    Keyspace(RandomGenerator random) {
+    Keyspace(RandomGenerator random, boolean hasBank) {
         int size = random.nextInt(2, 9);
         for (char letter = 'a'; letter < 'a' + size; letter++) {
             registers.add(Key.of(letter + "/register"));
             counters.add(Key.of(letter + "/counter"));
             restored.add(Key.of("r/" + letter + "1"));
             restored.add(Key.of("r/" + letter + "2"));
+            if (hasBank) {
+                accounts.add(Key.of(letter + "/account"));
+            }
             if (letter % 3 == 1) {
                 String tag = "{" + letter + "}";
                 groups.add(List.of(Key.of(tag + "counter"), Key.of(tag + "x"), Key.of(tag + "y")));
@@ -35,6 +41,7 @@ final class Keyspace {
         }
         all.addAll(registers);
         all.addAll(counters);
+        all.addAll(accounts);
         groups.forEach(all::addAll);
     }
 

@@ -42,6 +42,7 @@ final class RedisCaller {
     private final History history;
     private final Keyspace keys;
     private final String name;
+    private final boolean upgrades;
     private final Map<Key, Long> knownVersions = new HashMap<>();
     private @Nullable PendingWatch pendingWatch;
 
@@ -52,6 +53,7 @@ final class RedisCaller {
         simulator = world.simulator();
         history = world.history();
         keys = world.keys();
+        upgrades = world.shape().has(Extra.UPGRADE);
         this.name = name;
         this.link = link;
     }
@@ -208,7 +210,9 @@ final class RedisCaller {
     private boolean succeeded(String command, @Nullable Object reply, ErrorCode alsoAllowed) {
         if (reply instanceof RedisLink.Failure(ErrorCode code, String text)) {
             simulator.count("Redis commands: " + code);
-            require(OUTAGES.contains(code) || code == alsoAllowed, command + " must not fail with " + text);
+            require(
+                    OUTAGES.contains(code) || code == alsoAllowed || (upgrades && code == ErrorCode.CROSSGROUP),
+                    command + " must not fail with " + text);
             return false;
         }
         simulator.count("Redis commands: answered");

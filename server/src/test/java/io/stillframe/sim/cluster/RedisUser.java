@@ -108,9 +108,17 @@ final class RedisUser implements Application {
             case 9 -> caller.run(world.newIncrement(counter));
             case 10 -> caller.commit(true, Step.put(register, world.newValue()));
             case 11 -> caller.commit(false, random.nextBoolean() ? Step.delete(any) : world.newIncrement(register));
-            case 12 -> caller.commit(false, Step.put(group.get(1), world.newValue()), world.newIncrement(group.get(0)));
+            case 12 ->
+                caller.commit(
+                        false,
+                        Step.put(orAcrossGroups(group.get(1), register), world.newValue()),
+                        world.newIncrement(orAcrossGroups(group.get(0), counter)));
             default -> goOnWithTransaction(register, group);
         }
+    }
+
+    private Key orAcrossGroups(Key inGroup, Key other) {
+        return world.shape().has(Extra.BANK) && random.nextBoolean() ? other : inGroup;
     }
 
     /** DEL follows a GET, since only the old value tells it from other deletes. */
@@ -121,7 +129,9 @@ final class RedisUser implements Application {
                     .filter(each -> each.contains(watched))
                     .findFirst()
                     .orElseThrow();
-            caller.exec(world.newIncrement(its.get(0)), new Step.Read(watched));
+            caller.exec(
+                    world.newIncrement(orAcrossGroups(its.get(0), simulator.pick(keys.counters))),
+                    new Step.Read(watched));
         } else if (random.nextInt(3) == 0) {
             caller.exec(new Step.Read(register), new Step.Set(register, null, Step.When.IF_PRESENT, null, false));
         } else {

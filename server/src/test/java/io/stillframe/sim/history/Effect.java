@@ -72,6 +72,11 @@ record Effect(boolean applied, boolean fails, List<StepResult> results, List<Ver
     private static boolean holds(Condition condition, Version current) {
         return switch (condition) {
             case Condition.HasVersion has -> has.timestamp() == (current.isLive() ? current.timestamp() : 0);
+            case Condition.AtLeast bound -> {
+                String text = current.isLive() ? new String(current.value(), UTF_8) : "0";
+                yield text.matches("-?[0-9]+")
+                        && new BigInteger(text).compareTo(BigInteger.valueOf(bound.least())) >= 0;
+            }
             case Condition.UnchangedSince since -> current.timestamp() <= since.timestamp();
         };
     }

@@ -6,7 +6,9 @@ import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,7 +26,30 @@ final class WriteCheck {
     private final Map<Version, WriteCall> authors = new HashMap<>();
     private final Map<SessionKey, Long> lastBySession = new HashMap<>();
 
-    private record SessionKey(String client, Key key) {}
+    /** A write across groups is not ordered with another write on a key to which both only add. */
+    private enum Use {
+        OTHER,
+        ADDS,
+        ADDS_ACROSS_GROUPS;
+
+        boolean isOrderedWith(Use other) {
+            return this == OTHER || other == OTHER || (this == ADDS && other == ADDS);
+        }
+
+        static Use of(Write write, Key key) {
+            boolean adds =
+                    write.steps().stream().allMatch(step -> !step.key().equals(key) || step instanceof Step.Increment)
+                            && write.conditions().stream()
+                                    .allMatch(condition ->
+                                            !condition.key().equals(key) || condition instanceof Condition.AtLeast);
+            if (!adds) {
+                return OTHER;
+            }
+            return write.crossesGroups() ? ADDS_ACROSS_GROUPS : ADDS;
+        }
+    }
+
+    private record SessionKey(String client, Key key, Use use) {}
 
     WriteCheck(Ledger ledger, Order order, Duration retention) {
         this.ledger = ledger;
@@ -99,18 +124,30 @@ final class WriteCheck {
 
     private void checkAnswered(WriteCall call, Response.Written answer) {
         Effect effect = Effect.of(call.write, answer.timestamp(), ledger);
-        require(!effect.fails(), "should have failed", call);
+
         if (!answer.applied() && watchesExpiredHistory(call, answer.timestamp())) {
             return;
         }
+        require(!effect.fails(), "should have failed", call);
         require(effect.applied() == answer.applied(), "judged its conditions wrongly", call);
         require(effect.hasResults(answer.results()), "has the wrong results", call);
         for (Version version : effect.versions()) {
             require(ledger.has(version), "was acknowledged but did not make " + Ledger.describe(version), call);
             require(authors.put(version, call) == null, "shares a version with another write", call);
-            Long earlier = lastBySession.put(new SessionKey(call.client, version.key()), version.timestamp());
-            require(earlier == null || earlier < version.timestamp(), "overtook its client's earlier write", call);
+            requireInSessionOrder(call, version);
         }
+    }
+
+    private void requireInSessionOrder(WriteCall call, Version version) {
+        Use use = Use.of(call.write, version.key());
+        for (Use other : Use.values()) {
+            long earlier = lastBySession.getOrDefault(new SessionKey(call.client, version.key(), other), 0L);
+            require(
+                    !use.isOrderedWith(other) || earlier < version.timestamp(),
+                    "overtook its client's earlier write",
+                    call);
+        }
+        lastBySession.merge(new SessionKey(call.client, version.key(), use), version.timestamp(), Math::max);
     }
 
     /** As the manual says, the watch of a key without a value ends with the retention, since a delete may be gone. */

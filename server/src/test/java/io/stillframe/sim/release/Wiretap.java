@@ -32,7 +32,9 @@ public record Wiretap(ServerNetwork network, String nodeAddress, BooleanSupplier
     public AutoCloseable listen(String address, Function<Connection, Receiver> acceptor) {
         return network.listen(
                 address,
-                address.equals(nodeAddress) ? acceptor.andThen(receiver -> new Tapped(this, receiver)) : acceptor);
+                address.equals(nodeAddress)
+                        ? connection -> new Tapped(this, acceptor.apply(new OldGreeter(connection)))
+                        : acceptor);
     }
 
     private static boolean isProbe(byte[] frame) {
@@ -53,6 +55,51 @@ public record Wiretap(ServerNetwork network, String nodeAddress, BooleanSupplier
         in.readByte();
         in.readVarint();
         return in;
+    }
+
+    /** States the previous release's format in its hello, by which clients know what not to send. */
+    private static final class OldGreeter implements Connection {
+        private static final Hello.Support FORMAT = new Hello.Support(Hello.FORMAT.oldest(), Hello.FORMAT.oldest());
+
+        private final Connection connection;
+        private boolean greeted;
+
+        OldGreeter(Connection connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public boolean send(byte[] frame) {
+            if (greeted || frame[0] != FrameKind.HELLO.ordinal()) {
+                return connection.send(frame);
+            }
+            greeted = true;
+            Hello own = Hello.read(frame);
+            return connection.send(new Hello(
+                            own.protocol(),
+                            FORMAT,
+                            own.clusterId(),
+                            own.nodeId(),
+                            own.linkTo(),
+                            own.clock(),
+                            own.application())
+                    .toFrame());
+        }
+
+        @Override
+        public Role peerRole() {
+            return connection.peerRole();
+        }
+
+        @Override
+        public void preferLoop(Loop loop) {
+            connection.preferLoop(loop);
+        }
+
+        @Override
+        public void close() {
+            connection.close();
+        }
     }
 
     private static final class Tapped implements Receiver {

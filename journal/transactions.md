@@ -1,0 +1,48 @@
+# Transactions across ranges
+
+## The problem
+
+A transfer between two accounts got `CROSSGROUP`. With the best workaround, balances were short at 20 of 20 restore points, so an exact backup
+did not give a ledger that adds up. Payments also have hot accounts: every transfer may credit one fee account.
+
+## The choice
+
+A model without CPU costs, with 64 clients and rounds of 2 ms, compared four designs. Every transfer credited one account.
+
+| Design | Transfers a second | While 1 range of 500 is down |
+|---|--:|--:|
+| Exclusive locks | 210 | |
+| Abort on conflict | 145 | |
+| Parallel commit, with shared increments | 10,650 | 0 |
+| **Two-phase commit, in which the hottest range decides last** | 8,100 | About 7,200 |
+
+The last was built; [the manual](../docs/transactions.md#how-a-transaction-commits) describes it. Parallel commit exists only in that model. It could use
+the same holds, since those know nothing of who decides.
+
+## Where the code left the first design
+
+These options were dropped by reasoning, and not built.
+
+| First design | Built | Why |
+|---|---|---|
+| Two commits with one timestamp on a shared key store one version | They cannot tie: a coordinator's stamps end in its own eleven bits, and other writes' are even | At 100,000 writes a second of one key, nanosecond stamps tie five times a second. Each write must make its own version, and a retry's results are read from just before it |
+| Older transactions wait, and younger ones die | A first try waits 10 ms, and later ones go in key order | No ages to store, and no young transaction spins through the log. A deadlock costs 10 to 20 ms |
+| Ranges keep each part's results for retries | Results follow from history | Nothing to keep for 30 s or to carry through splits. The price is `UNKNOWN` for a retry that outlasts `history.retention` |
+| Prepared state by part | By key | A split then only sorts holds by key |
+| A part asks its decider after 5 ms | After 40 ms if something waits at its replica, else 500 ms | Under load every transaction takes over 5 ms, and each question costs two log entries |
+| A prepare is a write in flight, for which reads wait | The hold itself is the mark | A commit is stamped only after its vote, so a read that finds no hold precedes it |
+
+## Traps
+
+- **"Now" at a range with holds is the clock's upper bound.** The commit may have been revealed at the anchor, above all that this range has logged.
+- **One version no longer vouches for its range.** A multi-get took the newest version that it found as proof that all lower ones were there. That holds
+  only if nothing was prepared since its view. Clients of 0.6.0 ignore validities, so the node reads again for them.
+- **A raised floor lets a get pass, but not a watch.** The holder could delete an absent key between the look-up and the entry, and leave no mark.
+- **Prepares and outcomes go through different clients.** Prepares that wait for a key would fill the window that the outcome which frees it needs.
+- **A failed increment holds its keys.** It is the answer only if all other parts' conditions hold at the same moment.
+- **The gateway's connections share one client.** If that ordered transactions by key, all connections would take turns at a hot key. Each connection orders its own.
+
+## For expiry
+
+A hold keeps the value that it will write. A vote will also have to carry the earliest deadline among the keys that it read, and the decision
+must be stamped before that.

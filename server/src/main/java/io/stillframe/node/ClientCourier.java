@@ -1,0 +1,74 @@
+package io.stillframe.node;
+
+import io.stillframe.client.AsyncClient;
+import io.stillframe.client.ClientOptions;
+import io.stillframe.environment.Environment;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.range.txn.Courier;
+import io.stillframe.rpc.Self;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Sends transactions' requests with clients of the node's own, which it opens when they are first needed. */
+final class ClientCourier implements Courier, AutoCloseable {
+    /** It outlasts a prepare's wait for its keys. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(4);
+
+    /** Prepares may wait for their keys, and must not fill the window through which the outcomes that free those keys go. */
+    private enum Lane {
+        PREPARES,
+        OTHERS
+    }
+
+    private final Loop loop;
+    private final Function<Lane, AsyncClient> open;
+    private final Map<Lane, AsyncClient> clients = new EnumMap<>(Lane.class);
+    private volatile BiConsumer<Request, Consumer<Response>> frontDoor =
+            (_, reply) -> reply.accept(new Response.Redirect(null));
+    private boolean closed;
+
+    ClientCourier(Environment environment, String address, Self self) {
+        loop = environment.newLoop("transactions");
+        open = _ -> new AsyncClient(environment, loop, ClientOptions.of(address).withTimeout(TIMEOUT), self);
+    }
+
+    void serveHereWith(BiConsumer<Request, Consumer<Response>> door) {
+        frontDoor = door;
+    }
+
+    @Override
+    public Loop loop() {
+        return loop;
+    }
+
+    @Override
+    public void serveHere(Request request, Consumer<Response> reply) {
+        frontDoor.accept(request, reply);
+    }
+
+    @Override
+    public CompletableFuture<Response> send(Request request) {
+        if (closed) {
+            return Futures.failed(ErrorCode.UNAVAILABLE, "the node is stopping");
+        }
+        return clients.computeIfAbsent(request instanceof Request.Prepare ? Lane.PREPARES : Lane.OTHERS, open)
+                .send(request);
+    }
+
+    @Override
+    public void close() {
+        loop.execute(() -> {
+            closed = true;
+            clients.values().forEach(AsyncClient::close);
+        });
+    }
+}

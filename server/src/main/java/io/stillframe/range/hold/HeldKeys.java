@@ -1,0 +1,78 @@
+package io.stillframe.range.hold;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What other threads see of a range's {@link Holds}, as of some applied entry. What it says of a single key may be newer,
+ * but a hold never leaves it before its version is in the store.
+ */
+public final class HeldKeys {
+    /** The floor of a key that no transaction is about to change. */
+    public static final long NO_FLOOR = Long.MAX_VALUE;
+
+    public static final HeldKeys NONE = new HeldKeys(Map.of(), NO_FLOOR, NO_FLOOR, 0);
+
+    /** The answer to an entry or a read that meets a hold. Its leader tries again, so no client gets it. */
+    public static final Response.Failure REFUSAL =
+            new Response.Failure(ErrorCode.KEYS_HELD, "a transaction holds some of the keys");
+
+    record Held(Access access, long floor) {}
+
+    private final Map<Key, Held> keys;
+    private final long floor;
+    private final long oldest;
+    private final long heapBytes;
+
+    HeldKeys(Map<Key, Held> keys, long floor, long oldest, long heapBytes) {
+        this.keys = keys;
+        this.floor = floor;
+        this.oldest = oldest;
+        this.heapBytes = heapBytes;
+    }
+
+    /** Every version that a hold has yet to write is above this. */
+    public long floor() {
+        return floor;
+    }
+
+    /** Whether some hold may yet write a version. */
+    public boolean mayWrite() {
+        return floor != NO_FLOOR;
+    }
+
+    /** Whether a hold may yet write a version of the key, at or below the timestamp. */
+    public boolean mayWrite(Key key, long upTo) {
+        Held held = floor < upTo ? keys.get(key) : null;
+        return held != null && held.floor() < upTo;
+    }
+
+    /** The keys of the span of which that is true. */
+    public List<Key> unwrittenIn(Span span, long upTo) {
+        return floor >= upTo
+                ? List.of()
+                : keys.keySet().stream()
+                        .filter(key -> span.contains(key) && mayWrite(key, upTo))
+                        .toList();
+    }
+
+    /** Null if nothing holds the key. */
+    public @Nullable Access accessTo(Key key) {
+        Held held = keys.get(key);
+        return held == null ? null : held.access();
+    }
+
+    /** The timestamp of the oldest hold or decision. */
+    public long oldest() {
+        return oldest;
+    }
+
+    public long heapBytes() {
+        return heapBytes;
+    }
+}

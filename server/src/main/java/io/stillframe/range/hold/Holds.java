@@ -1,0 +1,213 @@
+package io.stillframe.range.hold;
+
+import static io.stillframe.runtime.Invariants.check;
+import static java.util.Objects.requireNonNull;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.TryId;
+import io.stillframe.protocol.Version;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's holds and decisions. */
+public final class Holds {
+    private final Map<Key, KeyHolds> byKey = new HashMap<>();
+    private final Map<TryId, List<Hold>> undecided = new HashMap<>();
+    private final SequencedSet<Hold> oldestFirst = new LinkedHashSet<>();
+    private final SequencedMap<TryId, Decision> decisions = new LinkedHashMap<>();
+    private final List<KeyHolds> unpublished = new ArrayList<>();
+    private final Map<Key, HeldKeys.Held> published = new ConcurrentHashMap<>();
+    private long heapBytes;
+
+    public boolean isEmpty() {
+        return byKey.isEmpty() && decisions.isEmpty();
+    }
+
+    public boolean isHeld(Key key) {
+        return byKey.containsKey(key);
+    }
+
+    public boolean isAnyHeld(Span span) {
+        return byKey.keySet().stream().anyMatch(span::contains);
+    }
+
+    public boolean isAnyHeldBy(TryId id, Set<Key> keys) {
+        List<Hold> own = undecided.get(id);
+        return own != null && own.stream().anyMatch(hold -> keys.contains(hold.key));
+    }
+
+    /** Whether a write may be evaluated on the stored versions, as if its keys were free. Only its sums may then be off. */
+    public boolean admit(TryId id, Map<Key, KeyUse> uses) {
+        for (Map.Entry<Key, KeyUse> use : uses.entrySet()) {
+            KeyHolds held = byKey.get(use.getKey());
+            if (held != null && !held.admits(id, use.getValue())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The base is the key's stored integer. It counts only for the first adder. */
+    public void add(Hold hold, long base) {
+        KeyHolds held = byKey.computeIfAbsent(hold.key, KeyHolds::new);
+        if (held.holds.isEmpty()) {
+            held.base = base;
+        }
+        held.holds.add(hold);
+        if (!hold.committed) {
+            undecided.computeIfAbsent(hold.id, _ -> new ArrayList<>(1)).add(hold);
+        }
+        oldestFirst.add(hold);
+        heapBytes += hold.heapBytes();
+        noteChanged(held);
+    }
+
+    /**
+     * Ends a try's holds, and gives out the versions that are then due. A hold that was prepared after the commit is a
+     * late duplicate, and is dropped as an aborted one is.
+     */
+    public void resolve(TryId id, long commit, Consumer<Version> put) {
+        for (Hold hold : Objects.requireNonNullElse(undecided.remove(id), List.<Hold>of())) {
+            KeyHolds held = holdsOn(hold.key);
+            if (commit > hold.preparedAt && hold.use.access() != Access.READ) {
+                check(commit > hold.floor, "a try commits above its floors");
+                hold.floor = commit - 1;
+                hold.committed = true;
+            } else {
+                remove(held, hold);
+            }
+            writeDue(held, put);
+        }
+    }
+
+    /** Notes that a try cannot commit at or below the floor, and gives out the versions that are then due. */
+    public void raise(TryId id, long floor, Consumer<Version> put) {
+        for (Hold hold : undecided.getOrDefault(id, List.of())) {
+            hold.floor = Math.max(hold.floor, floor);
+            writeDue(holdsOn(hold.key), put);
+        }
+    }
+
+    private void writeDue(KeyHolds held, Consumer<Version> put) {
+        noteChanged(held);
+        while (!held.holds.isEmpty()) {
+            Hold earliest = held.earliest();
+            if (!earliest.committed) {
+                return;
+            }
+            put.accept(held.versionOf(earliest));
+            remove(held, earliest);
+        }
+        byKey.remove(held.key);
+    }
+
+    private void remove(KeyHolds held, Hold hold) {
+        held.holds.remove(hold);
+        oldestFirst.remove(hold);
+        heapBytes -= hold.heapBytes();
+    }
+
+    private KeyHolds holdsOn(Key key) {
+        return requireNonNull(byKey.get(key));
+    }
+
+    public void keep(Decision decision) {
+        decisions.put(decision.id(), decision);
+        heapBytes += decision.heapBytes();
+    }
+
+    public void forget(TryId id) {
+        Decision decision = decisions.remove(id);
+        heapBytes -= decision == null ? 0 : decision.heapBytes();
+    }
+
+    public @Nullable Decision decisionOf(TryId id) {
+        return decisions.get(id);
+    }
+
+    /** In the order of their prepares. */
+    public Collection<Hold> all() {
+        return oldestFirst;
+    }
+
+    public long baseOf(Key key) {
+        return holdsOn(key).base;
+    }
+
+    /** In the order of their timestamps. */
+    public Collection<Decision> decisions() {
+        return decisions.values();
+    }
+
+    /** What the ranges have within the span, as after a split or a merge. Their own {@link HeldKeys} stay as they are. */
+    public static Holds within(Span span, List<Holds> ranges) {
+        Holds result = new Holds();
+        Map<Key, Long> bases = new HashMap<>();
+        ranges.forEach(range -> range.byKey.forEach((key, held) -> bases.put(key, held.base)));
+        ranges.stream()
+                .flatMap(range -> range.all().stream())
+                .filter(hold -> span.contains(hold.key))
+                .sorted(Comparator.comparingLong(hold -> hold.preparedAt))
+                .forEachOrdered(hold -> result.add(hold, requireNonNull(bases.get(hold.key))));
+        ranges.stream()
+                .flatMap(range -> range.decisions().stream())
+                .filter(decision -> span.contains(decision.anchor()))
+                .sorted(Comparator.comparingLong(Decision::commit))
+                .forEachOrdered(result::keep);
+        return result;
+    }
+
+    private void noteChanged(KeyHolds held) {
+        if (!held.changed) {
+            held.changed = true;
+            unpublished.add(held);
+        }
+    }
+
+    /** Call it only once the store shows every version that has been given out. */
+    public HeldKeys publish() {
+        for (KeyHolds held : unpublished) {
+            held.changed = false;
+            if (held.holds.isEmpty()) {
+                published.remove(held.key);
+            } else {
+                long floor = held.access() == Access.READ ? HeldKeys.NO_FLOOR : held.earliest().floor;
+                published.put(held.key, new HeldKeys.Held(held.access(), floor));
+            }
+        }
+        unpublished.clear();
+        long oldest = Math.min(
+                oldestFirst.isEmpty() ? Long.MAX_VALUE : oldestFirst.getFirst().preparedAt,
+                decisions.isEmpty()
+                        ? Long.MAX_VALUE
+                        : decisions.firstEntry().getValue().commit());
+        return isEmpty() ? HeldKeys.NONE : new HeldKeys(published, lowestFloor(), oldest, heapBytes);
+    }
+
+    private long lowestFloor() {
+        long lowest = HeldKeys.NO_FLOOR;
+        for (Hold hold : oldestFirst) {
+            if (hold.preparedAt >= lowest) {
+                break;
+            }
+            if (hold.use.access() != Access.READ) {
+                lowest = Math.min(lowest, hold.floor);
+            }
+        }
+        return lowest;
+    }
+}

@@ -1,0 +1,172 @@
+package io.stillframe.range.serve;
+
+import static java.util.Objects.requireNonNull;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Response;
+import io.stillframe.range.hold.Access;
+import io.stillframe.range.hold.HeldKeys;
+import io.stillframe.range.hold.KeyUse;
+import io.stillframe.range.replica.Footprint;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.replica.ReplicaView;
+import io.stillframe.range.replica.Waiter;
+import io.stillframe.range.state.LogCommand;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writes that wait at their leader for keys that transactions hold. Each stands in line only for the keys that it has
+ * found taken, so it blocks no others. Later writes of those keys queue behind it, so no stream of them can starve it. All
+ * lines are in one order of arrival, so they form no cycle. No right answer rests on this, and only the range loop uses it.
+ */
+final class Turns {
+    private final Loop loop;
+    private final ReplicaTable replicas;
+    private final BiConsumer<Proposal, Consumer<Response>> propose;
+    private final Map<Key, NavigableSet<Long>> lines = new HashMap<>();
+    private final Map<Integer, Integer> linesByHash = new HashMap<>();
+    private long lastTicket;
+
+    Turns(Loop loop, ReplicaTable replicas, BiConsumer<Proposal, Consumer<Response>> propose) {
+        this.loop = loop;
+        this.replicas = replicas;
+        this.propose = propose;
+    }
+
+    /** Whether some write may be waiting for one of these keys. */
+    boolean haveLineFor(Footprint keys) {
+        return !lines.isEmpty() && keys.anyHash(linesByHash::containsKey);
+    }
+
+    /** Proposes the write again whenever its keys look free. Once its patience ends, it gets {@link HeldKeys#REFUSAL}. */
+    void await(Proposal proposal, Consumer<Response> reply) {
+        new Turn(proposal, reply).queue();
+    }
+
+    private final class Turn implements Waiter {
+        private final long ticket = ++lastTicket;
+        private final Proposal proposal;
+        private final Consumer<Response> reply;
+        private final Map<Key, KeyUse> uses;
+        private final Set<Key> inLineFor = new LinkedHashSet<>();
+        private final long deadlineNanos;
+
+        /** The entries that were in flight when it last queued may hold its keys too. */
+        private long mark;
+
+        /** Once it has failed to share its keys, it waits until nothing holds them. */
+        private boolean alone;
+
+        private @Nullable Key blocker;
+
+        Turn(Proposal proposal, Consumer<Response> reply) {
+            this.proposal = proposal;
+            this.reply = reply;
+            this.uses = KeyUse.allOf(proposal.write());
+            this.deadlineNanos = loop.nanoTime() + proposal.patience().toNanos();
+        }
+
+        void queue() {
+            Replica replica = replicas.floor(proposal.command().routingKey());
+            long leftNanos = deadlineNanos - loop.nanoTime();
+            if (replica == null || leftNanos <= 0) {
+                abandon();
+                return;
+            }
+            mark = alone ? replica.marks.newest() : 0;
+            replica.await(this, Duration.ofNanos(leftNanos));
+        }
+
+        @Override
+        public boolean advance(Replica replica) {
+            ReplicaView view = replica.view();
+            if (!view.serves(proposal.command().routingKey())) {
+                abandon();
+                return true;
+            }
+            if (mustWait(view.held()) || !replica.hasApplied(mark)) {
+                return false;
+            }
+            // Those behind it could not succeed before it has ended, or would pass it while its watches are looked up.
+            boolean keepsItsPlace = Watches.areIn(proposal.write())
+                    || (proposal.command() instanceof LogCommand.Prepare && uses.containsValue(KeyUse.WRITE));
+            if (!keepsItsPlace) {
+                leaveLines();
+            }
+            propose.accept(proposal.inItsTurn(), this::onOutcome);
+            return true;
+        }
+
+        private boolean mustWait(HeldKeys held) {
+            if (blocker != null && isTaken(blocker, held)) {
+                return true;
+            }
+            blocker = null;
+            for (Key key : uses.keySet()) {
+                if (isTaken(key, held)) {
+                    blocker = key;
+                    joinLine(key);
+                }
+            }
+            return blocker != null;
+        }
+
+        private boolean isTaken(Key key, HeldKeys held) {
+            NavigableSet<Long> line = lines.get(key);
+            Access holders = held.accessTo(key);
+            return (line != null && line.first() < ticket)
+                    || (holders != null
+                            && (alone
+                                    || !holders.sharesWith(
+                                            requireNonNull(uses.get(key)).access())));
+        }
+
+        private void onOutcome(Response outcome) {
+            if (outcome.equals(HeldKeys.REFUSAL)) {
+                alone = true;
+                queue();
+            } else {
+                leaveLines();
+                reply.accept(outcome);
+            }
+        }
+
+        @Override
+        public void abandon() {
+            leaveLines();
+            reply.accept(HeldKeys.REFUSAL);
+        }
+
+        private void joinLine(Key key) {
+            NavigableSet<Long> line = lines.computeIfAbsent(key, _ -> new TreeSet<>());
+            if (line.isEmpty()) {
+                linesByHash.merge(key.hashCode(), 1, Integer::sum);
+            }
+            line.add(ticket);
+            inLineFor.add(key);
+        }
+
+        private void leaveLines() {
+            for (Key key : inLineFor) {
+                NavigableSet<Long> line = requireNonNull(lines.get(key));
+                line.remove(ticket);
+                if (line.isEmpty()) {
+                    lines.remove(key);
+                    linesByHash.computeIfPresent(key.hashCode(), (_, count) -> count == 1 ? null : count - 1);
+                }
+            }
+            inLineFor.clear();
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package io.stillframe.range.txn;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaView;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's attempt at a write across ranges, through all its tries. The first try prepares its parts side by side. After
+ * a conflict, the next ones take their parts in key order, and so can wait their turn.
+ */
+final class Transaction {
+    private static final Duration PAUSE = Duration.ofMillis(10);
+
+    final Request.Attempt attempt;
+    final Key anchor;
+    final Part whole;
+    private final Coordinator coordinator;
+    private final Consumer<Response> reply;
+    private @Nullable Try current;
+    private boolean inKeyOrder;
+    private boolean answered;
+    private String problem = "it came too late";
+
+    Transaction(Coordinator coordinator, Request.Attempt attempt, Consumer<Response> reply) {
+        this.coordinator = coordinator;
+        this.attempt = attempt;
+        this.anchor = attempt.routingKey();
+        this.whole = Part.whole(attempt.write());
+        this.reply = reply;
+    }
+
+    void tryAgain() {
+        current = null;
+        giveUpIfExpired();
+        if (answered) {
+            return;
+        }
+        Replica decider = coordinator.replicas.floor(anchor);
+        ReplicaView view = decider == null ? null : decider.view();
+        if (decider == null || view == null || !view.serves(anchor)) {
+            answer(new Response.Redirect(coordinator.requests.route(anchor)));
+        } else {
+            current = new Try(coordinator, this, decider, view, inKeyOrder);
+            current.prepare();
+        }
+    }
+
+    void onConflict() {
+        inKeyOrder = true;
+        problem = "another transaction held some of its keys";
+        tryAgain();
+    }
+
+    /** It prepares nothing more until that range answers, so that it keeps no other keys from anyone meanwhile. */
+    void onUnreachable(Key key) {
+        current = null;
+        problem = unanswered(key);
+        giveUpIfExpired();
+        if (!answered) {
+            coordinator.loop.schedule(
+                    PAUSE,
+                    () -> coordinator.send(new Request.Time(key), time -> {
+                        if (time instanceof Response.Done) {
+                            tryAgain();
+                        } else {
+                            onUnreachable(key);
+                        }
+                    }));
+        }
+    }
+
+    /** Its client then hears in time that nothing was written. */
+    void giveUpIfExpired() {
+        if (answered || coordinator.clock.now() <= attempt.expiry()) {
+            return;
+        }
+        if (current != null) {
+            Key awaited = current.dropIfPreparing();
+            if (awaited == null) {
+                return;
+            }
+            problem = inKeyOrder ? problem : unanswered(awaited);
+        }
+        answer(new Response.Failure(ErrorCode.OUT_OF_TIME, problem));
+    }
+
+    private static String unanswered(Key key) {
+        return "the range of '" + key + "' did not answer; check `stillframe status`";
+    }
+
+    /** Only the first answer counts. */
+    void answer(Response response) {
+        if (!answered) {
+            answered = true;
+            coordinator.onAnswered(this);
+            reply.accept(response);
+        }
+    }
+}

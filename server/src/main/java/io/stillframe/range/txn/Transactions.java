@@ -1,0 +1,83 @@
+package io.stillframe.range.txn;
+
+import io.stillframe.environment.NodeMemory;
+import io.stillframe.flow.MemoryBudget;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Write;
+import io.stillframe.range.apply.StoreWriter;
+import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaServices;
+import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.replica.ReplicaView;
+import io.stillframe.range.serve.Requests;
+import io.stillframe.range.state.LogForm;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The way in for requests: it takes those that need other ranges, and passes the rest on. */
+public final class Transactions {
+    private final LocalNode node;
+    private final ReplicaTable replicas;
+    private final Requests requests;
+    private final Coordinator coordinator;
+    private final Participant participant;
+    private final Inquiries inquiries;
+    private final Recovery recovery;
+
+    public Transactions(
+            ReplicaServices services, ReplicaTable replicas, Requests requests, StoreWriter writer, Courier courier) {
+        this.node = services.node();
+        this.replicas = replicas;
+        this.requests = requests;
+        ClusterClock clock = services.shared().clock();
+        MemoryBudget held = node.environment().memory().budget(NodeMemory.Share.TRANSACTIONS);
+        coordinator = new Coordinator(courier, replicas, requests, clock, node);
+        participant = new Participant(requests, held);
+        inquiries = new Inquiries(replicas, requests, writer, clock, coordinator::isLive);
+        recovery = new Recovery(node, writer, coordinator, held);
+    }
+
+    /** Any thread. */
+    public @Nullable Route route(Key key) {
+        return requests.route(key);
+    }
+
+    /** Any thread. */
+    public void serve(Request request, Consumer<Response> reply) {
+        if (request instanceof Request.Attempt attempt && needsCoordinator(attempt)) {
+            coordinator.begin(attempt, reply);
+        } else if (request instanceof Request.OfTransaction step) {
+            switch (step) {
+                case Request.Prepare prepare -> participant.prepare(prepare, reply);
+                case Request.Resolve resolve -> participant.resolve(resolve, reply);
+                case Request.Inquire inquiry -> node.loop().execute(() -> inquiries.answer(inquiry, reply));
+            }
+        } else {
+            requests.serve(request, reply);
+        }
+    }
+
+    /** The ordinary way refuses or redirects a write across ranges that this node cannot coordinate. */
+    private boolean needsCoordinator(Request.Attempt attempt) {
+        Write write = attempt.write();
+        Replica replica = write.crossesGroups() ? replicas.floor(write.routingKey()) : null;
+        if (replica == null) {
+            return false;
+        }
+        ReplicaView view = replica.view();
+        return view.serves(write.routingKey())
+                && !write.liesIn(view.served())
+                && node.logForm() == LogForm.TAGGED
+                && requests.refusalIfInFuture(Math.max(attempt.issuedAt(), attempt.after())) == null;
+    }
+
+    /** For the range loop. The replica has applied entries, or has a new state. */
+    public void onChanged(Replica replica) {
+        recovery.onChanged(replica);
+    }
+}

@@ -1,0 +1,293 @@
+package io.stillframe.range.txn;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StepResult;
+import io.stillframe.protocol.TryId;
+import io.stillframe.protocol.Write;
+import io.stillframe.range.hold.CommitStamps;
+import io.stillframe.range.hold.Decision;
+import io.stillframe.range.hold.HeldKeys;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaView;
+import io.stillframe.range.serve.Proposal;
+import io.stillframe.range.state.LogCommand;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One round of prepares, and the decision that follows if they all succeed. */
+final class Try implements Proposal.Stamper {
+    private static final int PREPARES_IN_FLIGHT_MAX = 32;
+
+    /** Beyond this the anchor's part votes too, so that the size of the whole reply is known before the decision. */
+    private static final int UNCOUNTED_REPLY_BYTES_MAX = 64 << 10;
+
+    private enum Phase {
+        PREPARING,
+        DECIDING,
+        DROPPED
+    }
+
+    private final Coordinator coordinator;
+    private final Transaction transaction;
+    private final TryId id;
+    private final CommitStamps stamps;
+    private final Replica decider;
+    private final ReplicaView began;
+    private final boolean inKeyOrder;
+    private final Deque<Part> unsent = new ArrayDeque<>(2);
+    private final List<Part> awaited = new ArrayList<>(2);
+    private final List<Part> prepared = new ArrayList<>(2);
+    private final Results results;
+
+    /** What the decision itself is to write. */
+    private @Nullable Part own;
+
+    private Phase phase = Phase.PREPARING;
+    private long newestVote;
+    private long returnedBytes;
+    private Response.@Nullable Failure failedStep;
+
+    /** The range loop sets it, before the decision's outcome comes from there. */
+    private long stamp;
+
+    Try(Coordinator coordinator, Transaction transaction, Replica decider, ReplicaView began, boolean inKeyOrder) {
+        this.coordinator = coordinator;
+        this.transaction = transaction;
+        this.id = coordinator.beginTry();
+        this.stamps = coordinator.stamps();
+        this.decider = decider;
+        this.began = began;
+        this.inKeyOrder = inKeyOrder;
+        this.results = new Results(coordinator, transaction);
+        List<Part> parts = transaction.whole.cut(this::rangeOf);
+        for (Part part : parts) {
+            if (began.served().contains(part.firstKey()) && (!inKeyOrder || part == parts.getLast())) {
+                own = part;
+            } else {
+                unsent.add(part);
+            }
+        }
+    }
+
+    /** Only a guess, but for the anchor's range. Keys in a gap between this node's replicas count as one range. */
+    private Object rangeOf(Key key) {
+        if (began.served().contains(key)) {
+            return this;
+        }
+        Replica replica = coordinator.replicas.floor(key);
+        if (replica == null) {
+            return Key.EMPTY;
+        }
+        return replica.view().shape().span().contains(key) ? replica : replica.start;
+    }
+
+    void prepare() {
+        while (!unsent.isEmpty() && awaited.size() < (inKeyOrder ? 1 : PREPARES_IN_FLIGHT_MAX)) {
+            Part part = unsent.remove();
+            boolean patient = inKeyOrder || (unsent.isEmpty() && awaited.isEmpty() && prepared.isEmpty());
+            awaited.add(part);
+            coordinator.send(
+                    new Request.Prepare(id, transaction.anchor, part.write(), patient, transaction.attempt.after()),
+                    vote -> onVote(part, vote));
+        }
+        if (awaited.isEmpty()) {
+            decide();
+        }
+    }
+
+    private void onVote(Part part, Response vote) {
+        awaited.remove(part);
+        boolean mayHold =
+                !HeldKeys.REFUSAL.equals(vote) && !(vote instanceof Response.Written written && !written.applied());
+        if (phase == Phase.DROPPED) {
+            if (mayHold) {
+                abort(part);
+            }
+            return;
+        }
+        if (vote instanceof Response.Redirect(Route route)
+                && route != null
+                && divide(part, route.range().span())) {
+            prepare();
+            return;
+        }
+        if (mayHold) {
+            prepared.add(part);
+        }
+        switch (vote) {
+            case Response.Written written when written.applied() -> onYes(part, written);
+            case Response.Written written -> {
+                drop();
+                own = null;
+                logDecision(written.timestamp(), List.of());
+            }
+            case Response.Failure failure -> onFailure(part, failure);
+            default -> {
+                drop();
+                transaction.onUnreachable(part.firstKey());
+            }
+        }
+    }
+
+    private boolean divide(Part part, Span range) {
+        List<Part> pieces = part.cut(range::contains);
+        if (pieces.size() > 1) {
+            pieces.reversed().forEach(unsent::addFirst);
+        }
+        return pieces.size() > 1;
+    }
+
+    private void onYes(Part part, Response.Written vote) {
+        newestVote = Math.max(newestVote, vote.timestamp());
+        for (StepResult result : vote.results()) {
+            byte[] value = result.value();
+            returnedBytes += value == null ? 0 : value.length;
+        }
+        if (returnedBytes > Limits.REQUEST_BYTES_MAX) {
+            failedStep = Response.Failure.WRITE_RETURNS_TOO_MUCH;
+        } else {
+            results.take(part, vote.results());
+        }
+        if (returnedBytes > UNCOUNTED_REPLY_BYTES_MAX && own != null) {
+            unsent.add(own);
+            own = null;
+        }
+        prepare();
+    }
+
+    private void onFailure(Part part, Response.Failure failure) {
+        if (failure.code() == ErrorCode.ERR || failure.equals(Response.Failure.WRITE_RETURNS_TOO_MUCH)) {
+            failedStep = failure;
+            prepare();
+            return;
+        }
+        drop();
+        switch (failure.code()) {
+            case KEYS_HELD -> transaction.onConflict();
+            case RESTORING, DISK_FULL, OVERLOADED, TOOLARGE, FUTURE -> transaction.answer(failure);
+            default -> transaction.onUnreachable(part.firstKey());
+        }
+    }
+
+    private void decide() {
+        phase = Phase.DECIDING;
+        List<Span> spans = new ArrayList<>(prepared.size());
+        prepared.forEach(part -> spans.add(part.span()));
+        logDecision(0, spans);
+    }
+
+    /** A false condition is logged too: an earlier attempt may have been applied, and a later one must not be. */
+    private void logDecision(long falseAt, List<Span> spans) {
+        Write whole = transaction.attempt.write();
+        Write rest = new Write(
+                own == null ? List.of() : own.write().conditions(),
+                own == null ? List.of() : own.write().steps(),
+                whole.continueOnError(),
+                whole.deadline(),
+                transaction.anchor);
+        LogCommand.Decide decision = new LogCommand.Decide(
+                id, LogCommand.Attempt.of(transaction.attempt).with(rest), spans, falseAt, failedStep);
+        long above = Math.max(transaction.attempt.after(), Math.max(newestVote, falseAt));
+        boolean patient = true;
+        for (Span span : spans) {
+            patient &= span.start().isBefore(transaction.anchor);
+        }
+        coordinator.requests.propose(
+                new Proposal(decision, above + 1, Participant.patience(patient), this),
+                outcome -> coordinator.loop.execute(() -> onDecided(outcome, spans)));
+    }
+
+    @Override
+    public boolean accepts(Replica proposer) {
+        return proposer == decider
+                && proposer.raft.term() == began.term()
+                && proposer.shape().generation() == began.shape().generation();
+    }
+
+    @Override
+    public long applyAsLong(long least) {
+        stamp = stamps.next(least);
+        return stamp;
+    }
+
+    private void onDecided(Response outcome, List<Span> spans) {
+        switch (outcome) {
+            case Response.Written written
+            when written.applied() && written.timestamp() == stamp -> {
+                if (own != null) {
+                    results.take(own, written.results());
+                }
+                onCommitted(spans);
+            }
+            case Response.Done done
+            when done.timestamp() == stamp -> {
+                if (own != null) {
+                    results.rebuild(own, stamp);
+                }
+                onCommitted(spans);
+            }
+            case Response.Failure failure
+            when failure.code() == ErrorCode.UNKNOWN -> {
+                // It may have committed. Its parts will ask whoever has the lease.
+                coordinator.endTry(id);
+                transaction.answer(failure);
+            }
+            default -> {
+                drop();
+                onNotCommitted(outcome);
+            }
+        }
+    }
+
+    private void onNotCommitted(Response outcome) {
+        switch (outcome) {
+            case Response.Done earlier -> {
+                results.rebuild(transaction.whole, earlier.timestamp());
+                results.answerOnceKnown(earlier.timestamp());
+            }
+            case Response.Failure failure when failure.code() == ErrorCode.KEYS_HELD -> transaction.onConflict();
+            default -> transaction.answer(outcome);
+        }
+    }
+
+    private void onCommitted(List<Span> spans) {
+        Resolution resolution = new Resolution(coordinator, new Decision(id, transaction.anchor, stamp, spans));
+        for (int i = 0; i < prepared.size(); i++) {
+            Part part = prepared.get(i);
+            List<Key> shared = part.sharedKeys();
+            resolution.tell(spans.get(i), shared, shared.isEmpty() ? _ -> {} : results.expectSums(part, stamp));
+        }
+        results.answerOnceKnown(stamp);
+    }
+
+    /** Returns a key whose vote it was waiting for, or null if it has gone too far to be dropped. */
+    @Nullable
+    Key dropIfPreparing() {
+        if (phase != Phase.PREPARING) {
+            return null;
+        }
+        drop();
+        return awaited.getFirst().firstKey();
+    }
+
+    private void drop() {
+        phase = Phase.DROPPED;
+        coordinator.endTry(id);
+        prepared.forEach(this::abort);
+        prepared.clear();
+    }
+
+    /** A part that misses this asks in the end. */
+    private void abort(Part part) {
+        coordinator.send(new Request.Resolve(id, Request.Resolve.ABORTED, part.span(), List.of()), _ -> {});
+    }
+}
