@@ -8,6 +8,7 @@ request   `connection`, `node`, `start`, `end`, `command`, and `reply` or `error
 backup    `start`, `id`, `kind` (full, history or incremental), `after`, `as_of`, `latest` (no time was asked for), and
           `versions`: the [key, timestamp, value] that `backup dump` printed. `restored_versions` counts those
           under RESTORED_PREFIX, and `background_keys` those that the load generator loaded.
+bank      `accounts`: keys whose integers add up to `total` from before the first backup on.
 loaded    `keys`: how many the load generator wrote before the first backup. It deletes none of those.
 restore   `prefix`, `as_of`, the job's `state` (running, complete or cancelled), its `start` and `end`, and `rows`: the
           [key, value] that a scan found then.

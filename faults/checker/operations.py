@@ -27,15 +27,18 @@ class Change(NamedTuple):
 
 
 class Claim(NamedTuple):
-    """What an answer or a condition says of a key's version. With no value and no timestamp, the key is absent."""
+    """What an answer or a condition says of a key's version. If it says nothing else, the key is absent."""
 
     key: str
     value: str | None = None
     timestamp: int | None = None
     negated: bool = False
+    at_least: int | None = None
 
     def fits(self, version):
-        if self.value is None and self.timestamp is None:
+        if self.at_least is not None:
+            fits = int(version.value or 0) >= self.at_least
+        elif self.value is None and self.timestamp is None:
             fits = version.value is None
         else:
             fits = (version.value is not None and self.value in (None, version.value)
@@ -142,8 +145,12 @@ def _multi_set(operation, *words):
     operation.changes = tuple(map(Change, words[::2], words[1::2]))
 
 
-def _group_write(operation, *words):
-    words = iter(words)
+def _steps(operation, *words):
+    if words[0] == "IFVERSION":
+        operation.condition = Claim(words[1], timestamp=int(words[2]) or None)
+    elif words[0] == "IFATLEAST":
+        operation.condition = Claim(words[1], at_least=int(words[2]))
+    words = iter(words[3:] if operation.condition else words)
     operation.changes = tuple(_step(name, next(words), None if name == "DEL" else next(words)) for name in words)
 
 
@@ -191,6 +198,6 @@ def _nothing(operation, *arguments):
 
 
 _WRITES = {"SF.PUT": _put, "SET": _put, "SF.DEL": _delete, "INCRBY": _increment, "MSET": _multi_set,
-           "SF.TXN": _group_write, "EXEC": _transaction}
+           "SF.TXN": _steps, "EXEC": _transaction}
 _READS = {"GET": _get, "MGET": _multi_get, "SF.GET": _get_version, "SF.SCAN": _scan, "SF.NOW": _now,
           "WATCH": _nothing, "UNWATCH": _nothing}

@@ -5,7 +5,7 @@ from faults.checker.periods import overlaps
 
 ALLOWED = {"read": {"read"}, "write": {"read", "write"}, "admin": {"read", "write", "admin"}}
 # Words that the refusal of each bad request must have.
-REASONS = {"across groups": "CROSSGROUP", "too large": "TOOLARGE", "in the future": "future", "too old": "older than"}
+REASONS = {"too large": "TOOLARGE", "in the future": "future", "too old": "older than"}
 
 
 def check(probes, faults, findings):

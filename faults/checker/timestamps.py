@@ -49,7 +49,7 @@ def check_async_order(operations, ledger, findings):
     """A write with an unknown outcome may take effect at any later time, so it holds nobody back."""
     last = {}
     for write in operations:
-        if write.node == JAVA_CLIENT and write in ledger.placed:
+        if write.node == JAVA_CLIENT and write in ledger.placed and len(write.changes) == 1:
             key = write.changes[0].key
             earlier = last.get(key)
             if earlier and earlier.end >= write.start:

@@ -5,13 +5,15 @@ import math
 import statistics
 from collections.abc import Callable
 
-from faults.checker import (attribution, availability, backups, exports, healing, latency, operations, overload, probes,
-                            real_time, recovery, timestamps)
+from faults.checker import (attribution, availability, backups, exports, healing, latency, money, operations, overload,
+                            probes, real_time, recovery, timestamps)
 from faults.checker.findings import ALWAYS_TESTED, ONLY_WITH_CONTINUOUS, Findings, Promise
 from faults.checker.ledger import Ledger
 from faults.record import JAVA_CLIENT
 
 EXAMPLES_SHOWN = 5
+# From the start of the last new node until every node knows that the upgrade is over.
+UPGRADE_NEWS_SECONDS = 30
 
 
 class Verdict:
@@ -40,7 +42,9 @@ class Verdict:
                 backups.check_background_keys(backup, loaded["keys"], findings)
         for restore in by_type["restore"]:
             backups.check_restore(restore, ledger, findings)
-        self.impacts = availability.check(self._requests, by_type["fault"], findings)
+        money.check(self._requests, by_type, findings)
+        self.impacts = availability.check(_without_early_transactions(self._requests, by_type), by_type["fault"],
+                                          findings)
         availability.check_failures(by_type["failure"], by_type["fault"], by_type["clock"], retention_seconds,
                                     findings)
         timestamps.check_expiry(self._requests, retention_seconds, findings)
@@ -108,12 +112,19 @@ class Verdict:
             yield from (f"    {example}" for example in broken[:EXAMPLES_SHOWN])
 
 
-def _served_by_this_release(events: dict[str, list]) -> Callable[[operations.Operation], bool]:
+def _without_early_transactions(requests: list[operations.Operation],
+                                events: dict[str, list]) -> list[operations.Operation]:
+    """Writes across groups are rightly refused until an upgrade is over."""
+    is_due = _served_by_this_release(events, UPGRADE_NEWS_SECONDS)
+    return [request for request in requests if is_due(request) or "CROSSGROUP" not in (request.error or "")]
+
+
+def _served_by_this_release(events: dict[str, list], for_seconds: float = 0) -> Callable[[operations.Operation], bool]:
     """In a run that begins on an older release, the Java client stays on it."""
     if not events["old_release"]:
         return lambda _: True
     upgraded = min((event["time"] for event in events["upgraded"]), default=math.inf)
-    return lambda request: request.start > upgraded and request.node != JAVA_CLIENT
+    return lambda request: request.start > upgraded + for_seconds and request.node != JAVA_CLIENT
 
 
 def _counts(counter):

@@ -8,8 +8,10 @@ import io.stillframe.client.ClientOptions;
 import io.stillframe.client.StillframeClient;
 import io.stillframe.net.Tls;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
 
 /**
  * The fault test's user of the Java client. It prints events of the record until its input is closed.
@@ -59,6 +61,7 @@ final class JavaClient {
                 for (int i = 0; i < BURST; i++) {
                     sendAny(client.async(), register, counter);
                 }
+                writeAcrossRanges(client.async(), pick(registers), pick(counters));
                 multiGet(client.async(), List.of(pick(registers), pick(registers), pick(counters)));
                 printEvents();
                 Thread.sleep(BURST_PAUSE_MILLIS);
@@ -76,6 +79,18 @@ final class JavaClient {
             case 1, 2 -> send(List.of("INCRBY", counter, text), () -> client.increment(Key.of(counter), number));
             default -> send(List.of("SF.PUT", register, text), () -> client.put(key, text.getBytes(US_ASCII)));
         }
+    }
+
+    private void writeAcrossRanges(AsyncClient client, String register, String counter) throws InterruptedException {
+        String text = Long.toString(++lastUnique);
+        List<Step> steps = List.of(
+                Step.put(Key.of(register), text.getBytes(US_ASCII)), new Step.Increment(Key.of(counter), lastUnique));
+        send(
+                List.of("SF.TXN", "PUT", register, text, "INCRBY", counter, text),
+                () -> client.write(new Write(List.of(), steps, false))
+                        .thenApply(written -> List.of(
+                                written.timestamp(),
+                                new String(written.results().getLast().value(), US_ASCII))));
     }
 
     private void multiGet(AsyncClient client, List<String> keys) throws InterruptedException {

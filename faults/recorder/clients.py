@@ -2,7 +2,7 @@
 
 import random
 
-from faults.record import GROUP_PREFIX
+from faults.record import GROUP_PREFIX, PLAIN_PREFIX
 from faults.recorder import keyspace
 from faults.recorder.keyspace import COUNTERS, GROUP_COUNTERS, GROUP_REGISTERS, in_one_group, register, unique
 from harness.resp import Error
@@ -22,6 +22,7 @@ class Client:
             self.increment: 8, self.transfer: 6, self.write_group: 6, self.transaction: 4, self.multi_get: 8,
             self.get_group: 4, self.scan: 4, self.get_as_of: 4, self.scan_as_of: 2, self.pipeline: 4, self.now: 1,
             self.failing_increment: 2, self.swap_bulky: 0.5, self.take_and_release: 3, self.watch_lock: 3,
+            self.pay: 12, self.audit: 3, self.write_anywhere: 4, self.swap_anywhere: 2, self.watch_anywhere: 3,
         }
         while not stop.wait(random.uniform(0, 2 * pause_seconds)):
             if self._session.connect():
@@ -81,6 +82,41 @@ class Client:
         watched, other, counter = in_one_group([*random.sample(GROUP_REGISTERS, 2), GROUP_COUNTERS[0]])
         self._if_unchanged(watched, ("SET", other, unique()), ("INCRBY", counter, unique()))
 
+    def pay(self) -> None:
+        """Amounts are near the balances, so many payments are turned down."""
+        source, target = random.sample(keyspace.ACCOUNTS, 2)
+        amount = keyspace.money(random.randint(2, 9))
+        credits = {target: amount}
+        if keyspace.FEES not in (source, target) and random.random() < 0.5:
+            credits = {target: amount - keyspace.fee(amount), keyspace.FEES: keyspace.fee(amount)}
+        self._call("SF.TXN", "IFATLEAST", source, str(amount), "INCRBY", source, str(-amount),
+                   *(word for key, credit in credits.items() for word in ("INCRBY", key, str(credit))))
+
+    def audit(self) -> None:
+        if random.random() < 0.9:
+            self._call("MGET", *keyspace.ACCOUNTS)
+        else:
+            self._call("SF.SCAN", PLAIN_PREFIX, keyspace.prefix_end(PLAIN_PREFIX), "LIMIT", "5000")
+
+    def write_anywhere(self) -> None:
+        first, second, third = keyspace.registers(3)
+        value = unique()
+        if random.random() < 0.5:
+            self._call("MSET", first, value, second, value, third, value)
+        else:
+            self._call("SF.TXN", "PUT", first, value, "DEL", second, "INCRBY", random.choice(COUNTERS), value)
+
+    def swap_anywhere(self) -> None:
+        """It writes another key than it reads, so two of them can make a write skew."""
+        read, written = keyspace.registers(2)
+        found = self._call("SF.GET", read)
+        if not isinstance(found, Error):
+            self._call("SF.TXN", "IFVERSION", read, found[1] if found else "0", "PUT", written, unique())
+
+    def watch_anywhere(self) -> None:
+        watched, other = keyspace.registers(2)
+        self._if_unchanged(watched, ("SET", other, unique()), ("INCRBY", random.choice(COUNTERS), unique()))
+
     def take_and_release(self) -> None:
         lock = random.choice(keyspace.LOCKS)
         self._session.pipeline([("SF.PUT", lock, unique()), ("SF.DEL", lock)])
@@ -91,7 +127,7 @@ class Client:
 
     def failing_increment(self) -> None:
         other, word = in_one_group([random.choice(GROUP_REGISTERS), keyspace.GROUP_WORD])
-        self._call("SF.TXN", "PUT", other, unique(), "INCRBY", word, "1", must_fail=True)
+        self._call("SF.TXN", "PUT", random.choice([other, register()]), unique(), "INCRBY", word, "1", must_fail=True)
 
     def swap_bulky(self) -> None:
         value = unique().zfill(keyspace.BULKY_BYTES)

@@ -8,6 +8,11 @@ from faults.record import GROUP_PREFIX, PLAIN_PREFIX, RESTORED_PREFIX
 REGISTERS = [f"{PLAIN_PREFIX}{number:04}" for number in range(1000)]
 HOT_REGISTERS = REGISTERS[::50]
 COUNTERS = [f"{key}/count" for key in REGISTERS[25::100]]
+# The bank. Money only moves between these, and every second payment also credits the last.
+ACCOUNTS = [f"{key}/balance" for key in REGISTERS[10::80]]
+FEES = ACCOUNTS[-1]
+# Money comes in multiples of this, plus a far smaller unique number.
+COIN = 10**10
 GROUPS = [f"{GROUP_PREFIX}{number:02}}}" for number in range(24)]
 GROUP_REGISTERS = "abc"
 GROUP_COUNTERS = "xy"
@@ -31,6 +36,21 @@ _numbers = itertools.count(1)
 def unique():
     """A value, or an amount to add, that no other write has. By it the checker tells which write made a version."""
     return str(next(_numbers))
+
+
+def money(coins: int) -> int:
+    """An even amount that no other write has."""
+    return coins * COIN + 4 * int(unique()) + 2
+
+
+def fee(amount: int) -> int:
+    """It is odd, and so is the rest of the amount. So neither equals any other write's amount."""
+    return COIN + amount % COIN // 2
+
+
+def registers(count: int) -> list[str]:
+    """Different ones, mostly in different ranges."""
+    return random.sample(HOT_REGISTERS if random.random() < 0.7 else REGISTERS, count)
 
 
 def register():

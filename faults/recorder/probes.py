@@ -30,7 +30,6 @@ class Probes:
         self._record = record
         self._certs = _callers_certificates(cli, folder) if cli.certs else {}
         bad = [
-            ("across groups", self._redis, "MSET", keyspace.GROUPS[0] + "a", "0", keyspace.GROUPS[1] + "a", "0"),
             ("too large", self._redis, "SET", UNTOUCHED + "k" * 8192, "0"),
             ("in the future", self._redis, "SF.GET", UNTOUCHED, "ASOF", str(first_as_of + YEAR_NANOS)),
             ("too old", self._command, "backup", "create", backup_uri, "--as-of", first_as_of - YEAR_NANOS),

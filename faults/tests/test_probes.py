@@ -30,10 +30,10 @@ class ProbesTest(HistoryTest):
         self.probe("write", "write", "NOPERM", at=105)
         self.assert_breaks(Promise.ROLES)
 
-    def test_a_write_across_groups_that_is_accepted(self):
-        self.probe("admin", "across groups", "CROSSGROUP")
+    def test_an_oversized_key_that_is_accepted(self):
+        self.probe("admin", "too large", "TOOLARGE")
         self.assert_holds(Promise.BAD_REQUEST)
-        self.probe("admin", "across groups")
+        self.probe("admin", "too large")
         self.assert_breaks(Promise.BAD_REQUEST)
 
     def test_a_refusal_without_its_reason(self):
