@@ -97,6 +97,11 @@ class Generator(Program):
     def load(self, **settings):
         return self.ask("--load", *self.arguments(settings))
 
+    def audit(self, **settings: object) -> None:
+        books = self.ask("--audit", *self.arguments(settings))
+        if books["surplus"] or books["overdrawn"] or not books["changed"]:
+            raise Failed(f"the balances do not add up, or no money has moved: {books}")
+
     def start(self, **settings):
         """Settings are the options of 'stillframe workload run', and those of Generator.java."""
         self.send(*self.arguments(settings))

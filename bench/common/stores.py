@@ -38,6 +38,9 @@ class Store:
     # The generator's settings with which the store is fastest.
     client = {}
     in_flight = 0
+    # Transfers in flight, between any accounts and with a fee. A store without transactions has none.
+    transfers_in_flight: dict[str, int] = {}
+    only_transfers = False
 
     # The last backup's time by the store's own clock, for a store whose command takes long to start.
     job_seconds = None
@@ -63,6 +66,9 @@ class Store:
     def after_loading(self):
         """For what a store needs before it is at its best."""
 
+    def open_bank(self) -> None:
+        """For what a store needs before transfers."""
+
     def throttle_backups(self, rate):
         """For a store that can."""
 
@@ -85,6 +91,7 @@ class Store:
 
 class Stillframe(Store):
     in_flight = 4096
+    transfers_in_flight = {"pay": 2048, "charge": 2048}
     # Replies come in order, so a read is in flight for as long as the writes before it. Four times the commands in
     # flight then hold about as many writes as the Java client's.
     pipelines = {"connections": 48, "in_flight": 16384}
@@ -125,6 +132,7 @@ class Stillframe(Store):
 class Etcd(Store):
     client = {"connections": 6, "threads": 3}
     in_flight = 4096
+    transfers_in_flight = {"pay": 1024, "charge": 2}
     BIN = TOOLS / "etcd/usr/bin"
 
     @classmethod
@@ -197,6 +205,7 @@ class Etcd(Store):
 
 class Ignite(Store):
     in_flight = 4096
+    transfers_in_flight = {"pay": 256, "charge": 8}
 
     @staticmethod
     def install():
@@ -213,6 +222,9 @@ class Ignite(Store):
             server.answer()
         self.first = servers[0]
         self.first.ask("activate")
+
+    def open_bank(self) -> None:
+        self.first.ask("open-bank")
 
     def back_up(self):
         self.first.ask("snapshot")
@@ -274,4 +286,47 @@ class Valkey(Store):
         return seconds_of(shutil.copy, self.backup, self.data(0) / "appendonly.aof") + seconds_of(self.start)
 
 
-STORES = {"stillframe": Stillframe, "etcd": Etcd, "ignite": Ignite, "valkey": Valkey}
+class Postgres(Store):
+    """A primary, which waits until either of its two standbys has synced a commit."""
+
+    transfers_in_flight = {"pay": 64, "charge": 8}
+    only_transfers = True
+    BIN = TOOLS / "postgresql/bin"
+
+    @classmethod
+    def install(cls) -> None:
+        if not (cls.BIN / "postgres").exists():
+            note("Fetching PostgreSQL from conda-forge")
+            run(*"micromamba create --yes --channel conda-forge postgresql=18 --prefix".split(), cls.BIN.parent)
+
+    def start(self) -> None:
+        if os.geteuid() == 0:
+            self.directory.parent.chmod(0o711)
+            shutil.chown(self.directory, "nobody")
+        run(*self.program("initdb"), "--username=bench", "--auth=trust", "--no-locale", self.data(0), cwd="/")
+        settings = ["listen_addresses=127.0.0.1", "unix_socket_directories=", "shared_buffers=3GB", "max_wal_size=8GB",
+                    "max_connections=600", "synchronous_standby_names=ANY 1 (*)"]
+        for member in MEMBERS:
+            if member > 0:
+                run(*self.program("pg_basebackup"), *self.login(0), "--checkpoint=fast", "--write-recovery-conf",
+                    "--pgdata", self.data(member), cwd="/")
+            self.launch(member, *self.program("postgres"), "-D", self.data(member), "-p", self.port(member),
+                        *("--" + setting for setting in settings))
+            ready = [self.BIN / "pg_isready", "--quiet", "--dbname=postgres", *self.login(member)]
+            wait_briefly("PostgreSQL serves", lambda: subprocess.run(ready).returncode == 0)
+            self.running.callback(run, *self.program("pg_ctl"), "stop", "--mode=immediate", "-D", self.data(member),
+                                  cwd="/")
+
+    def open_bank(self) -> None:
+        run(self.BIN / "psql", *self.login(0), "--set=ON_ERROR_STOP=1", "-f", ROOT / "bench/peers/bank.sql", "postgres")
+
+    def program(self, name: str) -> list[str]:
+        """Its servers run as an ordinary user, as its manual asks."""
+        as_nobody = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"] if os.geteuid() == 0 else []
+        return [*as_nobody, str(self.BIN / name)]
+
+    def login(self, member: int) -> list[str]:
+        return ["--host=127.0.0.1", f"--port={self.port(member)}", "--username=bench"]
+
+
+STORES = {"stillframe": Stillframe, "etcd": Etcd, "ignite": Ignite, "valkey": Valkey, "postgres": Postgres}

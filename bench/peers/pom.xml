@@ -30,6 +30,11 @@
       <artifactId>ignite-slf4j</artifactId>
       <version>${ignite.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+      <version>42.7.15</version>
+    </dependency>
     <!-- Only etcd's generated stubs. The rest of jetcd needs an older Netty than the load generator's. -->
     <dependency>
       <groupId>io.etcd</groupId>

@@ -5,6 +5,8 @@ import io.stillframe.backup.api.JobInfo;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.workload.Books;
 import io.stillframe.workload.NativeDriver;
 import io.stillframe.workload.Part;
 import io.stillframe.workload.Report;
@@ -55,13 +57,16 @@ final class Demo {
             long wrongAnswers,
             FingerprintCommand.Result source,
             FingerprintCommand.Result restored,
-            boolean fingerprintsMatch) {
+            boolean fingerprintsMatch,
+            Books books) {
         boolean isExact() {
-            return fingerprintsMatch && wrongAnswers == 0;
+            return fingerprintsMatch && books.addUp() && wrongAnswers == 0;
         }
     }
 
     private record BackedUp(Report traffic, FingerprintCommand.Result fingerprint) {}
+
+    private record Restored(FingerprintCommand.Result fingerprint, Books books) {}
 
     Demo(Path dir, int keys, int rate, PrintWriter err) {
         this.dir = dir;
@@ -80,7 +85,7 @@ final class Demo {
 
     Result run() throws IOException, InterruptedException {
         BackedUp source = backUpUnderTraffic();
-        FingerprintCommand.Result restored = restore();
+        Restored restored = restore();
         Report traffic = source.traffic();
         List<Report.Window> windows = traffic.windows();
         return new Result(
@@ -90,8 +95,9 @@ final class Demo {
                 traffic.errors(),
                 traffic.wrongAnswers(),
                 source.fingerprint(),
-                restored,
-                source.fingerprint().fingerprint().equals(restored.fingerprint()));
+                restored.fingerprint(),
+                source.fingerprint().fingerprint().equals(restored.fingerprint().fingerprint()),
+                restored.books());
     }
 
     private BackedUp backUpUnderTraffic() throws IOException, InterruptedException {
@@ -100,8 +106,8 @@ final class Demo {
         try (Remote cluster = new Remote(addresses, null);
                 Workload workload = new Workload(data, null, NativeDriver.factory(addresses))) {
             load(cluster, workload);
-            err.println(
-                    "Running " + Text.count(rate) + " operations a second, 22% of them writes, checking each answer");
+            err.println("Running " + Text.count(rate)
+                    + " operations a second, checking each answer: 17% are puts, and 5% move money between accounts");
             try (DemoTraffic traffic = new DemoTraffic(workload, rate)) {
                 traffic.awaitWindows(QUIET_WINDOWS);
                 takeFullBackup(cluster, workload);
@@ -146,14 +152,18 @@ final class Demo {
         finish(cluster, started);
     }
 
-    private FingerprintCommand.Result restore() throws IOException, InterruptedException {
+    private Restored restore() throws IOException, InterruptedException {
         err.println("Restoring both backups into three new nodes");
-        try (Remote cluster = new Remote(start(TARGET), null)) {
+        List<String> addresses = start(TARGET);
+        try (Remote cluster = new Remote(addresses, null);
+                Workload workload = new Workload(data, null, NativeDriver.factory(addresses))) {
             finish(
                     cluster,
                     cluster.call(
                             new JobCalls.StartRestore(Remote.newRequestId(), uri(), null, JobCalls.NEWEST, Key.EMPTY)));
-            return FingerprintCommand.ofCluster(cluster, JobCalls.NEWEST, err);
+            return new Restored(
+                    FingerprintCommand.ofCluster(cluster, JobCalls.NEWEST, err),
+                    workload.audit(Request.LATEST, _ -> {}));
         }
     }
 

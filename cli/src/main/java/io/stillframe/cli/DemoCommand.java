@@ -76,7 +76,8 @@ final class DemoCommand extends Action {
                         Text.count(result.restored().keys()));
         return "\n" + latency + "\n\n" + Text.count(result.operations()) + " operations, " + result.errors()
                 + " errors, " + result.wrongAnswers() + " wrong answers.\n\n" + fingerprints + "\n\n"
-                + (result.fingerprintsMatch() ? "The fingerprints match." : "The fingerprints DIFFER.");
+                + (result.fingerprintsMatch() ? "The fingerprints match." : "The fingerprints DIFFER.") + "\n"
+                + WorkloadText.books(result.books());
     }
 
     private static void addRow(Table table, String label, Demo.Phase phase) {

@@ -1,11 +1,13 @@
 package io.stillframe.cli;
 
 import io.stillframe.runtime.Futures;
+import io.stillframe.workload.Kind;
 import io.stillframe.workload.Report;
 import io.stillframe.workload.TrafficOptions;
 import io.stillframe.workload.Workload;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -20,6 +22,7 @@ final class DemoTraffic implements AutoCloseable {
     DemoTraffic(Workload workload, int rate) {
         TrafficOptions traffic = new TrafficOptions();
         traffic.rate = rate;
+        traffic.mix = Map.of(Kind.GET, 78, Kind.PUT, 17, Kind.CHARGE, 5);
         traffic.duration = DURATION_MAX;
         Thread.ofPlatform().name("traffic").daemon().start(() -> {
             try {

@@ -9,6 +9,7 @@ import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.workload.Books;
 import io.stillframe.workload.Driver;
 import io.stillframe.workload.NativeDriver;
 import io.stillframe.workload.Part;
@@ -40,7 +41,8 @@ import picocli.CommandLine.Parameters;
             WorkloadCommands.Run.class,
             ReshapeCommand.class,
             WorkloadCommands.Merge.class,
-            WorkloadCommands.Check.class
+            WorkloadCommands.Check.class,
+            WorkloadCommands.Audit.class
         })
 final class WorkloadCommands extends Helpful {
     /** A command that sends the workload's requests. */
@@ -279,6 +281,34 @@ final class WorkloadCommands extends Helpful {
                 RecordCheck check = new RecordCheck(records, chain.asOf());
                 archive.forEachLiveKey(chain, ReadThreads.POOL, check::accept);
                 return check;
+            }
+        }
+    }
+
+    @Command(
+            name = "audit",
+            sortOptions = false,
+            description = "Add up the balances that pay and charge have left. Fails if money is missing or overdrawn.")
+    static final class Audit extends Driving {
+        @Mixin
+        WorkloadOptions options;
+
+        @Option(names = "--as-of", paramLabel = "T", description = "The moment: " + Moment.FORMS + ". Default: now.")
+        @Nullable
+        Moment asOf;
+
+        @Override
+        void run() throws InterruptedException {
+            Books books;
+            try (Workload workload = open(options);
+                    ProgressBar bar = new ProgressBar(err())) {
+                books = workload.audit(
+                        asOf == null ? workload.now() : timestampOf(asOf),
+                        done -> bar.show(done / (options.keys + 1.0), Text.count(done) + " accounts"));
+            }
+            answer(books, () -> WorkloadText.books(books));
+            if (!books.addUp()) {
+                throw new Failure("the balances do not add up. Did every run have the same --keys and --key-bytes?");
             }
         }
     }

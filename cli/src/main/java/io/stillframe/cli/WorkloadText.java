@@ -1,5 +1,6 @@
 package io.stillframe.cli;
 
+import io.stillframe.workload.Books;
 import io.stillframe.workload.RecordCheck;
 import io.stillframe.workload.Report;
 import java.time.Instant;
@@ -53,6 +54,13 @@ final class WorkloadText {
                 .field("Wrong", Text.count(result.wrongAnswers()));
         result.wrongExamples().forEach(example -> table.row("", example));
         return table.toString();
+    }
+
+    static String books(Books books) {
+        return "Transfers have changed " + Text.count(books.changed()) + " balances. "
+                + (books.addUp()
+                        ? "They add up, and none is overdrawn."
+                        : "They are OFF by " + books.surplus() + ", and " + books.overdrawn() + " are overdrawn.");
     }
 
     static String millis(double millis) {

@@ -3,13 +3,16 @@ package io.stillframe.workload;
 import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection to a store. Every call is made on the driver's loop, must not block, and must complete on that loop
@@ -23,6 +26,11 @@ public interface Driver {
 
     /** An absent key gives a version that is not live. */
     CompletableFuture<Version> get(Key key);
+
+    /** Fails if the store cannot be reached. */
+    default CompletableFuture<?> ping(Key key) {
+        return get(key);
+    }
 
     /** Does what a client that had been running for a while would have done, before any timing starts. */
     default CompletableFuture<Void> prepare() {
@@ -71,7 +79,22 @@ public interface Driver {
         return unsupported("group writes");
     }
 
+    /** Gives the payer's new balance, or nothing if it could not afford the transfer. */
+    default CompletableFuture<OptionalLong> pay(Transfer transfer) {
+        return unsupported("transactions");
+    }
+
+    /** What transfers have left in a key, as of a timestamp or at {@link Request#LATEST}. */
+    default CompletableFuture<Long> balance(Key key, long asOf) {
+        return (asOf == Request.LATEST ? get(key) : getAsOf(key, asOf)).thenApply(found -> integer(found.value()));
+    }
+
     void close();
+
+    /** A counter's value, which is 0 while it is absent. */
+    static long integer(byte @Nullable [] digits) {
+        return digits == null ? 0 : Long.parseLong(new String(digits, StandardCharsets.US_ASCII));
+    }
 
     /** Makes drivers. */
     interface Factory {

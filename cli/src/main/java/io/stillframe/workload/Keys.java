@@ -9,6 +9,8 @@ final class Keys {
     /** How much longer than an account's key the others may be. */
     static final int EXTRA_BYTES_MAX = 17;
 
+    static final Key FEES = Key.of("fees");
+
     private static final String PREFIX = "acct/";
 
     private final byte[] zero;
@@ -41,6 +43,10 @@ final class Keys {
 
     Key credits(long account) {
         return after(account, "+");
+    }
+
+    Key funds(long account) {
+        return after(account, "$");
     }
 
     boolean isAccount(Key key) {

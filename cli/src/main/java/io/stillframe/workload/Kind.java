@@ -23,7 +23,11 @@ public enum Kind {
     /** Deletes a payment, on the condition that it is as it was inserted. */
     DELETE(true),
     /** Adds one to a counter of an account's own. */
-    CREDIT(true);
+    CREDIT(true),
+    /** Moves money between any two accounts, unless that would overdraw one. */
+    PAY(true),
+    /** The same, and also credits a fee to the one account that all share. */
+    CHARGE(true);
 
     final boolean writes;
 

@@ -2,13 +2,13 @@ package io.stillframe.workload;
 
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
+import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -81,8 +81,21 @@ public final class NativeDriver implements Driver {
         List<Step> steps = List.of(new Step.Increment(from, -amount), new Step.Increment(to, amount));
         return client.write(new Write(List.of(), steps, false))
                 .thenApply(written -> written.results().stream()
-                        .map(result -> Long.valueOf(new String(result.value(), StandardCharsets.US_ASCII)))
+                        .map(result -> Driver.integer(result.value()))
                         .toList());
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> pay(Transfer transfer) {
+        List<Step> steps = transfer.postings().stream()
+                .<Step>map(posting -> new Step.Increment(posting.key(), posting.amount()))
+                .toList();
+        Condition affordable = new Condition.AtLeast(transfer.payer(), transfer.balanceNeeded());
+        return client.write(new Write(List.of(affordable), steps, false))
+                .thenApply(written -> written.applied()
+                        ? OptionalLong.of(
+                                Driver.integer(written.results().getFirst().value()))
+                        : OptionalLong.empty());
     }
 
     @Override

@@ -20,6 +20,7 @@ final class Operations {
     private final Run run;
     private final KeyChooser chooser;
     private final Payments payments;
+    private final Bank bank;
 
     /** A key that must exist, with what had been acknowledged for it when an operation began. */
     private record Target(long number, Key key, Known before) {}
@@ -28,6 +29,7 @@ final class Operations {
         this.run = run;
         chooser = new KeyChooser(run.data.keys, run.traffic);
         payments = new Payments(run, chooser);
+        bank = new Bank(run, chooser);
     }
 
     CompletableFuture<?> start(Kind kind, Driver driver, Runnable onSecondRequest) {
@@ -44,6 +46,8 @@ final class Operations {
             case INSERT -> payments.insert(driver);
             case DELETE -> payments.delete(driver);
             case CREDIT -> payments.credit(driver);
+            case PAY -> bank.pay(driver, /* withFee= */ false);
+            case CHARGE -> bank.pay(driver, /* withFee= */ true);
         };
     }
 

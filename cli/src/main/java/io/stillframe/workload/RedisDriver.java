@@ -77,6 +77,18 @@ public final class RedisDriver implements Driver {
     }
 
     @Override
+    public CompletableFuture<OptionalLong> pay(Transfer transfer) {
+        List<Object> command =
+                new ArrayList<>(List.of("SF.TXN", "IFATLEAST", transfer.payer(), transfer.balanceNeeded()));
+        transfer.postings().forEach(posting -> command.addAll(List.of("INCRBY", posting.key(), posting.amount())));
+        return link.call(
+                reply -> reply.isNil()
+                        ? OptionalLong.empty()
+                        : OptionalLong.of(reply.item(1).number()),
+                command.toArray());
+    }
+
+    @Override
     public void close() {
         link.close();
     }

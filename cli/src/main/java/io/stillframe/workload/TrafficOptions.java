@@ -41,7 +41,7 @@ public final class TrafficOptions {
             splitSynopsisLabel = ",",
             paramLabel = "KIND=WEIGHT",
             description = "Kinds: get, absent, multiget, scan, asof, put, conditional, transfer, increment,"
-                    + " insert, delete, credit. Default: get=78,put=22.")
+                    + " insert, delete, credit, pay, charge. Default: get=78,put=22.")
     public Map<Kind, Integer> mix = new EnumMap<>(Map.of(Kind.GET, 78, Kind.PUT, 22));
 
     @Option(
@@ -51,6 +51,16 @@ public final class TrafficOptions {
     void usePaymentsMix(boolean use) {
         if (use) {
             mix = new EnumMap<>(PAYMENTS);
+        }
+    }
+
+    @Option(
+            names = "--ledger",
+            description = "The payments mix, but a fifth of its writes are pay and charge, in equal parts.")
+    public void useLedgerMix(boolean use) {
+        if (use) {
+            mix = new EnumMap<>(Map.of(Kind.PAY, 22, Kind.CHARGE, 22));
+            PAYMENTS.forEach((kind, weight) -> mix.put(kind, weight * (kind.writes ? 8 : 10)));
         }
     }
 
@@ -105,6 +115,9 @@ public final class TrafficOptions {
         mix.values().forEach(weight -> WorkloadOptions.requireBetween("A weight in --mix", weight, 0, 10_000));
         if (mix.values().stream().allMatch(weight -> weight == 0)) {
             throw new IllegalArgumentException("--mix needs a weight above 0.");
+        }
+        if (data.keys < 2 && mix.getOrDefault(Kind.PAY, 0) + mix.getOrDefault(Kind.CHARGE, 0) > 0) {
+            throw new IllegalArgumentException("pay and charge need --keys of at least 2.");
         }
         int risingKeyBytes = Keys.bytesNeededFor(KeyChooser.nowMicros());
         if (distribution == Distribution.RISING && data.keyBytes < risingKeyBytes) {

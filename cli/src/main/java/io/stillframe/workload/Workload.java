@@ -3,15 +3,18 @@ package io.stillframe.workload;
 import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.net.Tls;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -106,6 +109,20 @@ public final class Workload implements AutoCloseable {
         sweep(recorded.size(), get, onProgress);
     }
 
+    /** A timestamp at or after every acknowledged write. */
+    public long now() {
+        return Futures.await(onFirstDriver(Driver::now));
+    }
+
+    /** Adds up every account's balance and the fees. {@link Request#LATEST} is right only while no transfer runs. */
+    public Books audit(long asOf, LongConsumer onProgress) throws InterruptedException {
+        AtomicReference<Books> books = new AtomicReference<>(Books.EMPTY);
+        Sweep.Step add = (driver, index) -> driver.balance(index == options.keys ? Keys.FEES : keys.funds(index), asOf)
+                .thenAccept(balance -> books.updateAndGet(before -> before.with(balance)));
+        sweep(options.keys + 1L, add, onProgress);
+        return Objects.requireNonNull(books.get());
+    }
+
     @Override
     public void close() {
         lanes.forEach(lane -> lane.loop().execute(() -> lane.drivers().forEach(Driver::close)));
@@ -125,7 +142,7 @@ public final class Workload implements AutoCloseable {
 
     /** A wrong address then gives one clear error, and not a run full of them. */
     private void requireReachable() {
-        Futures.await(onFirstDriver(driver -> driver.get(keys.account(0))));
+        Futures.await(onFirstDriver(driver -> driver.ping(keys.account(0))));
     }
 
     private void prepareDrivers() {
@@ -138,7 +155,7 @@ public final class Workload implements AutoCloseable {
     }
 
     private Loop.Timer followClock(Run run) {
-        run.pastTimestamp = Futures.await(onFirstDriver(Driver::now));
+        run.pastTimestamp = now();
         AtomicLong latest = new AtomicLong(run.pastTimestamp);
         Runnable advance =
                 () -> onFirstDriver(Driver::now).thenAccept(now -> run.pastTimestamp = latest.getAndSet(now));

@@ -29,7 +29,12 @@ class DemoTest {
         Launcher.Outcome demo = cli.run("demo", "--keys", 2000, "--rate", 200, "--json");
         JsonNode result = demo.json();
 
-        assertThat(result.at("/restored/keys").asInt()).isEqualTo(2000);
+        int changed = result.at("/books/changed").asInt();
+        assertThat(changed).isPositive();
+        assertThat(result.at("/books/surplus").asText()).isEqualTo("0");
+        assertThat(result.at("/restored/keys").asInt())
+                .isEqualTo(result.at("/source/keys").asInt())
+                .isGreaterThanOrEqualTo(2000 + changed);
         assertThat(result.at("/restored/fingerprint")).isEqualTo(result.at("/source/fingerprint"));
         assertThat(demo.err()).contains("Console: http://127.0.0.1:");
         assertNothingIsLeft();

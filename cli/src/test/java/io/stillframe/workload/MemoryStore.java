@@ -84,5 +84,22 @@ class MemoryStore implements Driver {
     }
 
     @Override
+    public synchronized CompletableFuture<OptionalLong> pay(Transfer transfer) {
+        return counters.getOrDefault(transfer.payer(), 0L) < transfer.balanceNeeded()
+                ? completedFuture(OptionalLong.empty())
+                : post(transfer);
+    }
+
+    synchronized CompletableFuture<OptionalLong> post(Transfer transfer) {
+        transfer.postings().forEach(posting -> counters.merge(posting.key(), posting.amount(), Long::sum));
+        return completedFuture(OptionalLong.of(counters.get(transfer.payer())));
+    }
+
+    @Override
+    public synchronized CompletableFuture<Long> balance(Key key, long asOf) {
+        return completedFuture(counters.getOrDefault(key, 0L));
+    }
+
+    @Override
     public void close() {}
 }

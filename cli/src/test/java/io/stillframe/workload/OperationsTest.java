@@ -116,6 +116,17 @@ class OperationsTest {
         assertCaught(forgetful, "was incremented to 1", Kind.CREDIT);
     }
 
+    @Test
+    void overdraftIsCaught() throws IOException {
+        MemoryStore generous = new MemoryStore() {
+            @Override
+            public synchronized CompletableFuture<OptionalLong> pay(Transfer transfer) {
+                return post(transfer);
+            }
+        };
+        assertCaught(generous, "is overdrawn", Kind.CHARGE);
+    }
+
     private static MemoryStore reading(UnaryOperator<byte[]> fault) {
         return new MemoryStore() {
             @Override

@@ -70,6 +70,23 @@ class WorkloadTest {
     }
 
     @Test
+    void anAuditFindsHalfATransfer() throws Exception {
+        MemoryStore store = new MemoryStore();
+        TrafficOptions traffic = traffic();
+        traffic.useLedgerMix(true);
+        try (Workload workload = open(store, 2)) {
+            workload.load(Part.WHOLE, _ -> {});
+            workload.run(traffic, () -> store.now().join() > 10_000, _ -> {});
+            Books books = workload.audit(workload.now(), _ -> {});
+            assertThat(books.changed()).isPositive();
+            assertThat(books.addUp()).isTrue();
+
+            store.counters.merge(Keys.FEES, -1L, Long::sum);
+            assertThat(workload.audit(workload.now(), _ -> {}).surplus()).isEqualTo(-1);
+        }
+    }
+
+    @Test
     void mergedReportsTakePercentilesOverAllProcesses() {
         Report fast = reportOf(Duration.ofMillis(1), 9950);
         Report slow = reportOf(Duration.ofSeconds(1), 50);

@@ -4,12 +4,15 @@ import com.google.common.util.concurrent.FutureCallback;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.protobuf.ByteString;
+import io.etcd.jetcd.api.Compare;
 import io.etcd.jetcd.api.KVGrpc;
 import io.etcd.jetcd.api.KeyValue;
 import io.etcd.jetcd.api.PutRequest;
 import io.etcd.jetcd.api.RangeRequest;
 import io.etcd.jetcd.api.RangeResponse;
+import io.etcd.jetcd.api.RequestOp;
 import io.etcd.jetcd.api.TxnRequest;
+import io.etcd.jetcd.api.TxnResponse;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.stillframe.net.Addresses;
@@ -18,8 +21,12 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Loop;
+import io.stillframe.workload.Driver;
+import io.stillframe.workload.Transfer;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -42,10 +49,7 @@ final class EtcdDriver implements BulkLoader.Target {
 
     @Override
     public CompletableFuture<Version> get(Key key) {
-        RangeRequest request = RangeRequest.newBuilder()
-                .setKey(ByteString.copyFrom(key.bytes()))
-                .build();
-        return onLoop(stub.range(request)).thenApply(response -> version(key, response));
+        return onLoop(stub.range(getRequest(key))).thenApply(response -> version(key, response));
     }
 
     @Override
@@ -62,6 +66,55 @@ final class EtcdDriver implements BulkLoader.Target {
     public CompletableFuture<Long> increment(Key key) {
         return onLoop(stub.put(putRequest(key, new byte[0]).setPrevKv(true).build()))
                 .thenApply(response -> response.getPrevKv().getVersion() + 1);
+    }
+
+    /** Reads the balances, writes them if none has changed, and otherwise starts again from what that write found. */
+    @Override
+    public CompletableFuture<OptionalLong> pay(Transfer transfer) {
+        TxnRequest read =
+                TxnRequest.newBuilder().addAllSuccess(readsOf(transfer)).build();
+        return onLoop(stub.txn(read)).thenCompose(found -> payFrom(found, transfer));
+    }
+
+    private CompletableFuture<OptionalLong> payFrom(TxnResponse found, Transfer transfer) {
+        long funds =
+                Driver.integer(version(transfer.payer(), found.getResponses(0).getResponseRange())
+                        .value());
+        if (funds < transfer.balanceNeeded()) {
+            return CompletableFuture.completedFuture(OptionalLong.empty());
+        }
+        TxnRequest.Builder write = TxnRequest.newBuilder().addAllFailure(readsOf(transfer));
+        for (int i = 0; i < transfer.postings().size(); i++) {
+            Transfer.Posting posting = transfer.postings().get(i);
+            Version before = version(posting.key(), found.getResponses(i).getResponseRange());
+            String after = Long.toString(Driver.integer(before.value()) + posting.amount());
+            write.addCompareBuilder()
+                    .setKey(ByteString.copyFrom(posting.key().bytes()))
+                    .setTarget(Compare.CompareTarget.MOD)
+                    .setModRevision(before.timestamp());
+            write.addSuccessBuilder()
+                    .setRequestPut(putRequest(posting.key(), after.getBytes(StandardCharsets.US_ASCII)));
+        }
+        OptionalLong left =
+                OptionalLong.of(funds + transfer.postings().getFirst().amount());
+        return onLoop(stub.txn(write.build()))
+                .thenCompose(response -> response.getSucceeded()
+                        ? CompletableFuture.completedFuture(left)
+                        : payFrom(response, transfer));
+    }
+
+    private static List<RequestOp> readsOf(Transfer transfer) {
+        return transfer.postings().stream()
+                .map(posting -> RequestOp.newBuilder()
+                        .setRequestRange(getRequest(posting.key()))
+                        .build())
+                .toList();
+    }
+
+    private static RangeRequest getRequest(Key key) {
+        return RangeRequest.newBuilder()
+                .setKey(ByteString.copyFrom(key.bytes()))
+                .build();
     }
 
     @Override

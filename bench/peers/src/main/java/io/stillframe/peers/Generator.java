@@ -1,6 +1,7 @@
 package io.stillframe.peers;
 
 import io.stillframe.net.Tls;
+import io.stillframe.protocol.Request;
 import io.stillframe.workload.Driver;
 import io.stillframe.workload.NativeDriver;
 import io.stillframe.workload.Part;
@@ -32,6 +33,9 @@ final class Generator {
     @Option(names = "--load")
     boolean load;
 
+    @Option(names = "--audit")
+    boolean audit;
+
     @Option(names = "--window", defaultValue = "5")
     Duration window;
 
@@ -46,6 +50,7 @@ final class Generator {
         STILLFRAME_REDIS,
         ETCD,
         IGNITE,
+        POSTGRES,
         VALKEY
     }
 
@@ -68,6 +73,9 @@ final class Generator {
                 workload.load(Part.WHOLE, _ -> {});
                 return data.keys;
             }
+            if (audit) {
+                return workload.audit(Request.LATEST, _ -> {});
+            }
             traffic.window = window;
             return workload.run(traffic, () -> false, _ -> {});
         }
@@ -79,6 +87,7 @@ final class Generator {
             case STILLFRAME_REDIS -> RedisDriver.factory(addresses);
             case ETCD -> (_, loop, index) -> BulkLoader.wrapIf(load, loop, new EtcdDriver(loop, addresses, index));
             case IGNITE -> (_, loop, _) -> BulkLoader.wrapIf(load, loop, new IgniteDriver(loop, addresses));
+            case POSTGRES -> (_, loop, _) -> new PostgresDriver(loop, addresses.getFirst());
             case VALKEY ->
                 (environment, loop, index) -> new ValkeyDriver(environment, loop, addresses.getFirst(), index);
         };

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.apache.ignite.Ignite;
 import org.apache.ignite.Ignition;
+import org.apache.ignite.cache.CacheAtomicityMode;
 import org.apache.ignite.cluster.ClusterState;
 
 /** One Ignite server. Its arguments are the addresses of all servers, its own index among them, and its directory. */
@@ -27,8 +28,10 @@ final class IgniteServer {
         switch (command) {
             case "activate" -> {
                 ignite.cluster().state(ClusterState.ACTIVE);
-                ignite.createCache(IgniteSettings.cache());
+                ignite.createCache(IgniteSettings.cache(IgniteSettings.CACHE, CacheAtomicityMode.ATOMIC));
             }
+            case "open-bank" ->
+                ignite.createCache(IgniteSettings.cache(IgniteSettings.BALANCES, CacheAtomicityMode.TRANSACTIONAL));
             case "snapshot" -> ignite.snapshot().createSnapshot(SNAPSHOT).get();
             case "destroy" -> ignite.destroyCache(IgniteSettings.CACHE);
             case "restore" ->

@@ -18,6 +18,7 @@ import org.apache.ignite.spi.discovery.tcp.ipfinder.vm.TcpDiscoveryVmIpFinder;
 /** Ignite on loopback only, with fixed addresses in place of multicast, and as durable as Stillframe. */
 final class IgniteSettings {
     static final String CACHE = "accounts";
+    static final String BALANCES = "balances";
 
     private static final int PORTS_PER_MEMBER = 10;
     private static final int PARTITIONS = 128;
@@ -48,9 +49,9 @@ final class IgniteSettings {
                 .setAsyncContinuationExecutor(Runnable::run);
     }
 
-    static CacheConfiguration<String, Object> cache() {
-        return new CacheConfiguration<String, Object>(CACHE)
-                .setAtomicityMode(CacheAtomicityMode.ATOMIC)
+    static CacheConfiguration<String, Object> cache(String name, CacheAtomicityMode mode) {
+        return new CacheConfiguration<String, Object>(name)
+                .setAtomicityMode(mode)
                 .setBackups(2)
                 .setWriteSynchronizationMode(CacheWriteSynchronizationMode.FULL_SYNC)
                 .setReadFromBackup(false)

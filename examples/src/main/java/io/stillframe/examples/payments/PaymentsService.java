@@ -19,7 +19,7 @@ public final class PaymentsService implements AutoCloseable {
     private static final String NAME = "([\\w-]{1,64})";
     private static final Pattern BALANCE = Pattern.compile("GET /accounts/" + NAME);
     private static final Pattern PAYMENT =
-            Pattern.compile("PUT /accounts/" + NAME + "/payments/" + NAME + "\\?cents=(-?\\d{1,12})");
+            Pattern.compile("PUT /payments/" + NAME + "\\?from=" + NAME + "&to=" + NAME + "&cents=(\\d{1,12})");
 
     private final Ledger ledger;
     private final HttpServer server;
@@ -70,18 +70,23 @@ public final class PaymentsService implements AutoCloseable {
                 return new Answer(200, Map.of("balance", ledger.balance(balance.group(1))));
             }
             if (payment.matches()) {
-                return pay(payment.group(1), payment.group(2), Long.parseLong(payment.group(3)));
+                return pay(
+                        payment.group(1),
+                        new Ledger.Payment(payment.group(2), payment.group(3), Long.parseLong(payment.group(4))));
             }
-            return Answer.error(400, "use GET /accounts/ID or PUT /accounts/ID/payments/KEY?cents=N");
+            return Answer.error(400, "use GET /accounts/ID or PUT /payments/KEY?from=ID&to=ID&cents=N");
         } catch (StillframeException e) {
             return Answer.error(503, e.code() + " " + e.getMessage());
         }
     }
 
-    private Answer pay(String account, String idempotencyKey, long cents) {
-        Ledger.Receipt receipt = ledger.pay(account, idempotencyKey, cents);
-        if (receipt.cents() != cents) {
-            return Answer.error(409, "this key was used for a payment of " + receipt.cents() + " cents");
+    private Answer pay(String idempotencyKey, Ledger.Payment payment) {
+        if (payment.from().equals(payment.to())) {
+            return Answer.error(400, "an account cannot pay itself");
+        }
+        Ledger.Receipt receipt = ledger.pay(idempotencyKey, payment);
+        if (!receipt.payment().equals(payment)) {
+            return Answer.error(409, "this key was used for another payment");
         }
         return new Answer(receipt.approved() ? 200 : 402, receipt);
     }

@@ -29,6 +29,7 @@ class PaymentsServiceTest {
     @BeforeAll
     static void start(@TempDir Path dir) throws IOException {
         cluster = ProcessCluster.start(dir, 3);
+        cluster.cli().json("range", "split", "balance/c", "balance/p", "payment/");
         client = StillframeClient.connect(cluster.address(0), cluster.address(1), cluster.address(2));
         service = new PaymentsService(new Ledger(client), 0);
     }
@@ -42,25 +43,27 @@ class PaymentsServiceTest {
 
     @Test
     void aRepeatedPaymentGetsItsFirstAnswerAndChangesNothing() {
-        String declined = pay("ada", "order-1", -250).join();
-        pay("ada", "top-up", 1000).join();
-        String approved = pay("ada", "order-2", -250).join();
+        String declined = pay("order-1", "ada", "shop", 250).join();
+        pay("top-up-1", Ledger.OUTSIDE, "ada", 1000).join();
+        String approved = pay("order-2", "ada", "shop", 250).join();
 
-        assertThat(declined).isEqualTo("402 {\"cents\":-250,\"approved\":false,\"balance\":0}");
-        assertThat(approved).isEqualTo("200 {\"cents\":-250,\"approved\":true,\"balance\":750}");
-        assertThat(pay("ada", "order-1", -250).join()).isEqualTo(declined);
-        assertThat(pay("ada", "order-2", -250).join()).isEqualTo(approved);
-        assertThat(pay("ada", "order-2", -1).join()).startsWith("409");
+        assertThat(declined).startsWith("402").endsWith("\"approved\":false}");
+        assertThat(approved)
+                .isEqualTo("200 {\"payment\":{\"from\":\"ada\",\"to\":\"shop\",\"cents\":250},\"approved\":true}");
+        assertThat(pay("order-1", "ada", "shop", 250).join()).isEqualTo(declined);
+        assertThat(pay("order-2", "ada", "shop", 250).join()).isEqualTo(approved);
+        assertThat(pay("order-2", "ada", "shop", 1).join()).startsWith("409");
         assertThat(send("GET", "/accounts/ada").join()).isEqualTo("200 {\"balance\":750}");
+        assertThat(send("GET", "/accounts/shop").join()).isEqualTo("200 {\"balance\":250}");
     }
 
     @Test
     void racingPaymentsApplyOnceAndNeverOverdrawWhileANodeDies() throws InterruptedException {
-        pay("bob", "top-up", 1000).join();
+        pay("top-up-2", Ledger.OUTSIDE, "bob", 1000).join();
 
-        // Each of 30 orders is sent twice, and the money covers 10.
+        // Each of 30 fares is sent twice, and the money covers 10.
         CompletableFuture<List<String>> racing = Futures.all(IntStream.range(0, 60)
-                .mapToObj(i -> pay("bob", "order-" + i % 30, -100))
+                .mapToObj(i -> pay("fare-" + i % 30, "bob", "taxi", 100))
                 .toList());
         cluster.kill(0);
         List<String> answers = racing.join();
@@ -70,15 +73,18 @@ class PaymentsServiceTest {
                 .filteredOn(answer -> answer.startsWith("200"))
                 .hasSize(10);
         assertThat(send("GET", "/accounts/bob").join()).isEqualTo("200 {\"balance\":0}");
+        assertThat(send("GET", "/accounts/taxi").join()).isEqualTo("200 {\"balance\":1000}");
     }
 
     @Test
-    void aNameCannotReachIntoAnotherAccountsGroup() {
-        assertThat(pay("ada%7Dx", "order", 1).join()).startsWith("400");
+    void aBadNameOrAmountIsRefused() {
+        assertThat(pay("order", "ada%2Fx", "shop", 1).join()).startsWith("400");
+        assertThat(pay("order", "ada", "shop", -1).join()).startsWith("400");
+        assertThat(pay("order", "ada", "ada", 1).join()).startsWith("400");
     }
 
-    private static CompletableFuture<String> pay(String account, String key, long cents) {
-        return send("PUT", "/accounts/" + account + "/payments/" + key + "?cents=" + cents);
+    private static CompletableFuture<String> pay(String key, String from, String to, long cents) {
+        return send("PUT", "/payments/" + key + "?from=" + from + "&to=" + to + "&cents=" + cents);
     }
 
     private static CompletableFuture<String> send(String method, String path) {
