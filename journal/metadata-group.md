@@ -32,6 +32,22 @@ garbage collector's threads are not. The machine was shared and busy.
 It has not been run with 1,000 real processes. Two costs are known and unmeasured: each "now" gathers every node's
 spans, and clients with cold caches fetch routes from the leader, 256 at a time.
 
+## Five real nodes and 995 stand-ins
+
+`bench/metadata` counts the sockets, Raft and the collector too. This is one run of version 0.6.0 with 100,000 ranges and heaps of 1 GiB, on 12 cores of a busy machine.
+Each stand-in has news of five ranges a second, and refuses every move, so placement never comes to rest. `status` is asked twice a second at most.
+
+| What | Result |
+|---|---|
+| A split | 1.9 s at the median, and 4.4 s at most |
+| `status` | 0.9 s at the median, and 2.5 s at most |
+| The leader's process | 1.7 cores |
+| The first split after the leader is killed | 10.6 s |
+
+Of three real nodes with 20,000 replicas each, one was killed and restarted, on an early 0.7.0. `status` called all ranges whole after 88 s.
+The node took 11 s to serve, and `ReplicaTable.publish` had 633 of its range loop's 740 samples in that time. After that the count fell by about 600 ranges a second,
+which is the pace of the other two nodes' reports.
+
 ## Removed replicas
 
 Nobody tells a removed replica that it is gone, and with node-level heartbeats it may believe in its leader for ever.
