@@ -79,7 +79,7 @@ final class WorkerCommand extends BackupCommands.OnCollection {
                     archive.requireExists();
                     break;
                 }
-                worker.exchange();
+                worker.exchange(Moment.nanosOf(Instant.now()));
             } catch (ArchiveException failure) {
                 noteTrouble(failure.getMessage());
             }

@@ -31,7 +31,7 @@ record MergePlan(
 
     private static final int SLICES_MAX = 16_384;
     /** Each slice opens every backup of the chain. */
-    private static final long SLICE_BYTES_PER_BACKUP = 512 << 10;
+    private static final long SLICE_BYTES_PER_BACKUP = 2 << 20;
     /** About a second's work for a core, and eight for a serving node. */
     private static final long SLICE_BYTES_USUAL = 256 << 20;
 

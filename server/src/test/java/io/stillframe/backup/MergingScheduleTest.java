@@ -143,6 +143,19 @@ class MergingScheduleTest extends ClusterFixture {
     }
 
     @Test
+    void aNewLeaderCountsALiveWorkerAtOnceAndNoDeadOne() {
+        schedule(Duration.ZERO);
+        new SimWorker(simulator, outside).kill();
+        new SimWorker(simulator, outside);
+        pass(20);
+
+        cluster.coordinator().cutPower();
+        pass(6);
+
+        assertThat(merging().workers()).isEqualTo(1);
+    }
+
+    @Test
     void aWorkerThatCannotWriteIsNamedAndLeftOut() {
         MemoryDestination broken = destination.withoutFaults();
         broken.beforeEachCall((_, name) -> {

@@ -4,6 +4,7 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.backup.tasks.BackupWorker;
 import io.stillframe.backup.tasks.Task;
+import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,11 +16,15 @@ final class SimWorker {
 
     private final Simulator simulator;
     private final BackupWorker worker;
+    private final SimProcess clock;
     private boolean dead;
     private long frozenUntilNanos;
 
     SimWorker(Simulator simulator, Archive archive) {
         this.simulator = simulator;
+        clock = simulator
+                .newMachine("worker" + simulator.random().nextInt(1 << 30))
+                .start();
         worker = new BackupWorker(
                 "w" + simulator.random().nextInt(1 << 30),
                 archive,
@@ -46,7 +51,7 @@ final class SimWorker {
 
     private void exchange() {
         try {
-            worker.exchange();
+            worker.exchange(clock.wallNanos());
         } catch (ArchiveException _) {
             // The command only prints it.
         }

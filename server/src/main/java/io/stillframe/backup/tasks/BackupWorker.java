@@ -64,8 +64,8 @@ public final class BackupWorker {
     }
 
     /** Reads its orders, and reports if there is news or a heartbeat is due. Call it once a {@link #PERIOD}, also after a failure. */
-    public void exchange() {
-        Mailboxes.Report report = accept(mailboxes.ordersFor(name));
+    public void exchange(long timeOfDay) {
+        Mailboxes.Report report = accept(mailboxes.ordersFor(name), timeOfDay);
         if (reported == null
                 || !report.answers().keySet().equals(reported.answers().keySet())
                 || !report.unanswered().equals(reported.unanswered())
@@ -77,11 +77,11 @@ public final class BackupWorker {
 
     /** Drops its tasks, and tells the cluster, which then need not wait to miss it. */
     public void leave() {
-        accept(List.of());
+        accept(List.of(), 0);
         mailboxes.remove(name);
     }
 
-    private synchronized Mailboxes.Report accept(List<Mailboxes.Order> orders) {
+    private synchronized Mailboxes.Report accept(List<Mailboxes.Order> orders, long timeOfDay) {
         wanted = orders.stream().map(Mailboxes.Order::attempt).collect(Collectors.toSet());
         waiting.keySet().retainAll(wanted);
         answers.keySet().retainAll(wanted);
@@ -93,6 +93,7 @@ public final class BackupWorker {
                 .forEach(order -> waiting.putIfAbsent(order.attempt(), order.task()));
         Mailboxes.Report report = new Mailboxes.Report(
                 ++beat,
+                timeOfDay,
                 threads,
                 steps + archive.bytesRead(),
                 open.stream().map(Mailboxes.Order::attempt).toList(),

@@ -30,10 +30,11 @@ record Mailboxes(SealedFiles files) {
      * A worker's state.
      *
      * @param beat differs from the last report's, so that no two clocks need to agree
+     * @param at its time of day. It counts only until a leader has seen two reports
      * @param progress changes whenever a task gets anywhere
      * @param unanswered the attempts that it knows of and has yet to answer
      */
-    record Report(long beat, int threads, long progress, List<Long> unanswered, Map<Long, Answer> answers) {}
+    record Report(long beat, long at, int threads, long progress, List<Long> unanswered, Map<Long, Answer> answers) {}
 
     static Mailboxes of(Archive archive) {
         return new Mailboxes(archive.merges().withPresentKey());

@@ -41,14 +41,14 @@ final class WorkerHand implements Hand {
     private int failedReports;
     private @Nullable String trouble;
 
-    /** It counts as live until it has had the time to show otherwise, so that a new leader gives the nodes nothing. */
+    /** A new leader neither waits for a worker that died long ago, nor gives the nodes the work of a live one. */
     WorkerHand(Term term, String worker, Mailboxes.Report first) {
         this.term = term;
         this.worker = worker;
         report = first;
-        heardAtNanos = term.cluster().loop().nanoTime();
-        movedAtNanos = heardAtNanos;
-        restsUntilNanos = heardAtNanos;
+        movedAtNanos = term.cluster().loop().nanoTime();
+        restsUntilNanos = movedAtNanos;
+        heardAtNanos = movedAtNanos - Math.clamp(term.time() - first.at(), 0, SILENCE_MAX.toNanos());
     }
 
     @Override
