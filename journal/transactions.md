@@ -42,6 +42,15 @@ These options were dropped by reasoning, and not built.
 - **A failed increment holds its keys.** It is the answer only if all other parts' conditions hold at the same moment.
 - **The gateway's connections share one client.** If that ordered transactions by key, all connections would take turns at a hot key. Each connection orders its own.
 
+## Interactive transactions
+
+`run` is optimistic: the client reads one snapshot, and commits a one-shot write with a condition for each read. So a slow or dead client holds nothing.
+
+- **The snapshot's time is one node's upper bound.** `now()` asks every node, and would fail while any range is down. A lower time would make code that only reads check its reads too,
+  and starve on busy keys. The price is that a read of an idle range logs a seal.
+- **A span is held first, and searched afterwards.** The first design searched first, as a watch does, and trusted the marks for what came between. Marks are hashes, and say nothing of a span.
+- **Spans come before keys,** since the search would wait for the try's own holds. Such a try cannot take everything in key order, so it never waits long, and backs off at random.
+
 ## For expiry
 
 A hold keeps the value that it will write. A vote will also have to carry the earliest deadline among the keys that it read, and the decision

@@ -21,10 +21,10 @@ final class Anchors {
     /** The write with an anchor if its keys are of several groups, and otherwise without one. */
     Write choose(Write write) {
         Key named = write.anchor();
-        if (write.crossesGroups()) {
+        if (write.crossesGroups() && write.anyKey(unused -> true)) {
             return named == null ? write.withAnchor(hottest(write)) : write;
         }
-        boolean needless = named != null && write.anyKey(named::equals);
+        boolean needless = named != null && write.scans().isEmpty() && write.anyKey(named::equals);
         return needless
                 ? new Write(write.conditions(), write.steps(), write.continueOnError(), write.deadline())
                 : write;

@@ -40,8 +40,8 @@ import java.util.function.LongSupplier;
  * that both only increment, so transfers that share an account run side by side.
  */
 public final class AsyncClient implements AutoCloseable {
-    private final Loop loop;
-    private final ClientOptions options;
+    final Loop loop;
+    final ClientOptions options;
     private final Attachments attachments;
     private final Anchors anchors = new Anchors();
 

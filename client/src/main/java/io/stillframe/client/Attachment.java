@@ -69,6 +69,7 @@ record Attachment(
         if (formerTime == 0) {
             return write;
         }
+        write.scans().forEach(scan -> checkIsOwn(scan.timestamp()));
         List<Condition> conditions = write.conditions().stream()
                 .map(condition -> condition instanceof Condition.UnchangedSince since
                                 && mayBeFormer(since.timestamp())

@@ -26,6 +26,15 @@ final class RepeatableOperation<T> extends Operation<T> {
     }
 
     @Override
+    boolean prepareFor(RpcConnection connection) {
+        boolean unknownThere = request instanceof Request.Time time && time.ofCluster() && !connection.knowsDeadlines();
+        if (unknownThere) {
+            fail(ErrorCode.CROSSGROUP, "`run` works only once every node runs 0.7.0 or later; see `stillframe status`");
+        }
+        return !unknownThere;
+    }
+
+    @Override
     boolean mayWrite() {
         return !(request instanceof Request.Get
                 || request instanceof Request.Scan

@@ -23,8 +23,10 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -158,6 +160,27 @@ public final class StillframeClient implements AutoCloseable {
     /** Applies all the steps atomically if all the conditions hold. The keys may lie anywhere. */
     public Response.Written write(Write write) {
         return settle(() -> async.write(write));
+    }
+
+    /**
+     * Runs the code as one transaction, and returns its result. If anything that it read has changed by the time that it
+     * commits, it is run again, so it should have no other effects. If it throws, nothing is written. It fails with
+     * {@link ErrorCode#UNAVAILABLE} if no run has committed within the client's timeout.
+     */
+    public <T extends @Nullable Object> T run(Function<Transaction, T> code) {
+        Futures.requireMayBlock();
+        Transaction.Blocking blocking = new Transaction.Blocking() {
+            @Override
+            public <R extends @Nullable Object> R await(CompletableFuture<R> future) {
+                return Futures.await(future);
+            }
+
+            @Override
+            public Response.Written write(Write write) {
+                return StillframeClient.this.write(write);
+            }
+        };
+        return Transaction.run(async, blocking, ThreadLocalRandom.current(), code);
     }
 
     /** A timestamp at or after every write that the cluster has acknowledged so far. */

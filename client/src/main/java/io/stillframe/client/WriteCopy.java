@@ -2,6 +2,8 @@ package io.stillframe.client;
 
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Scanned;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Write;
 import java.util.ArrayList;
@@ -22,7 +24,14 @@ final class WriteCopy {
         write.steps().forEach(step -> steps.add(of(step)));
         Key anchor = write.anchor();
         return new Write(
-                conditions, steps, write.continueOnError(), write.deadline(), anchor == null ? null : of(anchor));
+                conditions,
+                steps,
+                write.continueOnError(),
+                write.deadline(),
+                anchor == null ? null : of(anchor),
+                write.scans().isEmpty()
+                        ? List.of()
+                        : write.scans().stream().map(WriteCopy::of).toList());
     }
 
     private static Condition of(Condition condition) {
@@ -31,6 +40,10 @@ final class WriteCopy {
             case Condition.UnchangedSince(Key key, long timestamp) -> new Condition.UnchangedSince(of(key), timestamp);
             case Condition.AtLeast(Key key, long least) -> new Condition.AtLeast(of(key), least);
         };
+    }
+
+    private static Scanned of(Scanned scan) {
+        return new Scanned(new Span(of(scan.span().start()), of(scan.span().end())), scan.timestamp());
     }
 
     private static Step of(Step step) {

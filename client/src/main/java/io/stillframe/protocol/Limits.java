@@ -18,6 +18,7 @@ public final class Limits {
     public static final int TRANSACTION_KEYS_MAX = ORDINARY_KEYS_MAX;
 
     public static final int TRANSACTION_BYTES_MAX = 4 << 20;
+    public static final int TRANSACTION_SCANS_MAX = 256;
 
     /** Room for the largest request together with the headers that replication adds. */
     public static final int FRAME_BYTES_MAX = 24 << 20;

@@ -1,5 +1,8 @@
 package io.stillframe.protocol;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One part of a write. Each step sees the ones before it, and each changed key gets one version. */
@@ -24,7 +27,21 @@ public sealed interface Step {
             implements Step {}
 
     /** Adds to a decimal 64-bit integer, as Redis does. The result carries the new value. */
-    record Increment(Key key, long delta) implements Step {}
+    record Increment(Key key, long delta) implements Step {
+        /** Only the plain spelling counts, as in Redis: no plus sign, spaces or leading zeros. */
+        public static OptionalLong integerIn(byte @Nullable [] value) {
+            if (value == null) {
+                return OptionalLong.of(0);
+            }
+            String text = new String(value, US_ASCII);
+            try {
+                long number = Long.parseLong(text);
+                return Long.toString(number).equals(text) ? OptionalLong.of(number) : OptionalLong.empty();
+            } catch (NumberFormatException notANumber) {
+                return OptionalLong.empty();
+            }
+        }
+    }
 
     /** The result carries the current value. */
     record Read(Key key) implements Step {}

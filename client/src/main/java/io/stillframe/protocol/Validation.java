@@ -28,6 +28,7 @@ public final class Validation {
             case Request.Unfence unfence -> checkJob(unfence.job(), checkSpan(unfence.span()));
             case Request.Prepare prepare -> checkKey(prepare.anchor()) + check(prepare.part());
             case Request.Resolve resolve -> checkSpan(resolve.span()) + checkKeys(resolve.wanted());
+            case Request.HoldSpan hold -> checkKey(hold.anchor()) + checkSpan(hold.span());
             case Request.Inquire inquire -> checkKey(inquire.routingKey());
         };
     }
@@ -52,6 +53,7 @@ public final class Validation {
             }
         }
         if (write.crossesGroups()) {
+            bytes += checkScans(write.scans());
             checkTransaction(write.conditions().size() + write.steps().size(), bytes);
         }
         return checkTotal(bytes);
@@ -85,6 +87,7 @@ public final class Validation {
                 prepare.part().conditions().size() + prepare.part().steps().size();
             case Request.Resolve resolve -> Math.max(1, resolve.wanted().size());
             case Request.Inquire unused -> 1;
+            case Request.HoldSpan unused -> 1;
         };
     }
 
@@ -152,6 +155,20 @@ public final class Validation {
             previous = row.key();
         }
         return checkTotal(bytes);
+    }
+
+    private static long checkScans(List<Scanned> scans) {
+        if (scans.size() > Limits.TRANSACTION_SCANS_MAX) {
+            throw new StillframeException(
+                    ErrorCode.TOOLARGE,
+                    "a transaction that writes may scan at most " + Limits.TRANSACTION_SCANS_MAX + " spans");
+        }
+        long bytes = 0;
+        for (Scanned scan : scans) {
+            require(scan.timestamp() > 0, "a condition on a span needs the time at which that was read");
+            bytes += checkSpan(scan.span()) + BYTES_PER_KEY;
+        }
+        return bytes;
     }
 
     private static void checkTransaction(int keys, long bytes) {

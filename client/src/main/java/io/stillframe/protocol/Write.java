@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param deadline the latest timestamp that the write may get. After that it fails with {@link ErrorCode#EXPIRED}, unless
  *     a condition is false: so a write that marks itself as done is never told that it was not applied
  * @param anchor see {@link #withAnchor}
+ * @param scans conditions on spans, as the client's {@code run} makes them
  */
 public record Write(
         List<Condition> conditions,
         List<Step> steps,
         boolean continueOnError,
         long deadline,
-        @Nullable Key anchor) {
+        @Nullable Key anchor,
+        List<Scanned> scans) {
     public static final long NO_DEADLINE = Long.MAX_VALUE;
 
     public Write(List<Condition> conditions, List<Step> steps, boolean continueOnError) {
@@ -26,11 +28,11 @@ public record Write(
     }
 
     public Write(List<Condition> conditions, List<Step> steps, boolean continueOnError, long deadline) {
-        this(conditions, steps, continueOnError, deadline, null);
+        this(conditions, steps, continueOnError, deadline, null, List.of());
     }
 
     public Write withDeadline(long timestamp) {
-        return new Write(conditions, steps, continueOnError, timestamp, anchor);
+        return new Write(conditions, steps, continueOnError, timestamp, anchor, scans);
     }
 
     /**
@@ -38,11 +40,15 @@ public record Write(
      * need not wait. It affects only speed. Without it, the client picks the key that it has lately used most.
      */
     public Write withAnchor(Key key) {
-        return new Write(conditions, steps, continueOnError, deadline, key);
+        return new Write(conditions, steps, continueOnError, deadline, key, scans);
     }
 
     public Write withConditions(List<Condition> others) {
-        return new Write(others, steps, continueOnError, deadline, anchor);
+        return new Write(others, steps, continueOnError, deadline, anchor, scans);
+    }
+
+    public Write withScans(List<Scanned> others) {
+        return new Write(conditions, steps, continueOnError, deadline, anchor, others);
     }
 
     public boolean hasDeadline() {
@@ -74,6 +80,9 @@ public record Write(
 
     /** Whether its keys could lie in several ranges. */
     public boolean crossesGroups() {
+        if (!scans.isEmpty()) {
+            return true;
+        }
         if (conditions.size() + steps.size() <= 1) {
             return false;
         }
@@ -92,12 +101,15 @@ public record Write(
                 return true;
             }
         }
-        return hasDeadline() || anchor != null;
+        return hasDeadline() || anchor != null || !scans.isEmpty();
     }
 
-    /** The latest timestamp of its {@link Condition.UnchangedSince} conditions, or 0. */
+    /** The latest timestamp of its {@link Condition.UnchangedSince} conditions and scans, or 0. */
     public long latestSince() {
         long latest = 0;
+        for (Scanned scan : scans) {
+            latest = Math.max(latest, scan.timestamp());
+        }
         for (Condition condition : conditions) {
             if (condition instanceof Condition.UnchangedSince since) {
                 latest = Math.max(latest, since.timestamp());

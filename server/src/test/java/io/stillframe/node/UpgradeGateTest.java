@@ -108,6 +108,29 @@ class UpgradeGateTest {
     }
 
     @Test
+    void aWriteAcrossGroupsIsRefusedUntilTheGateOpens() {
+        found(Release.PREVIOUS);
+        cluster.awaitServing();
+        cluster.call(new Admin.SplitRanges(List.of(Key.of("b"))));
+        Write write = new Write(
+                List.of(), List.of(new Step.Increment(Key.of("a"), -1), new Step.Increment(Key.of("b"), 1)), false);
+
+        assertThatThrownBy(() -> cluster.result(cluster.client().write(write)))
+                .isInstanceOfSatisfying(
+                        StillframeException.class,
+                        refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.CROSSGROUP))
+                .hasMessageContaining("once every node runs 0.7.0");
+
+        TestNode last = cluster.nodes.getLast();
+        last.kill();
+        last.release = Release.CURRENT;
+        last.start();
+        cluster.runFor(Duration.ofSeconds(10));
+        cluster.result(cluster.client().write(write));
+        assertThat(List.of(cluster.get("a"), cluster.get("b"))).containsExactly("-1", "1");
+    }
+
+    @Test
     void aDeadlineIsRefusedUntilTheGateOpens() {
         found(Release.PREVIOUS);
         cluster.awaitServing();

@@ -24,11 +24,19 @@ public final class Messages {
 
     public static Arbitrary<Request> requests() {
         Arbitrary<long[]> follows = LONGS.array(long[].class).ofMaxSize(3);
+        Arbitrary<TryId> tries = combine(LONGS, LONGS).as(TryId::new);
+        Arbitrary<Write> parts =
+                writes().map(write -> new Write(write.conditions(), write.steps(), write.continueOnError()));
         return oneOf(List.of(
                 combine(few(KEYS), LONGS).as(Request.Get::new),
                 combine(SPANS, LONGS, COUNTS, LONGS).as(Request.Scan::new),
-                KEYS.map(Request.Time::new),
+                combine(KEYS, FLAGS).as(Request.Time::new),
+                combine(tries, KEYS, SPANS, LONGS).as(Request.HoldSpan::new),
+                combine(SPANS, LONGS, LONGS).as(Request.Scan::anyChange),
                 combine(LONGS, LONGS, LONGS, LONGS, LONGS, follows, writes()).as(Request.Attempt::new),
+                combine(tries, KEYS, parts, FLAGS, LONGS).as(Request.Prepare::new),
+                combine(tries, LONGS, SPANS, few(KEYS)).as(Request.Resolve::new),
+                combine(tries, KEYS).as(Request.Inquire::new),
                 combine(LONGS, SPANS).as(Request.Fence::new),
                 combine(LONGS, SPANS).as(Request.Discard::new),
                 combine(SPANS, LONGS, COUNTS, LONGS)
@@ -57,6 +65,7 @@ public final class Messages {
     private static Arbitrary<Write> writes() {
         Arbitrary<Condition> conditions = oneOf(List.of(
                 combine(KEYS, LONGS).as(Condition.HasVersion::new),
+                combine(KEYS, LONGS).as(Condition.AtLeast::new),
                 combine(KEYS, LONGS).as(Condition.UnchangedSince::new)));
         Arbitrary<Step> steps = oneOf(List.of(
                 combine(KEYS, VALUES, Arbitraries.of(Step.When.class), VALUES, FLAGS)
@@ -64,7 +73,14 @@ public final class Messages {
                 combine(KEYS, LONGS).as(Step.Increment::new),
                 KEYS.map(Step.Read::new)));
         Arbitrary<Long> deadlines = oneOf(List.of(LONGS, Arbitraries.just(Write.NO_DEADLINE)));
-        return combine(few(conditions), few(steps), FLAGS, deadlines).as(Write::new);
+        return combine(
+                        few(conditions),
+                        few(steps),
+                        FLAGS,
+                        deadlines,
+                        KEYS.map(Key::next).injectNull(0.5),
+                        few(combine(SPANS, LONGS).as(Scanned::new)))
+                .as(Write::new);
     }
 
     private static <T> Arbitrary<List<T>> few(Arbitrary<T> items) {

@@ -11,6 +11,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Scanned;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
@@ -258,6 +259,25 @@ class TransactionTest {
 
         assertThat(((Response.Failure) cluster.ask(increment)).code()).isEqualTo(ErrorCode.UNKNOWN);
         assertThat(sums(cluster.ask(increment))).containsExactly("101");
+    }
+
+    @Test
+    void aScannedSpanTakesNoNewKeyUntilItsTransactionHasEndedEvenIfItSplits() {
+        Scanned scan = new Scanned(new Span(A, M), newest("a").timestamp());
+        Write write = new Write(List.of(), List.of(Step.delete(M), Step.delete(X)), false).withScans(List.of(scan));
+        cluster.delayRequests(request -> request.routingKey().equals(X));
+        CompletableFuture<Response> stuck = cluster.send(cluster.node(2), attempt(write));
+        cluster.run(100);
+        cluster.change("c", cluster.splitAt("c"));
+        CompletableFuture<Response> insert =
+                cluster.send(cluster.leader("d"), cluster.attempt(new Step.Increment(Key.of("d"), 1)));
+        cluster.run(100);
+        cluster.delayRequests(_ -> false);
+
+        Response.Written first = (Response.Written) cluster.await(stuck);
+        assertThat(first.applied()).isTrue();
+        assertThat(((Response.Written) cluster.await(insert)).timestamp()).isGreaterThan(first.timestamp());
+        assertThat(((Response.Written) cluster.ask(attempt(write))).applied()).isFalse();
     }
 
     @Test

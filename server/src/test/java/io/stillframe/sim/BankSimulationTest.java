@@ -11,6 +11,8 @@ class BankSimulationTest {
         assertThat(Scenario.BANK.eventsOfFirst(30))
                 .contains(
                         "transactions: committed",
+                        "transactions with scans: committed",
+                        "transactions with scans: a condition was false",
                         "transactions: a condition was false",
                         "writes: UNKNOWN",
                         "splits: done",

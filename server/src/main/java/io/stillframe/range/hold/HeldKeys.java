@@ -4,6 +4,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.TryId;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ public final class HeldKeys {
     /** The floor of a key that no transaction is about to change. */
     public static final long NO_FLOOR = Long.MAX_VALUE;
 
-    public static final HeldKeys NONE = new HeldKeys(Map.of(), NO_FLOOR, NO_FLOOR, 0);
+    public static final HeldKeys NONE = new HeldKeys(Map.of(), List.of(), NO_FLOOR, NO_FLOOR, 0);
 
     /** The answer to an entry or a read that meets a hold. Its leader tries again, so no client gets it. */
     public static final Response.Failure REFUSAL =
@@ -25,12 +26,14 @@ public final class HeldKeys {
     record Held(Access access, long floor) {}
 
     private final Map<Key, Held> keys;
+    private final List<Hold> onSpans;
     private final long floor;
     private final long oldest;
     private final long heapBytes;
 
-    HeldKeys(Map<Key, Held> keys, long floor, long oldest, long heapBytes) {
+    HeldKeys(Map<Key, Held> keys, List<Hold> onSpans, long floor, long oldest, long heapBytes) {
         this.keys = keys;
+        this.onSpans = onSpans;
         this.floor = floor;
         this.oldest = oldest;
         this.heapBytes = heapBytes;
@@ -61,7 +64,12 @@ public final class HeldKeys {
                         .toList();
     }
 
-    /** Null if nothing holds the key. */
+    /** Whether another try holds a span with the key. */
+    public boolean isScanned(Key key, @Nullable TryId writer) {
+        return !onSpans.isEmpty() && onSpans.stream().anyMatch(hold -> hold.keepsOut(key, writer));
+    }
+
+    /** Null if nothing holds the key itself. */
     public @Nullable Access accessTo(Key key) {
         Held held = keys.get(key);
         return held == null ? null : held.access();

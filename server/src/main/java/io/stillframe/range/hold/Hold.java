@@ -1,10 +1,11 @@
 package io.stillframe.range.hold;
 
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.TryId;
 import org.jspecify.annotations.Nullable;
 
-/** One try's claim on one key, from its prepare until it is aborted or its version is written. */
+/** One try's claim on one key or span, from its prepare until it is aborted or its version is written. */
 public final class Hold {
     private static final int OVERHEAD_BYTES = 512;
 
@@ -12,6 +13,9 @@ public final class Hold {
     public final Key anchor;
     public final Key key;
     public final KeyUse use;
+
+    /** If present, it keeps writes out of this span, which starts at its key. */
+    public final @Nullable Span span;
 
     /** What a writer sets, or null for a delete. */
     public final byte @Nullable [] value;
@@ -23,6 +27,16 @@ public final class Hold {
     boolean committed;
 
     public Hold(TryId id, Key anchor, Key key, KeyUse use, byte @Nullable [] value, long preparedAt) {
+        this(id, anchor, key, null, use, value, preparedAt);
+    }
+
+    public Hold(TryId id, Key anchor, Span span, long preparedAt) {
+        this(id, anchor, span.start(), span, KeyUse.READ, null, preparedAt);
+    }
+
+    private Hold(
+            TryId id, Key anchor, Key key, @Nullable Span span, KeyUse use, byte @Nullable [] value, long preparedAt) {
+        this.span = span;
         this.id = id;
         this.anchor = anchor;
         this.key = key;
@@ -53,7 +67,27 @@ public final class Hold {
         return committed;
     }
 
+    /** Null if none of it lies there. */
+    @Nullable
+    Hold within(Span range) {
+        if (span == null) {
+            return range.contains(key) ? this : null;
+        }
+        return span.overlaps(range)
+                ? new Hold(id, anchor, span.intersect(range), preparedAt).resumedAt(floor, false)
+                : null;
+    }
+
+    /** Whether it is on a span with the key, and is not the writer's own. */
+    boolean keepsOut(Key written, @Nullable TryId writer) {
+        return span != null && span.contains(written) && !id.equals(writer);
+    }
+
     long heapBytes() {
-        return (long) OVERHEAD_BYTES + key.length() + anchor.length() + (value == null ? 0 : value.length);
+        return (long) OVERHEAD_BYTES
+                + key.length()
+                + anchor.length()
+                + (span == null ? 0 : span.end().length())
+                + (value == null ? 0 : value.length);
     }
 }

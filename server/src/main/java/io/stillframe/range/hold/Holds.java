@@ -21,12 +21,14 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's holds and decisions. */
 public final class Holds {
     private final Map<Key, KeyHolds> byKey = new HashMap<>();
     private final Map<TryId, List<Hold>> undecided = new HashMap<>();
+    private final Set<Hold> onSpans = new LinkedHashSet<>();
     private final SequencedSet<Hold> oldestFirst = new LinkedHashSet<>();
     private final SequencedMap<TryId, Decision> decisions = new LinkedHashMap<>();
     private final List<KeyHolds> unpublished = new ArrayList<>();
@@ -34,7 +36,7 @@ public final class Holds {
     private long heapBytes;
 
     public boolean isEmpty() {
-        return byKey.isEmpty() && decisions.isEmpty();
+        return oldestFirst.isEmpty() && decisions.isEmpty();
     }
 
     public boolean isHeld(Key key) {
@@ -42,7 +44,17 @@ public final class Holds {
     }
 
     public boolean isAnyHeld(Span span) {
-        return byKey.keySet().stream().anyMatch(span::contains);
+        return oldestFirst.stream().anyMatch(hold -> hold.within(span) != null);
+    }
+
+    /** Whether a hold in the span has yet to write a version. */
+    public boolean mayWriteIn(Span span) {
+        return byKey.values().stream().anyMatch(held -> held.access() != Access.READ && span.contains(held.key));
+    }
+
+    /** Whether another try holds a span with the key. */
+    public boolean isScanned(Key key, @Nullable TryId writer) {
+        return !onSpans.isEmpty() && onSpans.stream().anyMatch(hold -> hold.keepsOut(key, writer));
     }
 
     public boolean isAnyHeldBy(TryId id, Set<Key> keys) {
@@ -53,6 +65,9 @@ public final class Holds {
     /** Whether a write may be evaluated on the stored versions, as if its keys were free. Only its sums may then be off. */
     public boolean admit(TryId id, Map<Key, KeyUse> uses) {
         for (Map.Entry<Key, KeyUse> use : uses.entrySet()) {
+            if (use.getValue().access() != Access.READ && isScanned(use.getKey(), id)) {
+                return false;
+            }
             KeyHolds held = byKey.get(use.getKey());
             if (held != null && !held.admits(id, use.getValue())) {
                 return false;
@@ -63,17 +78,21 @@ public final class Holds {
 
     /** The base is the key's stored integer. It counts only for the first adder. */
     public void add(Hold hold, long base) {
-        KeyHolds held = byKey.computeIfAbsent(hold.key, KeyHolds::new);
-        if (held.holds.isEmpty()) {
-            held.base = base;
+        if (hold.span == null) {
+            KeyHolds held = byKey.computeIfAbsent(hold.key, KeyHolds::new);
+            if (held.holds.isEmpty()) {
+                held.base = base;
+            }
+            held.holds.add(hold);
+            noteChanged(held);
+        } else {
+            onSpans.add(hold);
         }
-        held.holds.add(hold);
         if (!hold.committed) {
             undecided.computeIfAbsent(hold.id, _ -> new ArrayList<>(1)).add(hold);
         }
         oldestFirst.add(hold);
         heapBytes += hold.heapBytes();
-        noteChanged(held);
     }
 
     /**
@@ -82,13 +101,17 @@ public final class Holds {
      */
     public void resolve(TryId id, long commit, Consumer<Version> put) {
         for (Hold hold : Objects.requireNonNullElse(undecided.remove(id), List.<Hold>of())) {
+            if (hold.span != null) {
+                remove(onSpans, hold);
+                continue;
+            }
             KeyHolds held = holdsOn(hold.key);
             if (commit > hold.preparedAt && hold.use.access() != Access.READ) {
                 check(commit > hold.floor, "a try commits above its floors");
                 hold.floor = commit - 1;
                 hold.committed = true;
             } else {
-                remove(held, hold);
+                remove(held.holds, hold);
             }
             writeDue(held, put);
         }
@@ -98,7 +121,9 @@ public final class Holds {
     public void raise(TryId id, long floor, Consumer<Version> put) {
         for (Hold hold : undecided.getOrDefault(id, List.of())) {
             hold.floor = Math.max(hold.floor, floor);
-            writeDue(holdsOn(hold.key), put);
+            if (hold.span == null) {
+                writeDue(holdsOn(hold.key), put);
+            }
         }
     }
 
@@ -110,13 +135,13 @@ public final class Holds {
                 return;
             }
             put.accept(held.versionOf(earliest));
-            remove(held, earliest);
+            remove(held.holds, earliest);
         }
         byKey.remove(held.key);
     }
 
-    private void remove(KeyHolds held, Hold hold) {
-        held.holds.remove(hold);
+    private void remove(Collection<Hold> fellows, Hold hold) {
+        fellows.remove(hold);
         oldestFirst.remove(hold);
         heapBytes -= hold.heapBytes();
     }
@@ -144,8 +169,8 @@ public final class Holds {
         return oldestFirst;
     }
 
-    public long baseOf(Key key) {
-        return holdsOn(key).base;
+    public long baseOf(Hold hold) {
+        return hold.span == null ? holdsOn(hold.key).base : 0;
     }
 
     /** In the order of their timestamps. */
@@ -160,9 +185,9 @@ public final class Holds {
         ranges.forEach(range -> range.byKey.forEach((key, held) -> bases.put(key, held.base)));
         ranges.stream()
                 .flatMap(range -> range.all().stream())
-                .filter(hold -> span.contains(hold.key))
+                .flatMap(hold -> Stream.ofNullable(hold.within(span)))
                 .sorted(Comparator.comparingLong(hold -> hold.preparedAt))
-                .forEachOrdered(hold -> result.add(hold, requireNonNull(bases.get(hold.key))));
+                .forEachOrdered(hold -> result.add(hold, bases.getOrDefault(hold.key, 0L)));
         ranges.stream()
                 .flatMap(range -> range.decisions().stream())
                 .filter(decision -> span.contains(decision.anchor()))
@@ -195,7 +220,14 @@ public final class Holds {
                 decisions.isEmpty()
                         ? Long.MAX_VALUE
                         : decisions.firstEntry().getValue().commit());
-        return isEmpty() ? HeldKeys.NONE : new HeldKeys(published, lowestFloor(), oldest, heapBytes);
+        return isEmpty()
+                ? HeldKeys.NONE
+                : new HeldKeys(
+                        published,
+                        onSpans.isEmpty() ? List.of() : List.copyOf(onSpans),
+                        lowestFloor(),
+                        oldest,
+                        heapBytes);
     }
 
     private long lowestFloor() {

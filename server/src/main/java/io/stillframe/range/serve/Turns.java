@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.TryId;
 import io.stillframe.range.hold.Access;
 import io.stillframe.range.hold.HeldKeys;
 import io.stillframe.range.hold.KeyUse;
@@ -47,6 +49,10 @@ final class Turns {
     /** Whether some write may be waiting for one of these keys. */
     boolean haveLineFor(Footprint keys) {
         return !lines.isEmpty() && keys.anyHash(linesByHash::containsKey);
+    }
+
+    boolean haveLineIn(Span span) {
+        return lines.keySet().stream().anyMatch(span::contains);
     }
 
     /** Proposes the write again whenever its keys look free. Once its patience ends, it gets {@link HeldKeys#REFUSAL}. */
@@ -125,11 +131,18 @@ final class Turns {
         private boolean isTaken(Key key, HeldKeys held) {
             NavigableSet<Long> line = lines.get(key);
             Access holders = held.accessTo(key);
+            Access access = requireNonNull(uses.get(key)).access();
             return (line != null && line.first() < ticket)
-                    || (holders != null
-                            && (alone
-                                    || !holders.sharesWith(
-                                            requireNonNull(uses.get(key)).access())));
+                    || (holders != null && (alone || !holders.sharesWith(access)))
+                    || (access != Access.READ && held.isScanned(key, ownTry()));
+        }
+
+        private @Nullable TryId ownTry() {
+            return switch (proposal.command()) {
+                case LogCommand.Prepare prepare -> prepare.id();
+                case LogCommand.Decide decide -> decide.id();
+                default -> null;
+            };
         }
 
         private void onOutcome(Response outcome) {

@@ -2,6 +2,7 @@ package io.stillframe.range.serve;
 
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
 import io.stillframe.range.WriteTrace;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.hold.HeldKeys;
@@ -12,6 +13,7 @@ import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.LogForm;
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a write into its range's log, and its outcome back to its caller. A rule for when a write may be logged or answered belongs in {@link PendingWrite}. What it does is decided when its
@@ -87,6 +89,7 @@ final class WritePath {
         private final byte[] command;
         private final boolean isAttempt;
         private final boolean isPrepare;
+        private final @Nullable Span heldSpan;
         private final boolean hasTurn;
         private final Duration patience;
         private final Proposal.Stamper stamper;
@@ -100,6 +103,7 @@ final class WritePath {
             this.command = routed.encode(routed instanceof LogCommand.OfTransaction ? LogForm.TAGGED : node.logForm());
             this.isAttempt = routed instanceof LogCommand.Attempt;
             this.isPrepare = routed instanceof LogCommand.Prepare;
+            this.heldSpan = routed instanceof LogCommand.HoldSpan hold ? hold.span() : null;
             this.hasTurn = proposal.hasTurn();
             this.patience = proposal.patience();
             this.stamper = proposal.stamper();
@@ -126,7 +130,7 @@ final class WritePath {
             if (replica.marks.isReserved(footprint)) {
                 return false;
             }
-            if (!hasTurn && turns.haveLineFor(footprint)) {
+            if (!hasTurn && (heldSpan == null ? turns.haveLineFor(footprint) : turns.haveLineIn(heldSpan))) {
                 onHeld();
             } else {
                 log(replica);

@@ -206,6 +206,7 @@ final class EntryApplier {
         Fences fences = state.shape.fences();
         return switch (command) {
             case LogCommand.Attempt attempt -> write(attempt, null);
+            case LogCommand.HoldSpan hold -> holdSpan(hold, span.intersect(hold.span()));
             case LogCommand.Decide decide -> write(decide.attempt(), decide);
             case LogCommand.Prepare prepare ->
                 isFenced(prepare.write()) ? Fences.REFUSAL : transactions.prepare(prepare, effects, replies);
@@ -227,6 +228,13 @@ final class EntryApplier {
                 && !(command instanceof LogCommand.OfWrite writing
                         && writing.write().crossesGroups()
                         && !writing.write().liesIn(span));
+    }
+
+    private Response holdSpan(LogCommand.HoldSpan hold, Span part) {
+        if (state.shape.fences().hide(part, Request.LATEST, Request.NO_JOB)) {
+            return Fences.REFUSAL;
+        }
+        return transactions.holdSpan(hold, part, effects) ? done() : HeldKeys.REFUSAL;
     }
 
     /** The fence stops new prepares at once. Its job hears of it only once the old ones have ended, and asks again until then. */

@@ -80,7 +80,7 @@ public sealed interface LogCommand {
      *
      * @param attempt has what no part has prepared, which may be nothing, and names the anchor
      * @param parts the spans in which the try has holds
-     * @param falseAt if not 0, a part found a condition false at this timestamp
+     * @param falseAt if not 0, a part found a condition false at this timestamp, or at the entry's if that is lower
      * @param failure of a step in some part
      */
     record Decide(TryId id, Attempt attempt, List<Span> parts, long falseAt, Response.@Nullable Failure failure)
@@ -98,6 +98,14 @@ public sealed interface LogCommand {
         @Override
         public Decide with(Write other) {
             return new Decide(id, attempt.with(other), parts, falseAt, failure);
+        }
+    }
+
+    /** Keeps other writes out of the part of the span that lies in this range. */
+    record HoldSpan(TryId id, Key anchor, Span span) implements OfTransaction {
+        @Override
+        public Key routingKey() {
+            return span.start();
         }
     }
 

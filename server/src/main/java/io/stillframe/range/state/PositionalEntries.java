@@ -143,7 +143,13 @@ final class PositionalEntries {
         }
         if (attempt.write()
                 instanceof
-                Write(List<Condition> conditions, List<Step> steps, boolean continueOnError, long deadline, var _)) {
+                Write(
+                        List<Condition> conditions,
+                        List<Step> steps,
+                        boolean continueOnError,
+                        long deadline,
+                        var _,
+                        var _)) {
             check(deadline == Write.NO_DEADLINE, "only a tagged entry has a deadline");
             out.writeList(conditions, PositionalEntries::writeCondition)
                     .writeList(steps, PositionalEntries::writeStep)

@@ -2,6 +2,7 @@ package io.stillframe.range.state;
 
 import static io.stillframe.range.state.FieldWriter.skippable;
 import static io.stillframe.range.state.StoredNumbers.WHENS;
+import static io.stillframe.runtime.Invariants.check;
 
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Condition;
@@ -79,7 +80,9 @@ final class TaggedAttempts {
                         List<Step> steps,
                         boolean continueOnError,
                         long deadline,
-                        var anchor)) {
+                        var anchor,
+                        var scans)) {
+            check(scans.isEmpty(), "a coordinator tests the conditions on spans");
             out.nullableBytes(ANCHOR, anchor == null ? null : anchor.bytes());
             if (write.hasDeadline()) {
                 out.item(DEADLINE, deadline);
@@ -127,7 +130,7 @@ final class TaggedAttempts {
                 default -> in.skip();
             }
         }
-        Write write = new Write(conditions, steps, continueOnError, deadline, anchor);
+        Write write = new Write(conditions, steps, continueOnError, deadline, anchor, List.of());
         return new LogCommand.Attempt(
                 session, sequence, settledBelow, issuedAt, LogCommand.Attempt.sequences(follows), write);
     }

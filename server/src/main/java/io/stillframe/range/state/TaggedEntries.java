@@ -35,6 +35,7 @@ final class TaggedEntries {
     static final int RESOLVE = 0x32;
     static final int RAISE = 0x33;
     static final int FORGET = 0x34;
+    static final int HOLD_SPAN = 0x35;
 
     // The fields of a restore's commands.
     private static final int JOB = 1;
@@ -101,7 +102,7 @@ final class TaggedEntries {
         FieldReader in = FieldReader.of(payload, 1);
         return switch (kind) {
             case ATTEMPT -> TaggedAttempts.read(in);
-            case PREPARE, DECIDE, RESOLVE, RAISE, FORGET -> TaggedTransactions.read(kind, in);
+            case PREPARE, DECIDE, RESOLVE, RAISE, FORGET, HOLD_SPAN -> TaggedTransactions.read(kind, in);
             case FENCE, DISCARD, UNFENCE -> readFencing(kind, in);
             case LOAD -> readLoad(in);
             case INGEST -> readIngest(in);

@@ -97,6 +97,10 @@ final class TaggedTransactions {
                     TaggedAttempts.writeWrite(out, write);
                     out.end(start);
                 });
+            case LogCommand.HoldSpan(TryId id, Key anchor, Span span) ->
+                TaggedEntries.encode(
+                        TaggedEntries.HOLD_SPAN,
+                        out -> writeParts(writeTry(out, id).bytes(ANCHOR, anchor.bytes()), List.of(span)));
             case LogCommand.Decide decide ->
                 TaggedEntries.encode(TaggedEntries.DECIDE, out -> writeDecide(out, decide));
             case LogCommand.Resolve(Key key, TryId id, long commit) ->
@@ -124,6 +128,11 @@ final class TaggedTransactions {
             case TaggedEntries.DECIDE ->
                 new LogCommand.Decide(id, read.attempt(), read.parts, read.timestamp, read.failure);
             case TaggedEntries.RESOLVE -> new LogCommand.Resolve(read.key, id, read.timestamp);
+            case TaggedEntries.HOLD_SPAN ->
+                new LogCommand.HoldSpan(
+                        id,
+                        read.anchor,
+                        read.parts.stream().findFirst().orElseThrow(() -> malformed("a hold has no span")));
             case TaggedEntries.RAISE -> new LogCommand.Raise(read.key, id, read.timestamp);
             default -> new LogCommand.Forget(read.key, read.ids);
         };
@@ -150,7 +159,7 @@ final class TaggedTransactions {
     }
 
     static void writeAll(FieldWriter out, Holds holds) {
-        holds.all().forEach(hold -> writeHold(out, hold, holds.baseOf(hold.key)));
+        holds.all().forEach(hold -> writeHold(out, hold, holds.baseOf(hold)));
         holds.decisions().forEach(decision -> writeDecision(out, decision));
     }
 
@@ -163,6 +172,7 @@ final class TaggedTransactions {
             out.item(LEAST, hold.use.least());
         }
         out.fixed(TIMESTAMP, hold.preparedAt).varint(RISEN_BY, hold.floor() - hold.preparedAt);
+        writeParts(out, hold.span == null ? List.of() : List.of(hold.span));
         out.flag(COMMITTED, hold.isCommitted()).end(start);
     }
 
@@ -189,9 +199,10 @@ final class TaggedTransactions {
 
     private void addHoldTo(Holds holds) {
         KeyUse use = new KeyUse(StoredNumbers.ACCESSES.constantOf(access), delta, least);
-        holds.add(
-                new Hold(ids.getFirst(), anchor, key, use, value, timestamp).resumedAt(timestamp + risenBy, committed),
-                base);
+        Hold hold = parts.isEmpty()
+                ? new Hold(ids.getFirst(), anchor, key, use, value, timestamp)
+                : new Hold(ids.getFirst(), anchor, parts.getFirst(), timestamp);
+        holds.add(hold.resumedAt(timestamp + risenBy, committed), base);
     }
 
     private static FieldWriter writeTry(FieldWriter out, TryId id) {

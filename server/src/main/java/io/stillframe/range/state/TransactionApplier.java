@@ -8,6 +8,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.TryId;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
@@ -75,17 +76,29 @@ final class TransactionApplier {
             base = Long.parseLong(new String(value, US_ASCII)) - use.delta();
             value = null;
         }
-        Hold hold = new Hold(prepare.id(), prepare.anchor(), key, use, value, state.applied.timestamp());
-        holds.add(hold, base);
+        add(new Hold(prepare.id(), prepare.anchor(), key, use, value, state.applied.timestamp()), base, effects);
+    }
+
+    private void add(Hold hold, long base, RunningHash effects) {
+        state.openHolds().add(hold, base);
         journal.addHold(state, hold, base);
         effects.addHeld(hold, base);
+    }
+
+    /** Returns false if some transaction may be about to write there. */
+    boolean holdSpan(LogCommand.HoldSpan command, Span part, RunningHash effects) {
+        if (state.openHolds().mayWriteIn(part)) {
+            return false;
+        }
+        add(new Hold(command.id(), command.anchor(), part, state.applied.timestamp()), 0, effects);
+        return true;
     }
 
     /** Null if the write must wait for holds to end. */
     @Nullable
     Outcome decide(LogCommand.Decide decide) {
         if (decide.falseAt() != 0) {
-            return new Outcome.ConditionFailed(decide.falseAt());
+            return new Outcome.ConditionFailed(Math.min(decide.falseAt(), state.applied.timestamp()));
         }
         Write write = decide.write();
         Response.Failure failure = decide.failure();
@@ -116,7 +129,7 @@ final class TransactionApplier {
     @Nullable
     Outcome write(@Nullable TryId id, Write write) {
         Holds holds = state.holds;
-        if (holds == null || !write.anyKey(holds::isHeld)) {
+        if (holds == null || !write.anyKey(key -> holds.isHeld(key) || holds.isScanned(key, id))) {
             return evaluation.of(write, put);
         }
         long timestamp = state.applied.timestamp();

@@ -176,21 +176,7 @@ public final class WriteEvaluator {
     }
 
     private OptionalLong integerOf(Key key) {
-        return lengthOf(key) > INTEGER_BYTES_MAX ? OptionalLong.empty() : parseInteger(valueOf(key));
-    }
-
-    /** Only the plain spelling counts, as in Redis: no plus sign, spaces or leading zeros. */
-    private static OptionalLong parseInteger(byte @Nullable [] value) {
-        if (value == null) {
-            return OptionalLong.of(0);
-        }
-        String text = new String(value, US_ASCII);
-        try {
-            long number = Long.parseLong(text);
-            return Long.toString(number).equals(text) ? OptionalLong.of(number) : OptionalLong.empty();
-        } catch (NumberFormatException notANumber) {
-            return OptionalLong.empty();
-        }
+        return lengthOf(key) > INTEGER_BYTES_MAX ? OptionalLong.empty() : Step.Increment.integerIn(valueOf(key));
     }
 
     private byte @Nullable [] valueOf(Key key) {

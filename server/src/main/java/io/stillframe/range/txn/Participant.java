@@ -40,6 +40,15 @@ final class Participant {
                 new Proposal(command, prepare.after() + 1, patience(prepare.patient()), Proposal.Stamper.PLAIN), reply);
     }
 
+    void holdSpan(Request.HoldSpan hold, Consumer<Response> reply) {
+        if (held.isFull()) {
+            reply.accept(NO_ROOM);
+            return;
+        }
+        LogCommand.HoldSpan command = new LogCommand.HoldSpan(hold.id(), hold.anchor(), hold.span());
+        requests.propose(new Proposal(command, hold.after() + 1, Duration.ZERO, Proposal.Stamper.PLAIN), reply);
+    }
+
     /** The entry is stamped above the commit, and so is every write that finds the keys free afterwards. */
     void resolve(Request.Resolve resolve, Consumer<Response> reply) {
         LogCommand.Resolve command = new LogCommand.Resolve(resolve.routingKey(), resolve.id(), resolve.commit());

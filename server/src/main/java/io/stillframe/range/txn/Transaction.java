@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One client's attempt at a write across ranges, through all its tries. The first try prepares its parts side by side. After
- * a conflict, the next ones take their parts in key order, and so can wait their turn.
+ * a conflict, the next ones take their parts in key order, and so can wait their turn. One that holds spans cannot, and pauses at random.
  */
 final class Transaction {
     private static final Duration PAUSE = Duration.ofMillis(10);
+    private static final int DOUBLINGS_MAX = 6;
 
     final Request.Attempt attempt;
     final Key anchor;
@@ -24,6 +25,7 @@ final class Transaction {
     private final Consumer<Response> reply;
     private @Nullable Try current;
     private boolean inKeyOrder;
+    private int conflicts;
     private boolean answered;
     private String problem = "it came too late";
 
@@ -47,14 +49,25 @@ final class Transaction {
             answer(new Response.Redirect(coordinator.requests.route(anchor)));
         } else {
             current = new Try(coordinator, this, decider, view, inKeyOrder);
-            current.prepare();
+            current.begin();
         }
     }
 
     void onConflict() {
         inKeyOrder = true;
         problem = "another transaction held some of its keys";
-        tryAgain();
+        if (hasScans()) {
+            current = null;
+            conflicts = Math.min(conflicts + 1, DOUBLINGS_MAX);
+            coordinator.loop.schedule(
+                    Duration.ofNanos(coordinator.random().nextLong(PAUSE.toNanos() << conflicts)), this::tryAgain);
+        } else {
+            tryAgain();
+        }
+    }
+
+    boolean hasScans() {
+        return !attempt.write().scans().isEmpty();
     }
 
     /** It prepares nothing more until that range answers, so that it keeps no other keys from anyone meanwhile. */

@@ -54,6 +54,7 @@ public final class Transactions {
         } else if (request instanceof Request.OfTransaction step) {
             switch (step) {
                 case Request.Prepare prepare -> participant.prepare(prepare, reply);
+                case Request.HoldSpan hold -> participant.holdSpan(hold, reply);
                 case Request.Resolve resolve -> participant.resolve(resolve, reply);
                 case Request.Inquire inquiry -> node.loop().execute(() -> inquiries.answer(inquiry, reply));
             }
@@ -71,7 +72,7 @@ public final class Transactions {
         }
         ReplicaView view = replica.view();
         return view.serves(write.routingKey())
-                && !write.liesIn(view.served())
+                && !(write.scans().isEmpty() && write.liesIn(view.served()))
                 && node.logForm() == LogForm.TAGGED
                 && requests.refusalIfInFuture(Math.max(attempt.issuedAt(), attempt.after())) == null;
     }

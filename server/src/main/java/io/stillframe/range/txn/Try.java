@@ -1,5 +1,7 @@
 package io.stillframe.range.txn;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
@@ -51,6 +53,7 @@ final class Try implements Proposal.Stamper {
     /** What the decision itself is to write. */
     private @Nullable Part own;
 
+    private @Nullable SpanCheck spanCheck;
     private Phase phase = Phase.PREPARING;
     private long newestVote;
     private long returnedBytes;
@@ -90,10 +93,35 @@ final class Try implements Proposal.Stamper {
         return replica.view().shape().span().contains(key) ? replica : replica.start;
     }
 
-    void prepare() {
+    void begin() {
+        if (transaction.hasScans()) {
+            spanCheck = new SpanCheck(coordinator, id, transaction, this::onSpansChecked);
+            spanCheck.holdNext();
+        } else {
+            prepare();
+        }
+    }
+
+    private void onSpansChecked(Response vote) {
+        if (phase == Phase.DROPPED) {
+            drop();
+            return;
+        }
+        switch (vote) {
+            case Response.Written written
+            when written.applied() -> {
+                newestVote = written.timestamp();
+                prepare();
+            }
+            default -> onRefused(requireNonNull(spanCheck).position(), vote);
+        }
+    }
+
+    private void prepare() {
         while (!unsent.isEmpty() && awaited.size() < (inKeyOrder ? 1 : PREPARES_IN_FLIGHT_MAX)) {
             Part part = unsent.remove();
-            boolean patient = inKeyOrder || (unsent.isEmpty() && awaited.isEmpty() && prepared.isEmpty());
+            boolean patient =
+                    spanCheck == null && (inKeyOrder || (unsent.isEmpty() && awaited.isEmpty() && prepared.isEmpty()));
             awaited.add(part);
             coordinator.send(
                     new Request.Prepare(id, transaction.anchor, part.write(), patient, transaction.attempt.after()),
@@ -110,7 +138,7 @@ final class Try implements Proposal.Stamper {
                 !HeldKeys.REFUSAL.equals(vote) && !(vote instanceof Response.Written written && !written.applied());
         if (phase == Phase.DROPPED) {
             if (mayHold) {
-                abort(part);
+                abort(part.span());
             }
             return;
         }
@@ -125,16 +153,12 @@ final class Try implements Proposal.Stamper {
         }
         switch (vote) {
             case Response.Written written when written.applied() -> onYes(part, written);
-            case Response.Written written -> {
-                drop();
-                own = null;
-                logDecision(written.timestamp(), List.of());
+            case Response.Failure failure
+            when failure.code() == ErrorCode.ERR || failure.equals(Response.Failure.WRITE_RETURNS_TOO_MUCH) -> {
+                failedStep = failure;
+                prepare();
             }
-            case Response.Failure failure -> onFailure(part, failure);
-            default -> {
-                drop();
-                transaction.onUnreachable(part.firstKey());
-            }
+            default -> onRefused(part.firstKey(), vote);
         }
     }
 
@@ -164,17 +188,17 @@ final class Try implements Proposal.Stamper {
         prepare();
     }
 
-    private void onFailure(Part part, Response.Failure failure) {
-        if (failure.code() == ErrorCode.ERR || failure.equals(Response.Failure.WRITE_RETURNS_TOO_MUCH)) {
-            failedStep = failure;
-            prepare();
+    private void onRefused(Key key, Response vote) {
+        drop();
+        if (vote instanceof Response.Written unmet) {
+            own = null;
+            logDecision(unmet.timestamp(), List.of());
             return;
         }
-        drop();
-        switch (failure.code()) {
+        switch (vote instanceof Response.Failure failure ? failure.code() : ErrorCode.UNAVAILABLE) {
             case KEYS_HELD -> transaction.onConflict();
-            case RESTORING, DISK_FULL, OVERLOADED, TOOLARGE, FUTURE -> transaction.answer(failure);
-            default -> transaction.onUnreachable(part.firstKey());
+            case RESTORING, DISK_FULL, OVERLOADED, TOOLARGE, FUTURE -> transaction.answer(vote);
+            default -> transaction.onUnreachable(key);
         }
     }
 
@@ -182,6 +206,9 @@ final class Try implements Proposal.Stamper {
         phase = Phase.DECIDING;
         List<Span> spans = new ArrayList<>(prepared.size());
         prepared.forEach(part -> spans.add(part.span()));
+        if (spanCheck != null) {
+            spans.addAll(spanCheck.held);
+        }
         logDecision(0, spans);
     }
 
@@ -193,11 +220,13 @@ final class Try implements Proposal.Stamper {
                 own == null ? List.of() : own.write().steps(),
                 whole.continueOnError(),
                 whole.deadline(),
-                transaction.anchor);
+                transaction.anchor,
+                List.of());
         LogCommand.Decide decision = new LogCommand.Decide(
                 id, LogCommand.Attempt.of(transaction.attempt).with(rest), spans, falseAt, failedStep);
-        long above = Math.max(transaction.attempt.after(), Math.max(newestVote, falseAt));
-        boolean patient = true;
+        long above = Math.max(
+                transaction.attempt.after(), Math.max(newestVote, falseAt == SpanCheck.FROM_NOW_ON ? 0 : falseAt));
+        boolean patient = spanCheck == null;
         for (Span span : spans) {
             patient &= span.start().isBefore(transaction.anchor);
         }
@@ -266,6 +295,7 @@ final class Try implements Proposal.Stamper {
             List<Key> shared = part.sharedKeys();
             resolution.tell(spans.get(i), shared, shared.isEmpty() ? _ -> {} : results.expectSums(part, stamp));
         }
+        spans.subList(prepared.size(), spans.size()).forEach(resolution::tell);
         results.answerOnceKnown(stamp);
     }
 
@@ -276,18 +306,24 @@ final class Try implements Proposal.Stamper {
             return null;
         }
         drop();
-        return awaited.getFirst().firstKey();
+        return awaited.isEmpty()
+                ? requireNonNull(spanCheck).position()
+                : awaited.getFirst().firstKey();
     }
 
     private void drop() {
         phase = Phase.DROPPED;
         coordinator.endTry(id);
-        prepared.forEach(this::abort);
+        prepared.forEach(part -> abort(part.span()));
         prepared.clear();
+        if (spanCheck != null) {
+            spanCheck.held.forEach(this::abort);
+            spanCheck.held.clear();
+        }
     }
 
     /** A part that misses this asks in the end. */
-    private void abort(Part part) {
-        coordinator.send(new Request.Resolve(id, Request.Resolve.ABORTED, part.span(), List.of()), _ -> {});
+    private void abort(Span part) {
+        coordinator.send(new Request.Resolve(id, Request.Resolve.ABORTED, part, List.of()), _ -> {});
     }
 }

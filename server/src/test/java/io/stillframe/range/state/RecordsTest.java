@@ -180,7 +180,7 @@ class RecordsTest {
                 Write write = (Write) construct(kind);
                 yield positional
                         ? new Write(write.conditions(), write.steps(), write.continueOnError())
-                        : write.withDeadline(random.nextLong());
+                        : write.withDeadline(random.nextLong()).withScans(List.of());
             }
             case "Failure" -> new Response.Failure(ErrorCode.TOOLARGE, "text");
             case "Failed" -> new Outcome.Failed(ErrorCode.TOOLARGE, "text");

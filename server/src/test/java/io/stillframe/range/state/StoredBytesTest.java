@@ -126,6 +126,8 @@ class StoredBytesTest {
         apply(state, new LogCommand.Resolve(B, adder, timestamp));
         apply(state, new LogCommand.Forget(B, List.of(decided, adder)));
         note("state", state.encode());
+        apply(state, new LogCommand.HoldSpan(adder, anchor, FENCED));
+        note("receipts", state.encodeReceipts());
     }
 
     private String pinned() throws IOException {

@@ -2,11 +2,13 @@ package io.stillframe.sim.cluster;
 
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
+import io.stillframe.client.ScanPage;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Scanned;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
@@ -94,7 +96,8 @@ final class Caller {
             if (failure == null) {
                 history.endWrite(call, answer);
                 if (write.crossesGroups()) {
-                    simulator.count("transactions: " + (answer.applied() ? "committed" : "a condition was false"));
+                    simulator.count((write.scans().isEmpty() ? "transactions: " : "transactions with scans: ")
+                            + (answer.applied() ? "committed" : "a condition was false"));
                 }
                 newestSeen = Math.max(newestSeen, answer.timestamp());
                 if (answer.applied()) {
@@ -149,6 +152,22 @@ final class Caller {
         });
     }
 
+    /** Scans as an interactive transaction does, and passes on the condition that nothing there has changed since. */
+    void watch(Span span, Consumer<Scanned> then) {
+        LongConsumer chosen = history.beginNow("A transaction's start", Span.ALL);
+        CompletableFuture<ScanPage> read = client.send(new Request.Time(span.start(), true))
+                .thenCompose(time -> {
+                    long timestamp = ((Response.Done) time).timestamp();
+                    chosen.accept(timestamp);
+                    return client.scan(span, timestamp, 100);
+                });
+        track("watches of spans", read, true, page -> {
+            Span covered = page.resume() == null ? span : span.withEnd(page.resume());
+            history.scanned(page.rows(), covered, page.timestamp());
+            then.accept(new Scanned(covered, page.timestamp()));
+        });
+    }
+
     void now() {
         LongConsumer chosen = history.beginNow("A request for the time", Span.ALL);
         track("requests for the time", client.now(), false, timestamp -> {
@@ -165,7 +184,7 @@ final class Caller {
             simulator.count(kind + ": " + (code == null ? "answered" : code));
             // The history judges whether a write had reason to fail.
             boolean failedWrite =
-                    (code == ErrorCode.ERR || (upgrades && code == ErrorCode.CROSSGROUP)) && kind.equals("writes");
+                    (code == ErrorCode.ERR && kind.equals("writes")) || (upgrades && code == ErrorCode.CROSSGROUP);
             if (code == null) {
                 afterEachAnswer.run();
             } else if (!failedWrite && !OUTAGES.contains(code) && !(usesTimestamp && BAD_TIMES.contains(code))) {

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Makes bursts of transfers between the {@link Bank}'s accounts, and other transactions on the keys of ordinary users. */
 final class Teller implements Application {
@@ -74,9 +75,10 @@ final class Teller implements Application {
 
     private void makeRequest() {
         switch (random.nextInt(12)) {
-            case 0, 1 -> writeSome(List.of());
-            case 2 -> caller.watch(simulator.pick(keys.registers), unchanged -> writeSome(List.of(unchanged)));
+            case 0, 1 -> send(someWrite(List.of()));
+            case 2 -> caller.watch(simulator.pick(keys.registers), unchanged -> send(someWrite(List.of(unchanged))));
             case 3 -> count();
+            case 6 -> caller.watch(someSpan(), scan -> send(someWrite(List.of()).withScans(List.of(scan))));
             case 4, 5 ->
                 caller.loop.schedule(
                         Duration.ofNanos(simulator.between(Duration.ofNanos(100_000), Duration.ofMillis(50))),
@@ -119,7 +121,7 @@ final class Teller implements Application {
     }
 
     /** The last step makes a version that no other write can. */
-    private void writeSome(List<Condition> watches) {
+    private Write someWrite(List<Condition> watches) {
         List<Condition> conditions = new ArrayList<>(watches);
         Key tested = simulator.pick(keys.all);
         switch (random.nextInt(6)) {
@@ -132,7 +134,14 @@ final class Teller implements Application {
             steps.add(anyStep());
         }
         steps.add(Step.put(simulator.pick(keys.registers), world.newValue()));
-        send(new Write(conditions, steps, false));
+        return new Write(conditions, steps, false);
+    }
+
+    private Span someSpan() {
+        List<Key> bounds = Stream.of(simulator.pick(keys.registers), simulator.pick(keys.counters))
+                .sorted()
+                .toList();
+        return new Span(bounds.getFirst(), bounds.getLast().next());
     }
 
     private Step anyStep() {

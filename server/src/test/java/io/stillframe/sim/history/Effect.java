@@ -25,6 +25,9 @@ record Effect(boolean applied, boolean fails, List<StepResult> results, List<Ver
                 return new Effect(false, false, List.of(), List.of());
             }
         }
+        if (write.scans().stream().anyMatch(scan -> ledger.newestIn(scan.span(), timestamp - 1) > scan.timestamp())) {
+            return new Effect(false, false, List.of(), List.of());
+        }
         Map<Key, Version> changed = new TreeMap<>();
         List<StepResult> results = new ArrayList<>();
         for (Step step : write.steps()) {

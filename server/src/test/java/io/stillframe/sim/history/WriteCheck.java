@@ -152,10 +152,11 @@ final class WriteCheck {
 
     /** As the manual says, the watch of a key without a value ends with the retention, since a delete may be gone. */
     private boolean watchesExpiredHistory(WriteCall call, long timestamp) {
-        return call.write.conditions().stream()
-                .anyMatch(condition -> condition instanceof Condition.UnchangedSince(Key key, long since)
-                        && since < timestamp - retention.toNanos()
-                        && !ledger.at(key, timestamp - 1).isLive());
+        return call.write.scans().stream().anyMatch(scan -> scan.timestamp() < timestamp - retention.toNanos())
+                || call.write.conditions().stream()
+                        .anyMatch(condition -> condition instanceof Condition.UnchangedSince(Key key, long since)
+                                && since < timestamp - retention.toNanos()
+                                && !ledger.at(key, timestamp - 1).isLive());
     }
 
     private void attribute(Version version, List<WriteCall> unsettled) {

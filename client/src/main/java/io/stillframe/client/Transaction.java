@@ -1,0 +1,231 @@
+package io.stillframe.client;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Scanned;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of the code given to {@link StillframeClient#run}. Its reads see one snapshot, and its own writes. Those stay
+ * here until the code returns. One thread at a time may use it, and only until then.
+ */
+public final class Transaction {
+    private static final int PAGE_ROWS_MAX = 10_000;
+    private static final long PAUSE_MILLIS_MAX = 250;
+
+    /** How a caller's thread waits. */
+    interface Blocking {
+        <T extends @Nullable Object> T await(CompletableFuture<T> future);
+
+        /** Waits through an interrupt. */
+        Response.Written write(Write write);
+    }
+
+    private final AsyncClient client;
+    private final Blocking blocking;
+    private final Map<Key, Version> read = new LinkedHashMap<>();
+    private final List<Span> scanned = new ArrayList<>();
+    private final NavigableMap<Key, List<Step>> written = new TreeMap<>();
+    private long timestamp;
+    private boolean ended;
+
+    private Transaction(AsyncClient client, Blocking blocking) {
+        this.client = client;
+        this.blocking = blocking;
+    }
+
+    static <T extends @Nullable Object> T run(
+            AsyncClient client, Blocking blocking, RandomGenerator random, Function<Transaction, T> code) {
+        long startNanos = client.loop.nanoTime();
+        for (int runs = 1; ; runs++) {
+            Transaction transaction = new Transaction(client, blocking);
+            T result;
+            try {
+                result = code.apply(transaction);
+            } finally {
+                transaction.ended = true;
+            }
+            if (transaction.written.isEmpty()
+                    || blocking.write(transaction.toWrite()).applied()) {
+                return result;
+            }
+            if (client.loop.nanoTime() - startNanos >= client.options.timeout().toNanos()) {
+                throw new StillframeException(
+                        ErrorCode.UNAVAILABLE,
+                        "nothing was written: others changed what the transaction read in each of its %d runs. Read less, or use increment"
+                                .formatted(runs));
+            }
+            long pauseNanos =
+                    random.nextLong(Operation.backoff(runs, PAUSE_MILLIS_MAX).toNanos());
+            blocking.await(Futures.delay(client.loop, Duration.ofNanos(pauseNanos)));
+        }
+    }
+
+    /** The key's value, or null if it has none. */
+    public byte @Nullable [] get(Key key) {
+        return multiGet(List.of(key)).getFirst().value();
+    }
+
+    /** One version for each key, in the order given. One that this transaction has written has timestamp 0. */
+    public List<Version> multiGet(List<Key> keys) {
+        requireRunning();
+        List<Key> unread = keys.stream()
+                .filter(key -> !read.containsKey(key) && !isOverwritten(key))
+                .map(Transaction::copy)
+                .toList();
+        if (!unread.isEmpty()) {
+            List<Version> found = blocking.await(client.multiGet(unread, timestamp(unread.getFirst())));
+            for (int i = 0; i < unread.size(); i++) {
+                read.put(unread.get(i), found.get(i));
+            }
+        }
+        return keys.stream()
+                .map(key -> withOwnWrites(key, read.getOrDefault(key, Version.absent(key))))
+                .toList();
+    }
+
+    /**
+     * The span's first live keys. There are fewer than the limit only if the span has no more. The transaction commits only if
+     * nobody has meanwhile set or deleted a key in the part of the span that this has covered.
+     */
+    public List<Version> scan(Span span, int limit) {
+        requireRunning();
+        List<Version> rows = new ArrayList<>();
+        Key from = span.start();
+        do {
+            ScanPage page = blocking.await(
+                    client.scan(span.withStart(from), timestamp(from), Math.min(limit - rows.size(), PAGE_ROWS_MAX)));
+            rows.addAll(
+                    withOwnWrites(page.rows(), new Span(from, Objects.requireNonNullElse(page.resume(), span.end()))));
+            from = page.resume();
+        } while (from != null && rows.size() < limit);
+        Key end = rows.size() < limit
+                ? copy(span.end())
+                : rows.get(limit - 1).key().next();
+        Span covered = new Span(copy(span.start()), end);
+        if (span.start().isEmpty()) {
+            scanned.add(covered);
+        } else {
+            Span.append(scanned, covered);
+        }
+        return List.copyOf(rows.subList(0, Math.min(limit, rows.size())));
+    }
+
+    public void put(Key key, byte[] value) {
+        overwrite(Step.put(copy(key), value.clone()));
+    }
+
+    public void delete(Key key) {
+        overwrite(Step.delete(copy(key)));
+    }
+
+    /**
+     * Adds to a decimal integer without reading it, so that others' changes of the key cause no further run. If the key
+     * holds anything else, the transaction fails with {@link ErrorCode#ERR}.
+     */
+    public void increment(Key key, long delta) {
+        requireRunning();
+        Key own = copy(key);
+        written.computeIfAbsent(own, unused -> new ArrayList<>()).add(new Step.Increment(own, delta));
+    }
+
+    private void overwrite(Step step) {
+        requireRunning();
+        written.put(step.key(), new ArrayList<>(List.of(step)));
+    }
+
+    private boolean isOverwritten(Key key) {
+        List<Step> steps = written.get(key);
+        return steps != null && steps.getFirst() instanceof Step.Set;
+    }
+
+    /** The first key's range gives the time, so no range that the transaction does not touch can hold it up. */
+    private long timestamp(Key first) {
+        if (timestamp == 0) {
+            timestamp = ((Response.Done) blocking.await(client.send(new Request.Time(first, true)))).timestamp();
+        }
+        return timestamp;
+    }
+
+    private List<Version> withOwnWrites(List<Version> stored, Span covered) {
+        Map<Key, Version> rows = new TreeMap<>();
+        written.tailMap(covered.start(), true).keySet().stream()
+                .takeWhile(covered::contains)
+                .map(Transaction::copy)
+                .forEach(key -> rows.put(key, Version.absent(key)));
+        stored.forEach(row -> rows.put(row.key(), row));
+        return rows.values().stream()
+                .map(row -> withOwnWrites(row.key(), row))
+                .filter(Version::isLive)
+                .toList();
+    }
+
+    private Version withOwnWrites(Key key, Version stored) {
+        List<Step> steps = written.getOrDefault(key, List.of());
+        byte[] value = stored.value();
+        for (Step step : steps) {
+            value = step instanceof Step.Set set ? set.value() : sum(value, (Step.Increment) step);
+        }
+        return new Version(key, steps.isEmpty() ? stored.timestamp() : 0, value == null ? null : value.clone());
+    }
+
+    private static byte[] sum(byte @Nullable [] value, Step.Increment increment) {
+        try {
+            return Long.toString(Math.addExact(
+                            Step.Increment.integerIn(value).orElseThrow(ArithmeticException::new), increment.delta()))
+                    .getBytes(US_ASCII);
+        } catch (ArithmeticException e) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "the value of '" + increment.key() + "' is not an integer, or the increment would overflow");
+        }
+    }
+
+    private Write toWrite() {
+        List<Condition> conditions = new ArrayList<>(read.size());
+        read.forEach((key, version) -> conditions.add(
+                version.isLive()
+                        ? new Condition.HasVersion(key, version.timestamp())
+                        : new Condition.UnchangedSince(key, timestamp)));
+        return new Write(
+                        conditions,
+                        written.values().stream().flatMap(List::stream).toList(),
+                        false)
+                .withScans(scanned.stream()
+                        .distinct()
+                        .map(span -> new Scanned(span, timestamp))
+                        .toList());
+    }
+
+    private void requireRunning() {
+        if (ended) {
+            throw new IllegalStateException("a transaction can be used only until the code given to run returns");
+        }
+    }
+
+    private static Key copy(Key key) {
+        return Key.of(key.bytes().clone());
+    }
+}
