@@ -55,3 +55,18 @@ backups from before its key, it then distrusted those.
 
 A wrong guess: that asking the metadata leader twice for a table gives the same rows. Each call gives a view of its own, so a finished merge
 stayed due, and was "merged" again twice a second.
+
+## The many-days run, which fails
+
+`python3 -m faults.days --merge` kills the worker in each merge, and a node in each day of one minute. It ran on six cores of a busy
+machine, where a node was away for 20 s or more at each kill. All four runs stopped before their restores.
+
+| Run | Result |
+|---|---|
+| Three days, with rounds at the run's own `export.rate` | Rounds took the rate, and incrementals 30 s each. One merge of two. `--continuous` now triples the rate, and has not been run so |
+| Three days | One merge of two. A new leader waited again for the dead worker, and 61 tiny slices were slow. Both are mended |
+| The same again | One merge of two. It took 61 s, through the loss of its worker and then of its leader |
+| Five days | Two merges, which both outlived their worker. The first pass of the proof took over three minutes, so no merge was proved and nothing pruned |
+
+The likely causes, not confirmed: samples wait in the leader's memory for the next incremental, and go with that leader. A dead worker holds its
+tasks for a quarter of such a day. And the first pass is spent on the exported full, which needs no proof. It could begin anew at the first merge.

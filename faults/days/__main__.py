@@ -40,13 +40,16 @@ def live_and_restore(options, folder):
         cluster.cli.offline("backup", "new-key", folder / "key")
         collection = Collection(cluster.cli, s3.collection_at(server.port), folder / "key", events)
         days = run.Days(folder, cluster, server, proxy, collection, events)
-        days.prepare(s3.collection_at(proxy.port))
+        days.prepare(s3.collection_at(proxy.port), options.merge, options.continuous)
         use = days.live(options.days)
         last = days.end_schedule()
         cluster.close()
         first = max(int(backup["as_of"]) for backup in collection.list()) - run.DAY_SECONDS * 10**9
-        for _ in range(options.restores):
-            days.restore(random.randint(min(first, last), last), options.base_port + 40)
+        moments = {random.randint(min(first, last), last) for _ in range(options.restores)}
+        if options.every_backup:
+            moments |= {int(backup["as_of"]) for backup in collection.list()}
+        for moment in sorted(moments):
+            days.restore(moment, options.base_port + 40)
     return use
 
 
@@ -62,6 +65,10 @@ def parse_options():
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--days", type=int, default=3, help="three or more")
     parser.add_argument("--restores", type=int, default=10, help="random moments of the last day")
+    parser.add_argument("--every-backup", action="store_true", help="also restore the moment of each listed backup")
+    parser.add_argument("--merge", action="store_true",
+                        help="merge the fulls, with a worker that is killed during each")
+    parser.add_argument("--continuous", action="store_true", help="also take rounds between the incrementals")
     parser.add_argument("--base-port", type=int, default=7800, help="the run takes 100 ports from here")
     parser.add_argument("--weed", default=ROOT / ".tools/seaweedfs/bin/weed", help="see tools/install-test-tools")
     parser.add_argument("--stillframe", default=LAUNCHER, help="the command to test")

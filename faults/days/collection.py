@@ -13,6 +13,7 @@ class Collection:
     def __init__(self, cli, uri, key_file, record):
         self.words = (uri, "--key-file", str(key_file))
         self.recorded = set()
+        self.merged = set()
         self._cli = cli
         self._record = record
 
@@ -20,9 +21,11 @@ class Collection:
         return self._cli.offline("backup", "list", self.words[0])["backups"]
 
     def record_new_backups(self):
-        """Every backup's versions go into the record before the schedule deletes it."""
+        """Every backup's versions go into the record before the schedule deletes it. Rounds go too soon for that."""
         with concurrent.futures.ThreadPoolExecutor(max_workers=4) as pool:
-            self.recorded.update(pool.map(self._add, [item for item in self.list() if item["id"] not in self.recorded]))
+            new = [item for item in self.list() if item["id"] not in self.recorded and "-round" not in item["id"]]
+            self.recorded.update(pool.map(self._add, new))
+        self.merged.update(item["id"] for item in new if item["merged"])
 
     def require_no_leftovers(self, names):
         kept = {backup["id"] for backup in self.list()}

@@ -8,6 +8,7 @@ import shutil
 import threading
 import time
 
+from faults.days.worker import KilledWorker
 from faults.record import CLIENT_PREFIXES
 from faults.recorder import keyspace
 from faults.recorder.clients import Client
@@ -29,6 +30,10 @@ KEYS = 150_000
 WRITES_PER_SECOND = 2500
 BYTES_PER_DAY = DAY_SECONDS * WRITES_PER_SECOND * 280
 EXPORT_RATE = "1MiB"
+# Rounds of two widths export each change twice more. The jobs keep to the rate above.
+EXPORT_RATE_WITH_ROUNDS = "3MiB"
+# With merged fulls, the audit is compressed too, so that a pass takes part of a day.
+CHECK_RATE = "16MiB"
 CLIENTS_PER_NODE = 3
 CLIENT_PAUSE_SECONDS = 0.03
 
@@ -55,17 +60,22 @@ class Days:
         self._workload_record = folder / "workload-record"
         self._stop = threading.Event()
         self._stop_file = folder / "stop"
+        self._worker = None
         self._store_bytes = []
 
-    def prepare(self, uri):
+    def prepare(self, uri, merge, continuous):
+        self._worker = KilledWorker(self._cli, self._server, self._collection, uri) if merge else None
         self._cli("workload", "load", "--keys", KEYS, "--ranges", 12, timeout=600)
         self._cli("range", "split", *keyspace.BOUNDARIES[::2])
         self._cli("config", "set", "history.retention", f"{RETENTION_SECONDS}s")
         self._record.add("retention", seconds=RETENTION_SECONDS)
-        self._cli("config", "set", "export.rate", EXPORT_RATE)
+        self._cli("config", "set", "export.rate", EXPORT_RATE_WITH_ROUNDS if continuous else EXPORT_RATE)
+        if merge:
+            self._cli("config", "set", "replication.check-rate", CHECK_RATE)
         time.sleep(_seconds_to_evening())
         self._cli("schedule", "create", uri, *self._collection.words[1:], "--full", FULL_CRON,
-                  "--incremental", INCREMENTAL_CRON, "--keep", f"{KEEP_SECONDS}s")
+                  "--incremental", INCREMENTAL_CRON, "--keep", f"{KEEP_SECONDS}s",
+                  *(["--merge"] if merge else []), *(["--continuous", "--rate", EXPORT_RATE] if continuous else []))
         time.sleep(5)
         # The checker needs every version that clients write, so they start after the first backup's timestamp.
         persist(lambda: require(any(int(job["as_of"] or 0) for job in self._jobs()), "no backup has begun"), 30)
@@ -80,6 +90,8 @@ class Days:
             tasks += [pool.submit(self._repeat, task) for task in
                       (reshaper.reshape, self._collection.record_new_backups, self._measure_stores)]
             tasks.append(pool.submit(self._run_workload, days * DAY_SECONDS))
+            if self._worker:
+                tasks.append(pool.submit(self._worker.run, self._stop))
             began = time.monotonic() + _seconds_to_evening() - DAY_SECONDS
             try:
                 use = [self._live_through(day, days, began + day * DAY_SECONDS) for day in range(1, days + 1)]
@@ -104,7 +116,10 @@ class Days:
         fulls = [job["elapsed_seconds"] for job in jobs if job["kind"] == "full"]
         print(f"{len(jobs) - len(fulls)} incrementals, and fulls of {fulls} s", flush=True)
         require(min(fulls) > RETENTION_SECONDS, "a full backup did not outlast the retention")
-        require({job["id"] for job in jobs} == self._collection.recorded, "a backup was deleted too soon")
+        require({job["id"] for job in jobs} == self._collection.recorded - self._collection.merged,
+                "a backup was deleted too soon")
+        if self._worker:
+            self._require_merged_fulls(exported=len(fulls))
         require(len(self._collection.list()) < len(jobs), "no backup was deleted")
         persist(lambda: self._collection.require_no_leftovers(self._server.sizes()), 30)
         self._cli.offline("backup", "verify", *self._collection.words)
@@ -126,6 +141,14 @@ class Days:
                                  rows=[row[:2] for row in rows])
         shutil.rmtree(self._folder / f"restored-{moment}")
         print(f"Restored {moment} into {len(target.nodes)} nodes.", flush=True)
+
+    def _require_merged_fulls(self, exported):
+        merged = self._collection.merged
+        print(f"{len(merged)} merged fulls, of which {len(merged & self._worker.interrupted)} lost their worker")
+        require(exported == 1, f"{exported} fulls were exported")
+        require(len(merged & self._worker.interrupted) >= 2, "fewer than two merges outlived their worker")
+        require(all(backup["merged"] for backup in self._collection.list() if backup["kind"] == "full"),
+                "no merge was proved in time to replace the exported full")
 
     def _live_through(self, day, days, ends_at):
         self._store_bytes = []
