@@ -13,7 +13,6 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.runtime.Futures;
-import io.stillframe.runtime.Invariants;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,29 +27,15 @@ final class Lane {
     /** An extent that has lasted this long is worth sharing with an idle lane or node. */
     private static final Duration HALVE_AFTER = Duration.ofMillis(100);
 
-    /**
-     * Asking another replica costs as much as reading a small page, and throttled pages are small. So consecutive ones
-     * are confirmed together, up to about this size. See journal/cheaper-exports.md.
-     */
-    private static final int STRETCH_BYTES = 2 << 20;
-
-    /** A slow lane asks after every page, since its replica may move while it waits for the next. */
-    private static final Duration ASK_EVERY = Duration.ofMillis(250);
-
     /** Pages are confirmed while the next are read, but the other replicas must not be left behind. */
-    private static final int UNCONFIRMED_BYTES_MAX = 2 * STRETCH_BYTES;
+    private static final int UNCONFIRMED_BYTES_MAX = 2 << 20;
 
-    private static final int UNCONFIRMED_BYTES_PER_CALL = UNCONFIRMED_BYTES_MAX / 32;
+    private static final int UNCONFIRMED_BYTES_PER_PAGE = 64 << 10;
 
     /** What is left of an extent after a page, and a key that divides that about evenly, if one was asked for. */
     private record Rest(@Nullable Extent extent, @Nullable Key middle, Done done) {}
 
-    private record Done(Extent extent, long scannedBytes) {
-        Done followedBy(Done next) {
-            Invariants.check(extent.isFollowedBy(next.extent), "pages that are confirmed together are consecutive");
-            return new Done(extent.withEnd(next.extent.end()), scannedBytes + next.scannedBytes);
-        }
-    }
+    private record Done(Extent extent, PageChecksum checksum, long scannedBytes) {}
 
     private final ExportWorker worker;
     private final Exporter node;
@@ -67,11 +52,6 @@ final class Lane {
     /** The keys of the replica that is known to be sealed. */
     private @Nullable Span sealed;
 
-    /** The batch's last pages, which no other replica has been asked about. Only a page's work adds to their checksum. */
-    private @Nullable Done stretch;
-
-    private PageChecksum.Builder checksum = new PageChecksum.Builder();
-    private long askAtNanos;
     private boolean sealing;
     private boolean advancedSinceSeal;
     private long halveAtNanos;
@@ -85,7 +65,6 @@ final class Lane {
         this.worker = worker;
         this.node = node;
         this.assignment = assignment;
-        this.askAtNanos = now();
     }
 
     boolean hasExtent() {
@@ -122,7 +101,7 @@ final class Lane {
         if (extent == null || sealing || awaitsConfirmation()) {
             return;
         }
-        if (!isSealedAtNextPage()) {
+        if (sealed == null || !sealed.contains(extent.start().key())) {
             seal(extent);
         } else {
             queuePage(extent);
@@ -153,7 +132,6 @@ final class Lane {
     }
 
     private boolean endBatch(Batch ended) {
-        confirmStretch();
         if (ended.isEmpty()) {
             ended.close();
         } else if (!worker.tryStore(ended)) {
@@ -201,8 +179,8 @@ final class Lane {
         // Only the end marker finishes an extent: an empty page may well have more behind it.
         Extent rest = resume != null && from.endsAfter(resume) ? from.withStart(resume) : null;
         Key middle = halve && rest != null ? node.data().middleKey(rest.span()) : null;
-        Done done = new Done(rest == null ? from : from.withEnd(rest.start()), read.scannedBytes());
-        packs.forEach(checksum::add);
+        Done done =
+                new Done(rest == null ? from : from.withEnd(rest.start()), PageChecksum.of(packs), read.scannedBytes());
         into.add(done.extent(), packs, read.scannedBytes());
         return new Rest(rest, middle, done);
     }
@@ -212,39 +190,22 @@ final class Lane {
         if (assignment.isStopped()) {
             stop();
         } else if (failure != null) {
-            confirmStretch();
             onFailure(from, failure);
         } else if (rest != null) {
             advancedSinceSeal = true;
-            stretch = stretch == null ? rest.done() : stretch.followedBy(rest.done());
+            confirm(rest.done());
             extent = rest.extent();
-            if (!isSealedAtNextPage() || stretch.scannedBytes() >= STRETCH_BYTES || now() - askAtNanos >= 0) {
-                confirmStretch();
-            }
             halve(rest.middle());
         }
         advance();
         worker.noteActivity();
     }
 
-    private boolean isSealedAtNextPage() {
-        return extent != null
-                && sealed != null
-                && sealed.contains(extent.start().key());
-    }
-
-    private void confirmStretch() {
-        Done done = stretch;
-        if (done == null) {
-            return;
-        }
-        PageChecksum read = checksum.build();
-        stretch = null;
-        checksum = new PageChecksum.Builder();
-        askAtNanos = now() + ASK_EVERY.toNanos();
-        long bytes = done.scannedBytes() + UNCONFIRMED_BYTES_PER_CALL;
+    private void confirm(Done done) {
+        long bytes = done.scannedBytes() + UNCONFIRMED_BYTES_PER_PAGE;
         unconfirmedBytes += bytes;
-        requireNonNull(batch).awaitAlso(worker.confirm(done.extent(), read, () -> unconfirmedBytes -= bytes));
+        requireNonNull(batch)
+                .awaitAlso(worker.confirm(done.extent(), done.checksum(), () -> unconfirmedBytes -= bytes));
     }
 
     private void halve(@Nullable Key middle) {
