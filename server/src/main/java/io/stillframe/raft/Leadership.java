@@ -12,6 +12,7 @@ import io.stillframe.raft.RaftMessage.Rejected;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -182,10 +183,22 @@ public final class Leadership {
 
     /** How many voters are known to have applied this entry. The others are asked at the next tick. */
     public int pollApplied(long index) {
+        return pollApplied(index, _ -> true);
+    }
+
+    /** Whether the leader and those of these voters that have applied every logged write are a majority. */
+    public boolean pollUpToDateMajority(List<Integer> voters) {
+        return pollApplied(lastWriteIndex, voters::contains) >= raft.members().majority();
+    }
+
+    private int pollApplied(long index, IntPredicate counts) {
         int voters = host.appliedIndex() >= index ? 1 : 0;
         for (Progress member : others) {
             member.polled |= member.applied < index;
-            if (raft.members().isVoter(member.node) && replicator.isStreamingTo(member) && member.applied >= index) {
+            if (raft.members().isVoter(member.node)
+                    && replicator.isStreamingTo(member)
+                    && member.applied >= index
+                    && counts.test(member.node)) {
                 voters++;
             }
         }

@@ -77,6 +77,24 @@ class ParcelTest extends ClusterFixture {
     }
 
     @Test
+    void whileANodeIsAwayTheOthersStillGetParcels() {
+        odd.cutPower();
+        pass(5);
+        target.completed(target.startRestore(NEWEST, ""));
+
+        TestNode present = target.coordinator();
+        present.cutPower();
+        assertThat(withWaitingParcels(present, (_, _) -> {}).stream()
+                        .mapToLong(Found::bytes)
+                        .sum())
+                .isGreaterThan(KEYS * VALUE_BYTES);
+        present.start();
+        odd.start();
+
+        assertEveryReplicaIsExact();
+    }
+
+    @Test
     void aNodeThatRefusesParcelsGetsItsRowsThroughTheLog() {
         JobInfo job = startSlowly();
         odd.disk.use = SimDisk.FULL;

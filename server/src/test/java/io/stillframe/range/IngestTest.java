@@ -8,10 +8,12 @@ import io.stillframe.mvcc.VersionView;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.ParcelPost.Waybill;
 import io.stillframe.storage.run.Parcel;
 import io.stillframe.storage.run.ParcelWriter;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,16 +31,20 @@ class IngestTest {
     @BeforeEach
     void deliverToEveryMember() {
         cluster.ask(new Request.Fence(JOB, SPAN));
+        deliver("r1", 1, 2, 3);
+    }
+
+    private void deliver(String key, int... nodes) {
         long generation = cluster.node(1).ranges.route(KEY).range().generation();
         waybill = new Waybill(Parcel.newId(cluster.simulator.random()), JOB, KEY, generation);
         VersionView row = new VersionView();
-        row.setKey("r1x".getBytes(UTF_8), 0, 2);
+        row.setKey((key + "x").getBytes(UTF_8), 0, 2);
         row.setRest(0, 2, 1);
         ParcelWriter writer = postOf(1).newWriter(waybill);
         writer.add(row);
         parcel = writer.finish();
         ByteBuffer file = writer.takePart();
-        IntStream.rangeClosed(1, 3).forEach(node -> cluster.await(postOf(node).receive(waybill, 0, file, true)));
+        IntStream.of(nodes).forEach(node -> cluster.await(postOf(node).receive(waybill, 0, file, true)));
     }
 
     @Test
@@ -67,12 +73,32 @@ class IngestTest {
         assertThatThrownBy(() -> ingestAt(1)).hasMessageContaining("cannot use the parcel");
     }
 
+    @Test
+    void aVoterIsLeftOutOnlyWhileAMajorityHasEveryParcelOfAClosedRange() {
+        deliver("r1", 1, 2);
+        assertThatThrownBy(() -> ingestAt(1, 3), "clients may write other keys of the range")
+                .hasCauseInstanceOf(StillframeException.class);
+        cluster.ask(new Request.Fence(JOB, Span.ALL));
+        deliver("r2", 1, 3);
+        Waybill secondWaybill = waybill;
+        Parcel second = parcel;
+        deliver("r1", 1, 2);
+        cluster.cutOff(3);
+
+        ingestAt(1, 3);
+
+        waybill = secondWaybill;
+        parcel = second;
+        assertThatThrownBy(() -> ingestAt(1, 2), "only the leader would have both")
+                .hasCauseInstanceOf(StillframeException.class);
+    }
+
     private ParcelPost postOf(int node) {
         return cluster.node(node).ranges.parcelPost();
     }
 
-    private void ingestAt(int node) {
-        cluster.await(postOf(node).ingest(waybill, parcel));
+    private void ingestAt(int node, Integer... absent) {
+        cluster.await(postOf(node).ingest(waybill, parcel, List.of(absent)));
     }
 
     private void lift(long job) {

@@ -12,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Restores a span in parcels. When one cannot be delivered, as while a member of its range is down or of an older
- * release, it goes on through the log for a while.
+ * Restores a span in parcels. When one cannot be delivered, as while a member of its range has just gone or is being
+ * built, it goes on through the log for a while.
  */
 final class BackupFeed implements Feed {
     private static final Logger LOG = LoggerFactory.getLogger(BackupFeed.class);

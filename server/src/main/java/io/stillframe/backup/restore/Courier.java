@@ -7,13 +7,13 @@ import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
-import io.stillframe.protocol.Route;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.ParcelPost;
 import io.stillframe.range.ParcelPost.Waybill;
 import io.stillframe.runtime.Futures;
 import io.stillframe.storage.run.Parcel;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -23,13 +23,13 @@ record Courier(Cluster cluster, ParcelPost post, RandomGenerator random, long jo
     private static final Duration LEADER_SEARCH = Duration.ofSeconds(2);
     private static final Duration PAUSE = Duration.ofMillis(10);
 
-    /** The range that a parcel for this key would go to. Fails if some member could not take one. */
-    Route route(Key key) {
-        Route route = post.routeIfWhole(key);
-        if (route == null) {
+    /** Where a parcel for this key would go. Fails if the range could not take one. */
+    ParcelPost.Delivery deliveryFor(Key key) {
+        ParcelPost.Delivery delivery = post.deliveryFor(job, key);
+        if (delivery == null || !(delivery.absent().isEmpty() || cluster.isUpgraded())) {
             throw new StillframeException(ErrorCode.UNAVAILABLE, "a member of the range is missing or being built");
         }
-        return route;
+        return delivery;
     }
 
     Waybill newWaybill(Key key, RangeDescriptor range) {
@@ -37,8 +37,8 @@ record Courier(Cluster cluster, ParcelPost post, RandomGenerator random, long jo
     }
 
     /** Waits for a member that has too many parts to write. Going through the log instead would give it far more work. */
-    CompletableFuture<?> store(RangeDescriptor range, StoreParcel part) {
-        return Futures.all(range.voters().stream()
+    CompletableFuture<?> store(List<Integer> holders, StoreParcel part) {
+        return Futures.all(holders.stream()
                 .map(member -> Futures.retry(
                         cluster.loop(),
                         TIMEOUT,
@@ -49,13 +49,13 @@ record Courier(Cluster cluster, ParcelPost post, RandomGenerator random, long jo
     }
 
     /** Follows the lease if it moves. */
-    CompletableFuture<Call.Ok> ingest(Waybill waybill, Parcel parcel) {
+    CompletableFuture<Call.Ok> ingest(Waybill waybill, Parcel parcel, List<Integer> absent) {
         return Futures.retry(
                 cluster.loop(), LEADER_SEARCH, PAUSE, failure -> Futures.codeOf(failure) == ErrorCode.NOT_HERE, () -> {
-                    int leader = route(waybill.key()).leader();
+                    int leader = deliveryFor(waybill.key()).route().leader();
                     return leader == RangeDescriptor.NO_NODE
                             ? Futures.failed(ErrorCode.NOT_HERE, "the range has no leader")
-                            : cluster.call(leader, new IngestParcel(waybill, parcel), TIMEOUT);
+                            : cluster.call(leader, new IngestParcel(waybill, parcel, absent), TIMEOUT);
                 });
     }
 }

@@ -10,8 +10,11 @@ import io.stillframe.range.ParcelPost.Waybill;
 import io.stillframe.runtime.Futures;
 import io.stillframe.storage.run.Parcel;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** {@link ParcelPost} between nodes. A node of a release without parcels refuses these, so it is never sent one. */
 final class ParcelCalls {
@@ -28,7 +31,9 @@ final class ParcelCalls {
         }
     }
 
-    record IngestParcel(Waybill waybill, Parcel parcel) implements Call<Call.Ok> {}
+    /** Version 0.6.0 leaves no voter out. */
+    record IngestParcel(
+            Waybill waybill, Parcel parcel, @Nullable List<Integer> absent) implements Call<Call.Ok> {}
 
     static void serve(Cluster cluster, ParcelPost post, BooleanSupplier diskIsFull) {
         cluster.handle(
@@ -37,7 +42,13 @@ final class ParcelCalls {
                 call -> diskIsFull.getAsBoolean()
                         ? Futures.failed(ErrorCode.UNAVAILABLE, "the disk of node " + cluster.nodeId() + " is full")
                         : ok(cluster, post.receive(call.waybill(), call.offset(), call.cargo(), call.last())));
-        cluster.handle(IngestParcel.class, Role.NODE, call -> ok(cluster, post.ingest(call.waybill(), call.parcel())));
+        cluster.handle(
+                IngestParcel.class,
+                Role.NODE,
+                call -> ok(
+                        cluster,
+                        post.ingest(
+                                call.waybill(), call.parcel(), Objects.requireNonNullElse(call.absent(), List.of()))));
     }
 
     private static CompletableFuture<Call.Ok> ok(Cluster cluster, CompletableFuture<Void> done) {

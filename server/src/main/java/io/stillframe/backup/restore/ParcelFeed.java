@@ -12,6 +12,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
+import io.stillframe.range.ParcelPost;
 import io.stillframe.range.ParcelPost.Waybill;
 import io.stillframe.storage.run.Parcel;
 import io.stillframe.storage.run.ParcelWriter;
@@ -49,6 +50,7 @@ final class ParcelFeed implements Feed {
     private @Nullable Packing packing;
 
     private static final class Packing {
+        final ParcelPost.Delivery delivery;
         final RangeDescriptor range;
         final Waybill waybill;
         final ParcelWriter writer;
@@ -57,8 +59,9 @@ final class ParcelFeed implements Feed {
         long versions;
         long logicalBytes;
 
-        Packing(RangeDescriptor range, Waybill waybill, ParcelWriter writer, long startNanos) {
-            this.range = range;
+        Packing(ParcelPost.Delivery delivery, Waybill waybill, ParcelWriter writer, long startNanos) {
+            this.delivery = delivery;
+            this.range = delivery.route().range();
             this.waybill = waybill;
             this.writer = writer;
             this.startNanos = startNanos;
@@ -109,10 +112,10 @@ final class ParcelFeed implements Feed {
     }
 
     private Packing begin(Key first) {
-        RangeDescriptor range = courier.route(first).range();
-        Waybill waybill = courier.newWaybill(first, range);
+        ParcelPost.Delivery delivery = courier.deliveryFor(first);
+        Waybill waybill = courier.newWaybill(first, delivery.route().range());
         return new Packing(
-                range,
+                delivery,
                 waybill,
                 courier.post().newWriter(waybill),
                 blocking.loop().nanoTime());
@@ -143,11 +146,11 @@ final class ParcelFeed implements Feed {
         Parcel parcel = part.parcel();
         StoreParcel call = new StoreParcel(open.waybill, open.sentBytes, parcel != null, part.bytes());
         open.sentBytes += part.bytes().remaining();
-        CompletableFuture<?> stored = courier.store(open.range, call);
+        CompletableFuture<?> stored = courier.store(open.delivery.holders(), call);
         if (parcel == null) {
             return stored.thenApply(_ -> new Step(part.logicalBytes(), Totals.NONE, rest.start()));
         }
-        return stored.thenCompose(_ -> courier.ingest(open.waybill, parcel))
+        return stored.thenCompose(_ -> courier.ingest(open.waybill, parcel, open.delivery.absent()))
                 .thenApply(_ -> advance(part.logicalBytes(), new Totals(open.versions, open.logicalBytes, 0, 0)));
     }
 

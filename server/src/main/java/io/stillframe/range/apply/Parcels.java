@@ -8,14 +8,15 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Response;
-import io.stillframe.protocol.Route;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.raft.Leadership;
 import io.stillframe.raft.Promises;
 import io.stillframe.range.ParcelPost;
 import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.replica.Waiter;
 import io.stillframe.range.state.LogCommand;
 import io.stillframe.runtime.Futures;
@@ -38,6 +39,10 @@ import org.jspecify.annotations.Nullable;
  * The parcels on this node that have not been ingested. A file stays, through restarts too, for as long as an entry
  * could ask for it: until the replica that has its key has durably seen its restore's fence end, or is gone. See
  * {@code journal/restore-speed.md}.
+ *
+ * <p>A replica that lacks a file throws its range away, and is copied again. So a majority must have every file. A parcel
+ * leaves a voter out only if those that hold it, and have applied all earlier ones, are a majority, and only if the fence
+ * covers the whole range, so that the voter has no client's write that they lack.
  */
 public final class Parcels implements ParcelPost {
     public static final Duration TICK = Duration.ofSeconds(1);
@@ -49,6 +54,9 @@ public final class Parcels implements ParcelPost {
 
     /** The sender of an incomplete parcel has given up if it is silent for this long. */
     private static final Knob SILENCE = Knob.time("silence of a parcel", Duration.ofMinutes(1), Duration.ofSeconds(1));
+
+    /** A voter is left out once it has been silent for this long. After a mere hiccup, a copy would cost more than the log. */
+    private static final Knob ABSENCE = Knob.time("absence from parcels", Duration.ofSeconds(1));
 
     private enum Stage {
         /** Ready for its next part. */
@@ -83,6 +91,8 @@ public final class Parcels implements ParcelPost {
     private final ParcelFiles files;
     private final Executor disk;
     private final Map<Long, Held> held = new TreeMap<>();
+    private final Map<Integer, Long> silentSinceNanos = new TreeMap<>();
+    private volatile List<Integer> away = List.of();
 
     public Parcels(LocalNode node, ReplicaTable replicas, Store store, Liveness liveness, Flusher flusher) {
         this.node = node;
@@ -103,14 +113,21 @@ public final class Parcels implements ParcelPost {
     }
 
     @Override
-    public @Nullable Route routeIfWhole(Key key) {
+    public @Nullable Delivery deliveryFor(long job, Key key) {
         Replica replica = replicas.floor(key);
-        Route route = replica == null ? null : replica.view().route();
-        boolean whole = route != null
-                && route.range().span().contains(key)
-                && route.range().learners().isEmpty()
-                && route.range().voters().stream().allMatch(this::isUp);
-        return whole ? route : null;
+        ReplicaView view = replica == null ? null : replica.view();
+        if (view == null || !view.shape().span().contains(key)) {
+            return null;
+        }
+        RangeDescriptor range = view.route().range();
+        boolean mayLeaveOut = view.shape().isWhollyFencedBy(job);
+        List<Integer> holders = range.voters().stream()
+                .filter(voter -> isUp(voter) || !mayLeaveOut || !away.contains(voter))
+                .toList();
+        boolean fit = range.learners().isEmpty()
+                && 2 * holders.size() > range.voters().size()
+                && holders.stream().allMatch(this::isUp);
+        return fit ? new Delivery(view.route(), holders) : null;
     }
 
     @Override
@@ -128,9 +145,10 @@ public final class Parcels implements ParcelPost {
     }
 
     @Override
-    public CompletableFuture<Void> ingest(Waybill waybill, Parcel parcel) {
+    public CompletableFuture<Void> ingest(Waybill waybill, Parcel parcel, List<Integer> absent) {
         return onLoop(() -> {
-            Proposal proposal = new Proposal(new LogCommand.Ingest(waybill.job(), waybill.generation(), parcel));
+            Proposal proposal =
+                    new Proposal(new LogCommand.Ingest(waybill.job(), waybill.generation(), parcel), absent);
             Replica replica = replicaAt(waybill.key());
             if (replica == null) {
                 throw refusal("has no replica for the parcel");
@@ -148,6 +166,7 @@ public final class Parcels implements ParcelPost {
 
     /** Deletes the files that no entry can ask for, once the reason for that would survive a crash. */
     public void tick() {
+        noteAbsences();
         List<Long> useless = held.keySet().stream()
                 .filter(id -> isUseless(requireNonNull(held.get(id))))
                 .toList();
@@ -155,6 +174,16 @@ public final class Parcels implements ParcelPost {
             useless.forEach(held::remove);
             flusher.whenFlushed(() -> disk.execute(() -> useless.forEach(files::delete)));
         }
+    }
+
+    private void noteAbsences() {
+        long nowNanos = node.loop().nanoTime();
+        List<Integer> silent = liveness.silentPeers();
+        silentSinceNanos.keySet().retainAll(silent);
+        away = silent.stream()
+                .filter(peer ->
+                        nowNanos - silentSinceNanos.computeIfAbsent(peer, _ -> nowNanos) >= node.valueOf(ABSENCE))
+                .toList();
     }
 
     private boolean isUseless(Held parcel) {
@@ -218,14 +247,18 @@ public final class Parcels implements ParcelPost {
         final CompletableFuture<Void> applied = new CompletableFuture<>();
         private final LogCommand.Ingest command;
 
-        Proposal(LogCommand.Ingest command) {
+        private final List<Integer> absent;
+
+        Proposal(LogCommand.Ingest command, List<Integer> absent) {
+            this.absent = absent;
             this.command = command;
         }
 
         @Override
         public boolean advance(Replica replica) {
             // Not behind a change of members, or the entry could reach a node of a release that cannot read it.
-            if (replica.changer() == null) {
+            Leadership leadership = replica.changer();
+            if (leadership == null) {
                 boolean follows = replica.raft.leadership() == null && replica.raft.leader() != RangeDescriptor.NO_NODE;
                 if (follows) {
                     abandon();
@@ -235,11 +268,20 @@ public final class Parcels implements ParcelPost {
             Held parcel = held.get(command.parcel().id());
             if (parcel == null || parcel.stage != Stage.READY || !command.fits(replica.shape())) {
                 applied.completeExceptionally(refusal("cannot use the parcel"));
+            } else if (!absent.isEmpty() && !maySpareAbsent(replica, leadership)) {
+                return false;
             } else {
                 parcel.stage = Stage.KEPT;
                 replica.propose(command.encode(node.logForm()), this::onOutcome);
             }
             return true;
+        }
+
+        private boolean maySpareAbsent(Replica replica, Leadership leadership) {
+            List<Integer> holders = replica.descriptor().voters().stream()
+                    .filter(voter -> !absent.contains(voter))
+                    .toList();
+            return replica.shape().isWhollyFencedBy(command.job()) && leadership.pollUpToDateMajority(holders);
         }
 
         @Override

@@ -62,4 +62,9 @@ public record RangeShape(RangeDescriptor descriptor, MergeRole merge, Fences fen
                 new RangeDescriptor(newId, afterGeneration + 1, newSpan, members.voters(), members.learners(), pinned);
         return new RangeShape(next, merge, fences.within(newSpan));
     }
+
+    /** Whether the restore's fence stands over all of the range. */
+    public boolean isWhollyFencedBy(long job) {
+        return fences().admitLoad(job, span());
+    }
 }

@@ -59,7 +59,7 @@ class CourierTest {
                             : CompletableFuture.completedFuture(true);
                 });
         StoreParcel part = new StoreParcel(new Waybill(1, 1, Key.of("a"), 1), 0, false, ByteBuffer.allocate(1));
-        CompletableFuture<?> stored = new Courier(cluster, null, null, 1).store(RANGE, part);
+        CompletableFuture<?> stored = new Courier(cluster, null, null, 1).store(RANGE.voters(), part);
         simulator.runFor(Duration.ofSeconds(20));
         return stored;
     }
