@@ -1,7 +1,6 @@
 package io.stillframe.backup.restore;
 
 import io.stillframe.backup.restore.ParcelCalls.IngestParcel;
-import io.stillframe.backup.restore.ParcelCalls.StoreParcel;
 import io.stillframe.meta.Cluster;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
@@ -37,7 +36,7 @@ record Courier(Cluster cluster, ParcelPost post, RandomGenerator random, long jo
     }
 
     /** Waits for a member that has too many parts to write. Going through the log instead would give it far more work. */
-    CompletableFuture<?> store(List<Integer> holders, StoreParcel part) {
+    CompletableFuture<?> store(List<Integer> holders, Call<Call.Ok> part) {
         return Futures.all(holders.stream()
                 .map(member -> Futures.retry(
                         cluster.loop(),
