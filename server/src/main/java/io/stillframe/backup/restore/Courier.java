@@ -1,6 +1,7 @@
 package io.stillframe.backup.restore;
 
 import io.stillframe.backup.restore.ParcelCalls.IngestParcel;
+import io.stillframe.backup.restore.ParcelCalls.StoreParcel;
 import io.stillframe.meta.Cluster;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
@@ -36,7 +37,7 @@ record Courier(Cluster cluster, ParcelPost post, RandomGenerator random, long jo
     }
 
     /** Waits for a member that has too many parts to write. Going through the log instead would give it far more work. */
-    CompletableFuture<?> store(List<Integer> holders, Call<Call.Ok> part) {
+    CompletableFuture<?> store(List<Integer> holders, StoreParcel part) {
         return Futures.all(holders.stream()
                 .map(member -> Futures.retry(
                         cluster.loop(),

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** One restore's writes on one node. Each lane waits for the rate, and then moves a little more of its extent. */
 final class LoadWorker implements Worker {
     /** Of rows. It bounds a lane's memory, and how long its bytes hold up other calls to the same node. */
-    private static final int STEP_BYTES_MAX = Integer.getInteger("step", 1) << 20;
+    private static final int STEP_BYTES_MAX = 1 << 20;
 
     /** As stored, expanded, merged and packed. It matters only for values that are larger than a step. */
     private static final int COPIES_OF_A_ROW = 4;

@@ -25,9 +25,7 @@ import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.range.ParcelPost;
 import io.stillframe.runtime.Loop;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
@@ -74,7 +72,6 @@ public final class Loader {
             Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
     private final Throttle throttle;
-    private final Map<Long, OwnDownloads.Source> sources = new HashMap<>();
 
     public Loader(
             Cluster cluster,
@@ -99,7 +96,6 @@ public final class Loader {
     /** Takes other nodes' parcels, and this one's, from now on. */
     public void acceptParcels(BooleanSupplier diskIsFull) {
         ParcelCalls.serve(cluster, post, diskIsFull);
-        new OwnDownloads(cluster, post, sources).serve();
     }
 
     public void configure(long bytesPerSecondMax, boolean adaptive) {
@@ -118,7 +114,6 @@ public final class Loader {
                 (blocking, archive, chain, extent) -> {
                     Function<Span, VersionSource> rows = span ->
                             Renaming.orNone(load.renaming()).read(span, saved -> archive.liveKeys(chain, saved, ahead));
-                    sources.put(load.fence(), new OwnDownloads.Source(blocking, rows));
                     return new BackupFeed(
                             loop,
                             extent,

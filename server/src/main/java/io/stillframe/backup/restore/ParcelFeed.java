@@ -18,7 +18,6 @@ import io.stillframe.storage.run.Parcel;
 import io.stillframe.storage.run.ParcelWriter;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -147,15 +146,7 @@ final class ParcelFeed implements Feed {
         Parcel parcel = part.parcel();
         StoreParcel call = new StoreParcel(open.waybill, open.sentBytes, parcel != null, part.bytes());
         open.sentBytes += part.bytes().remaining();
-        CompletableFuture<?> stored =
-                courier.store(OwnDownloads.ON ? List.of(courier.cluster().nodeId()) : open.delivery.holders(), call);
-        if (OwnDownloads.ON && parcel != null) {
-            List<Integer> others = open.delivery.holders().stream()
-                    .filter(node -> node != courier.cluster().nodeId())
-                    .toList();
-            stored = CompletableFuture.allOf(
-                    stored, courier.store(others, new OwnDownloads.BuildParcel(open.waybill, parcel)));
-        }
+        CompletableFuture<?> stored = courier.store(open.delivery.holders(), call);
         if (parcel == null) {
             return stored.thenApply(_ -> new Step(part.logicalBytes(), Totals.NONE, rest.start()));
         }

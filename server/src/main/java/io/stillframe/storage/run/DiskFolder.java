@@ -96,7 +96,7 @@ public final class DiskFolder implements SegmentFolder {
 
     @Override
     public void writeUncached(long id, int offset, ByteBuffer part, boolean last) {
-        if (offset == 0 && suitsDirectWrites && (policy.isOutgrown() || Boolean.getBoolean("direct"))) {
+        if (offset == 0 && suitsDirectWrites && policy.isOutgrown()) {
             attempt(() -> beginDirectly(id));
         }
         DirectWriter file = unfinished.get(id);
