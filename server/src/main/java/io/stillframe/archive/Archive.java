@@ -449,8 +449,21 @@ public final class Archive implements AutoCloseable {
 
     /** The same with this much memory for fetched bytes. Up to {@link ReadAheadShares#bytesWanted}, more is faster. */
     public VersionSource liveKeys(Chain chain, Span span, long readAheadBytes) {
+        return liveKeys(files, chain, span, readAheadBytes);
+    }
+
+    /** The same for one of many readers of neighbouring spans, which then share some requests. */
+    public VersionSource liveKeysBesideOthers(Chain chain, Span span, long readAheadBytes) {
+        return liveKeys(
+                files.through((section, stored) -> sharedReads.openForIndexes(chain, section, stored)),
+                chain,
+                span,
+                readAheadBytes);
+    }
+
+    private VersionSource liveKeys(DataFiles source, Chain chain, Span span, long readAheadBytes) {
         return new LiveKeys(
-                files,
+                source,
                 chain,
                 span,
                 manifests.restoresAt(chain.backups().getLast(), chain.asOf()),

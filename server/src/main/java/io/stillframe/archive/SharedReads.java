@@ -15,13 +15,15 @@ final class SharedReads {
     /** It fits in what the lanes reserve for reading ahead, which sections as small as a round's do not use. */
     private static final int BYTES_MAX = 16 << 20;
 
+    private static final int INDEX_BYTES_MAX = 4 << 20;
+
+    /** A read locks its slot of the table, so with few slots it would hold up others. */
+    private static final int SLOTS = 4096;
+
     private record Part(String file, long offset, int length) {}
 
-    private final Cache<Part, byte @Nullable []> parts = Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(BYTES_MAX)
-            .weigher((Part _, byte[] bytes) -> bytes.length)
-            .build();
+    private final Cache<Part, byte @Nullable []> parts = newCache(BYTES_MAX);
+    private final Cache<Part, byte @Nullable []> indexes = newCache(INDEX_BYTES_MAX);
 
     /** Every node would fetch every file, so whole files pay only while the chain is small. */
     static boolean holdsAll(Chain chain) {
@@ -29,14 +31,37 @@ final class SharedReads {
     }
 
     FileBytes open(Chain chain, Section section, FileBytes stored) {
-        FileBytes shared = (offset, length) ->
-                parts.get(new Part(section.file(), offset, length), _ -> stored.read(offset, length));
+        FileBytes shared = through(parts, section, stored);
         if (holdsAll(chain) && section.fileBytes() <= BYTES_MAX) {
             return (offset, length) ->
                     shared.holding(0, (int) section.fileBytes() + 1).read(offset, length);
         }
-        boolean isCatalog =
-                chain.backups().stream().anyMatch(backup -> backup.catalog().equals(section));
-        return isCatalog ? shared : stored;
+        return isCatalog(chain, section) ? shared : stored;
+    }
+
+    /** Shares only catalogs and indexes, which a restore's neighbouring lanes all want at the same moment. */
+    FileBytes openForIndexes(Chain chain, Section section, FileBytes stored) {
+        FileBytes shared = through(indexes, section, stored);
+        long sharedFrom =
+                isCatalog(chain, section) ? 0 : section.offset() + section.storedBytes() - section.tailBytes();
+        return (offset, length) -> (offset >= sharedFrom ? shared : stored).read(offset, length);
+    }
+
+    private static boolean isCatalog(Chain chain, Section section) {
+        return chain.backups().stream().anyMatch(backup -> backup.catalog().equals(section));
+    }
+
+    private static FileBytes through(Cache<Part, byte @Nullable []> cache, Section section, FileBytes stored) {
+        return (offset, length) ->
+                cache.get(new Part(section.file(), offset, length), _ -> stored.read(offset, length));
+    }
+
+    private static Cache<Part, byte @Nullable []> newCache(int bytesMax) {
+        return Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .initialCapacity(SLOTS)
+                .maximumWeight(bytesMax)
+                .weigher((Part _, byte[] bytes) -> bytes.length)
+                .build();
     }
 }

@@ -3,7 +3,6 @@ package io.stillframe.archive.format;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import io.stillframe.archive.destination.ArchiveException;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -17,6 +16,7 @@ public final class BlockCodec {
     private final Compressor compressor = new Compressor();
     private final String name;
     private final @Nullable SectionCipher cipher;
+    private byte[] decrypted = {};
 
     public BlockCodec(String name, @Nullable EncryptionKey key, byte[] salt) {
         this.name = name;
@@ -44,8 +44,9 @@ public final class BlockCodec {
         if (cipher == null) {
             decompress(stored, at, length, raw, rawBytes);
         } else {
-            byte[] plain = cipher.decrypt(Arrays.copyOfRange(stored, at, at + length), fileOffset);
-            decompress(plain, 0, plain.length, raw, rawBytes);
+            byte[] plain = decrypted.length < length ? new byte[length] : decrypted;
+            decompress(plain, 0, cipher.decrypt(stored, at, length, fileOffset, plain), raw, rawBytes);
+            decrypted = plain.length > Block.SHARED_BYTES_MAX ? decrypted : plain;
         }
     }
 

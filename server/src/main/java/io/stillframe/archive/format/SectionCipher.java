@@ -52,8 +52,9 @@ final class SectionCipher {
         if (stored.length < Footer.SALT_BYTES) {
             throw ArchiveException.damaged(name, "an encrypted value is too short");
         }
-        return new SectionCipher(key, name, Arrays.copyOf(stored, Footer.SALT_BYTES))
-                .decrypt(Arrays.copyOfRange(stored, Footer.SALT_BYTES, stored.length), 0);
+        byte[] plain = new byte[stored.length - Footer.SALT_BYTES];
+        SectionCipher cipher = new SectionCipher(key, name, Arrays.copyOf(stored, Footer.SALT_BYTES));
+        return Arrays.copyOf(plain, cipher.decrypt(stored, Footer.SALT_BYTES, plain.length, 0, plain));
     }
 
     byte[] encrypt(byte[] plain, long fileOffset) {
@@ -66,18 +67,24 @@ final class SectionCipher {
         return sealed;
     }
 
-    byte[] decrypt(byte[] sealed, long fileOffset) {
+    /** Decrypts part of one array into the start of another, which is as long. Returns the plain length. */
+    int decrypt(byte[] sealed, int at, int bytes, long fileOffset, byte[] plain) {
         int stride = CHUNK_BYTES + TAG_BYTES;
-        if (sealed.length % stride != 0 && sealed.length % stride <= TAG_BYTES) {
+        if (bytes % stride != 0 && bytes % stride <= TAG_BYTES) {
             throw ArchiveException.damaged(name, "an encrypted chunk is too short");
         }
-        byte[] plain = new byte[sealed.length - Math.ceilDiv(sealed.length, stride) * TAG_BYTES];
         int to = 0;
-        for (int from = 0; from < sealed.length; from += stride) {
-            int length = Math.min(stride, sealed.length - from);
-            to += run(Cipher.DECRYPT_MODE, fileOffset + from, sealed, from, length, plain, to);
+        for (int from = 0; from < bytes; from += stride) {
+            to += run(
+                    Cipher.DECRYPT_MODE,
+                    fileOffset + from,
+                    sealed,
+                    at + from,
+                    Math.min(stride, bytes - from),
+                    plain,
+                    to);
         }
-        return plain;
+        return to;
     }
 
     private int run(int mode, long chunkOffset, byte[] input, int from, int length, byte[] output, int to) {

@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One restore's writes on one node. Each lane waits for the rate, and then moves a little more of its extent. */
 final class LoadWorker implements Worker {
-    /** Of rows. It bounds a lane's memory, and how long its bytes hold up other calls to the same node. */
-    private static final int STEP_BYTES_MAX = 1 << 20;
 
     /** As stored, expanded, merged and packed. It matters only for values that are larger than a step. */
     private static final int COPIES_OF_A_ROW = 4;
@@ -35,8 +33,13 @@ final class LoadWorker implements Worker {
     /** So that a change of the rate soon reaches a lane that is waiting. */
     private static final Duration RATE_WAIT_MAX = Duration.ofMillis(100);
 
-    /** Each lane that runs holds {@code laneBytes} of the budget, and more while its rows are large. */
-    record Plan(int lanes, MemoryBudget memory, long laneBytes, CompletableFuture<Function<Span, Feed>> feeds) {}
+    /** Each lane that runs holds {@code laneBytes} of the budget, and more while a row is larger than a step. */
+    record Plan(
+            int lanes,
+            MemoryBudget memory,
+            long laneBytes,
+            int stepBytes,
+            CompletableFuture<Function<Span, Feed>> feeds) {}
 
     private final Loop loop;
     private final Stalls stalls;
@@ -147,11 +150,11 @@ final class LoadWorker implements Worker {
                 then(Futures.delay(loop, wait), "the rate", _ -> step());
                 return;
             }
-            int bytes = throttle.beginStep(STEP_BYTES_MAX);
+            int bytes = throttle.beginStep(plan.stepBytes());
             CompletableFuture<Feed.Step> moved = Futures.attempt(() -> feed.next(bytes));
             lastStep = moved;
             then(moved, "the collection or a range", step -> {
-                room.resize(plan.laneBytes() + COPIES_OF_A_ROW * Math.max(0, step.movedBytes() - STEP_BYTES_MAX));
+                room.resize(plan.laneBytes() + COPIES_OF_A_ROW * Math.max(0, step.movedBytes() - plan.stepBytes()));
                 throttle.endStep(bytes, step.movedBytes());
                 onStep(step);
             });

@@ -40,8 +40,17 @@ public final class Loader {
     /** A lane mostly waits for its replicas' disks, so it takes this many to keep a few cores busy. */
     private static final int LANES_MAX = 12;
 
-    /** The rows of one step, before and after they are packed. */
-    private static final long LANE_BYTES = 2 << 20;
+    /** A long chain gives up lanes, down to this many, for larger requests. */
+    private static final int LANES_OF_A_CHAIN = 6;
+
+    /** Of rows. It bounds a lane's memory, and how long its bytes hold up other calls to the same node. */
+    private static final int STEP_BYTES_MIN = 1 << 20;
+
+    /** Each step costs a call to every replica. Beside traffic, the throttle keeps steps smaller. */
+    private static final int STEP_BYTES_MAX = 4 << 20;
+
+    /** What a lane holds besides its step and what it reads ahead, such as a chunk for the log. */
+    private static final long LANE_BYTES = 1 << 20;
 
     /** It holds the stored rows that it compares too. */
     private static final long UNDOING_LANE_BYTES = 6 << 20;
@@ -112,8 +121,8 @@ public final class Loader {
                 ahead,
                 archive -> archive.chain(load.chain(), load.asOf()),
                 (blocking, archive, chain, extent) -> {
-                    Function<Span, VersionSource> rows = span ->
-                            Renaming.orNone(load.renaming()).read(span, saved -> archive.liveKeys(chain, saved, ahead));
+                    Function<Span, VersionSource> rows = span -> Renaming.orNone(load.renaming())
+                            .read(span, saved -> archive.liveKeysBesideOthers(chain, saved, ahead));
                     return new BackupFeed(
                             loop,
                             extent,
@@ -170,12 +179,29 @@ public final class Loader {
     /** What a lane may read ahead. It gets more than the least only if that costs no lane. */
     private long readAheadFor(Work.FromCollection work) {
         int backups = work.chain().size();
-        long room = (long) (memory.limitBytes() * SHARE_OF_MEMORY) / LANES_MAX - laneBytes(backups, 0);
+        long room = roomOfALane(work) - laneBytes(work, 0);
         return Math.clamp(room, ReadAheadShares.bytesLeast(backups), ReadAheadShares.bytesWanted(backups));
     }
 
-    private static long laneBytes(int backups, long readAheadBytes) {
-        return LANE_BYTES + readAheadBytes + backups * LANE_BYTES_PER_BACKUP;
+    private int lanes(Work.FromCollection work) {
+        long wanted = ReadAheadShares.bytesWanted(work.chain().size()) - ReadAheadShares.bytesWanted(1);
+        return Math.clamp(
+                (long) (memory.limitBytes() * SHARE_OF_MEMORY) / Math.max(1, wanted / 2), LANES_OF_A_CHAIN, LANES_MAX);
+    }
+
+    private long roomOfALane(Work.FromCollection work) {
+        return (long) (memory.limitBytes() * SHARE_OF_MEMORY) / lanes(work);
+    }
+
+    /** Only parcels have large steps. A chain gains more from reading ahead, so it comes first. */
+    private int stepBytes(Work.FromCollection work) {
+        long spare =
+                roomOfALane(work) - ReadAheadShares.bytesWanted(work.chain().size()) / 2;
+        return work instanceof Work.Load ? Math.clamp(spare, STEP_BYTES_MIN, STEP_BYTES_MAX) : STEP_BYTES_MIN;
+    }
+
+    private long laneBytes(Work.FromCollection work, long readAheadBytes) {
+        return LANE_BYTES + stepBytes(work) + readAheadBytes + work.chain().size() * LANE_BYTES_PER_BACKUP;
     }
 
     private Worker fromCollection(
@@ -199,9 +225,10 @@ public final class Loader {
                 throttle,
                 assignment,
                 new LoadWorker.Plan(
-                        LANES_MAX,
+                        lanes(work),
                         sharesByUri.get(work.location().uri(), _ -> shareOf(memory)),
-                        laneBytes(work.chain().size(), readAheadBytes),
+                        laneBytes(work, readAheadBytes),
+                        stepBytes(work),
                         ready),
                 () -> archives.close(work.location(), opened));
     }
@@ -221,7 +248,8 @@ public final class Loader {
                 new Stalls(loop, () -> 0),
                 new Throttle(Flow.unlimited()),
                 assignment,
-                new LoadWorker.Plan(LANES_MAX, shareOf(forUndoing), UNDOING_LANE_BYTES, completedFuture(feeds)),
+                new LoadWorker.Plan(
+                        LANES_MAX, shareOf(forUndoing), UNDOING_LANE_BYTES, STEP_BYTES_MIN, completedFuture(feeds)),
                 () -> {});
     }
 
