@@ -296,6 +296,10 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Other
 
+- [A node that woke made a healthy peer give its leases away](waking-node-passes-for-a-cut-link.md)
+- [Damage under a lost reply stopped the node](damage-under-a-lost-reply-stops-the-node.md)
+- [One stall of the metadata leader froze the cluster's metrics](one-stall-freezes-the-metrics.md)
+- [A new metadata leader called unheard ranges unavailable](unheard-ranges-are-called-unavailable.md)
 - [A copy that its sender had given up held up repairs for 30 s](abandoned-copy-holds-up-repairs.md)
 - [The metrics charged every write ten seconds for its arrival](arrival-stage-shows-ten-seconds.md)
 - [A copy and its original both voted behind one name](copy-and-original-both-vote-behind-one-name.md)

@@ -68,8 +68,16 @@ final class CutLinks implements AutoCloseable {
 
     private CompletableFuture<MissedPeers> answer(AskMissedPeers call) {
         return call.node() == agent.nodeId()
-                ? absences.get().thenApply(own -> new MissedPeers(missedIfFew(own)))
+                ? absences.get().thenApply(own -> new MissedPeers(missedForAWhile(own)))
                 : agent.call(call.node(), call, TIMEOUT);
+    }
+
+    /** A node that has just woken reaches one peer before the next, and that is no cut. */
+    private List<Integer> missedForAWhile(Absences own) {
+        long nowNanos = loop.nanoTime();
+        return missedIfFew(own).stream()
+                .filter(peer -> nowNanos - missedSinceNanos.getOrDefault(peer, nowNanos) >= PERIOD.toNanos())
+                .toList();
     }
 
     private void review(Absences own) {

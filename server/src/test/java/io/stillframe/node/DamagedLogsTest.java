@@ -30,6 +30,7 @@ class DamagedLogsTest {
         restartWithDamagedEntry(cluster.nodes.get(2), "value of k001");
 
         assertEveryKeyIsRight();
+        cluster.runFor(Duration.ofSeconds(1)); // Reads do not wait for the nodes' first reports.
         assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("in its log"));
         cluster.awaitAllOn(1, 4, 5);
         cluster.nodes.getFirst().kill();
