@@ -29,6 +29,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [One order for a collection's changes](collection-log.md) | A numbered log in place of markers and take-backs |
 | [Choosing among many backups](long-chains.md) | An interval index for chains, periods and pruning |
 | [Real buckets and shares](real-buckets.md) | Proxies, locks, narrow keys and stores that lack a call |
+| [Merged fulls, and their proof](merged-fulls.md) | Fulls that the cluster does not read |
 
 ## Restores and recovery
 
@@ -41,6 +42,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [The disaster drill on separate machines](disaster-drill.md) | Losing a whole cluster under load |
 | [Bringing back only the spans that lost their majority](lost-majorities.md) | Not built: what a design would have to settle |
 | [Reading a chain from a slow store](chain-reader.md) | Large requests, made early and side by side |
+| [Using a backup without restoring it all](using-backups.md) | Single keys, and restores under another prefix |
 
 ## Replication and time
 
@@ -114,6 +116,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [What TLS costs](tls-cost.md) | Throughput and latency with and without it |
 | [One order for all reads and writes](one-order.md) | Marks of writes in flight, and multi-gets in one round |
 | [Deadlines for writes](write-deadlines.md) | Redis commands that come late or twice |
+| [Transactions across ranges](transactions.md) | Two-phase commit in which the hottest range decides |
 
 ## Measurements
 
@@ -142,4 +145,5 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Running the systemd unit](systemd.md) | The guide's commands, run on containers |
 | [Builds in a checkout](launcher-builds.md) | Rebuilding without breaking running nodes |
 | [Making a JVM command answer in half a second](command-startup.md) | Class caches, and lazy commands |
+| [The simulator's reach](simulators-reach.md) | Taking it to where the bugs were |
 | [Checking the one order](checking-one-order.md) | Two checkers with no excuses |
