@@ -117,7 +117,7 @@ public final class Merge {
     }
 
     boolean isListed() {
-        return merges.inventory.snapshot(Scope.since(asOf())).lists(id());
+        return merges.isListed(id(), asOf());
     }
 
     MergePlan plan() {

@@ -93,6 +93,10 @@ public final class Merges {
         return new Merge(this, plan, archive.chain(plan.chain(), asOf));
     }
 
+    public boolean isListed(String id, long asOf) {
+        return inventory.snapshot(Scope.since(asOf)).lists(id);
+    }
+
     /** Keeps the backups that the merge reads for another day. */
     public void renew(Merge merge, long now) {
         MergePlan plan = merge.plan();

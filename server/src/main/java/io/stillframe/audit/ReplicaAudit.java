@@ -51,6 +51,9 @@ public final class ReplicaAudit implements AutoCloseable {
     /** An operator who asks for more gets it only while requests do not suffer. */
     private static final long LEAST_BYTES_PER_SECOND = 256 << 10;
 
+    /** A proof is sure of the operator's rate up to this. Pruning waits for it, and a late one costs an exported full. */
+    private static final long PROOF_LEAST_BYTES_PER_SECOND = 8 << 20;
+
     /** At the least, 2 TB a node with three replicas take a day. */
     private static final long URGENT_LEAST_BYTES_PER_SECOND = 8 << 20;
 
@@ -148,7 +151,8 @@ public final class ReplicaAudit implements AutoCloseable {
         if (inquest != null || firstComparison.next() != null) {
             flow.setLimits(URGENT_LEAST_BYTES_PER_SECOND, URGENT_MOST_BYTES_PER_SECOND);
         } else {
-            flow.setLimits(LEAST_BYTES_PER_SECOND, cluster.settings().get(Setting.CHECK_RATE));
+            long least = sampling.isSteering() ? PROOF_LEAST_BYTES_PER_SECOND : LEAST_BYTES_PER_SECOND;
+            flow.setLimits(least, cluster.settings().get(Setting.CHECK_RATE));
         }
         flow.charge(Math.max(scannedBytes, PAGE_BYTES));
         return flow.delay();

@@ -43,6 +43,7 @@ public final class Sampling {
     private @Nullable Sample growing;
     private int pagesInSample;
     private long pages;
+    private boolean steering;
     /** The spans after this key go first, so that one which fails again and again holds up no other. */
     private @Nullable Key failedAt;
 
@@ -56,6 +57,7 @@ public final class Sampling {
     Span next(Predicate<Key> isLed) {
         List<Span> led =
                 wanted.spans().stream().filter(span -> isLed.test(span.start())).toList();
+        steering = !led.isEmpty();
         Optional<Span> onward =
                 led.stream().filter(span -> continuesAt(span.start())).findFirst();
         if (onward.isEmpty()) {
@@ -67,6 +69,10 @@ public final class Sampling {
                                 .filter(span -> failedAt != null && failedAt.isBefore(span.start()))
                                 .findFirst())
                         .orElse(led.getFirst());
+    }
+
+    boolean isSteering() {
+        return steering;
     }
 
     /** The timestamp for the page that starts at the key. */

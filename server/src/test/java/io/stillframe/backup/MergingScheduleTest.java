@@ -21,6 +21,7 @@ import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.merge.ChainProof;
 import io.stillframe.backup.tasks.Task;
 import io.stillframe.meta.Admin;
+import io.stillframe.runtime.Futures;
 import io.stillframe.sim.cluster.KeyFiles;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +63,20 @@ class MergingScheduleTest extends ClusterFixture {
         assertThat(exportedFulls()).isEqualTo(1);
         assertThat(cluster.status().unprovedSeconds()).isBetween(0.0, 120.0);
         assertAllIsWell();
+    }
+
+    @Test
+    void aPassKeepsToTheCheckRateBesideTraffic() {
+        cluster.splitEvery(KEYS, 5);
+        cluster.set("replication.check-rate", "4MiB");
+        schedule(Duration.ZERO);
+        awaitBackup(BackupSummary::startsChain);
+
+        readUntil(120, () -> !merged().isEmpty());
+        String id = merged().getFirst().id();
+
+        // Each node leads 27 pages, which take 108 s at the default rate.
+        readUntil(40, () -> outside.merges().proofs().isTrusted(id));
     }
 
     @Test
@@ -139,6 +155,23 @@ class MergingScheduleTest extends ClusterFixture {
 
         pass(60);
         assertThat(destination.files().keySet()).noneMatch(name -> name.startsWith("workers/"));
+        assertAllIsWell();
+    }
+
+    @Test
+    void aMergeEndsAtOnceIfItsWorkerCompletedItAndLeftWithoutSayingSo() {
+        schedule(Duration.ZERO);
+        SimWorker worker = new SimWorker(simulator, outside);
+        simulator.await(
+                "a merge",
+                Duration.ofMinutes(3),
+                () -> worker.done.stream().anyMatch(Task.CompleteMerge.class::isInstance));
+        worker.leave();
+
+        pass(8);
+
+        assertThat(merging().progress()).isNull();
+        assertThat(merged()).hasSize(1);
         assertAllIsWell();
     }
 
@@ -314,6 +347,18 @@ class MergingScheduleTest extends ClusterFixture {
             assertThat(seconds).as(() -> cluster.status().warnings().toString()).isLessThan(400);
             cluster.write(List.of(TestCluster.key(simulator.random().nextInt(100))), simulator.chance(0.2) ? -1 : 200);
             pass(1);
+        }
+    }
+
+    /** With enough reads that no node's governor takes it for idle. */
+    private void readUntil(int secondsMax, BooleanSupplier condition) {
+        long deadline = simulator.nowNanos() + Duration.ofSeconds(secondsMax).toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(simulator.nowNanos()).as("within %d s", secondsMax).isLessThan(deadline);
+            cluster.await(() -> Futures.all(IntStream.range(0, KEYS)
+                    .mapToObj(number -> cluster.client.get(TestCluster.key(number)))
+                    .toList()));
+            simulator.runFor(Duration.ofMillis(200));
         }
     }
 

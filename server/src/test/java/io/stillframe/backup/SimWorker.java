@@ -44,6 +44,11 @@ final class SimWorker {
         dead = true;
     }
 
+    void leave() {
+        worker.leave();
+        kill();
+    }
+
     /** It then goes on with tasks that others may have done meanwhile. */
     void freeze(Duration time) {
         frozenUntilNanos = simulator.nowNanos() + time.toNanos();

@@ -82,7 +82,10 @@ final class Performer {
                 yield new Steps(slice::advance, () -> slice.isDone() ? new Answer.Done() : null);
             }
             case Task.CompleteMerge(String id, long asOf) -> {
-                merge(id, asOf).complete(random);
+                // Whoever had the task before may have done it, and then the plan has gone.
+                if (!archive.merges().isListed(id, asOf)) {
+                    merge(id, asOf).complete(random);
+                }
                 yield Steps.ended(new Answer.Done());
             }
             case Task.ReadBack(String id, Span span) -> {
