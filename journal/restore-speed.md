@@ -196,3 +196,64 @@ an older coordinator would have swept it away. Only fulls have them, so a restor
 
 **Still missed.** `bench/bulk-costs --uri` restored 2 GB at 337 MB/s for 26 CPU-seconds a GB, 11 of them in compiling, in one run on the
 shared machine. The goal is 4. Whether the ranges mend the first seconds of a promoted standby has not been measured.
+
+## In 0.7.0
+
+`bench/restores`, with three new nodes of four cores and 4 GiB heaps on one disk. The cores were their own, but the machine's load was
+60 to 170, and **every figure is one run**. Differences under a quarter show nothing. The disk took 1,180 MB/s, which allows a restore of 830 MB/s.
+
+### Who packs
+
+5 GB from a folder. Each of the first three rows adds one change to the row above.
+
+| | Seconds | CPU-seconds a GB | Packing | Jobs' and network loops | Writing | Compilers |
+|---|--:|--:|--:|--:|--:|--:|
+| One node packs and sends | 8.3 | 13.7 | 2.5 | 3.4 | 1.9 | 3.9 |
+| Direct writes from the first byte | 8.7 | 12.9 | 2.4 | 3.3 | 1.3 | 3.9 |
+| Steps of 4 MiB | 7.9 | 11.9 | 2.6 | 2.9 | 1.2 | 3.2 |
+| The same, but each replica downloads and packs for itself (52400006) | 10.9 | 16.4 | 9.0 | 1.0 | 1.0 | 2.8 |
+
+Downloading three times saves 1.9 on the loops, and adds 6.4 for packing. It would also triple the requests to a bucket, which are
+the larger cost there. So one node still packs.
+
+Larger steps were kept, where the memory allows them. Direct writes still begin only once the store outgrows the page cache. A store that
+fits would otherwise serve from the disk after a restore, and from memory after writes. What was kept then took 9.9 s and 15.0 CPU-seconds
+a GB at a load of 158, which is worse than the first row. At 2 GB it took 4.2 s and 16.4, against 0.6.0's 5.4 s and 21.1 just before.
+So the gain of larger steps is not proven.
+
+### A voter that is away
+
+The first design sent such a range through its log. Now a majority takes the parcels, and the absent voter is copied when it returns.
+For 2 GB with one node dead:
+
+| | Seconds | CPU-seconds a GB | GB written for each |
+|---|--:|--:|--:|
+| 0.6.0 | 15.7 | 48 | 3.05 |
+| Parcels to a majority (c9d6abed) | 4.2 | 11 | 1.0 |
+
+Any majority is not enough. If A and B take one parcel, and A and C the next, then B and C both throw the range away. So the leader
+logs such a parcel only once its holders have applied all earlier ones. It also requires the fence to cover the whole range, or the
+voter might throw away a client's write that a holder has yet to get.
+
+The price is that the returning voter needs a copy before it counts, however small the restore was.
+
+### From a bucket
+
+An encrypted full of 5 GB and 24 incrementals, at 30 ms a request:
+
+| | Requests | Seconds | CPU-seconds a GB |
+|---|--:|--:|--:|
+| Before | 4,930 | 20.9 | 27 |
+| Lanes share catalogs and indexes; six lanes with twice the memory; decrypting without copies (36aeae99) | 3,093 | 20.1, 19.8 | 27, 24 |
+
+Those three were not measured apart. Fewer requests were expected to save time, and did not. In the last run, 3 s passed before
+any node began to load, and for the last 6 s only a few lanes made requests. The compilers took 7.4 CPU-seconds a GB.
+
+### Still missed
+
+- **5 CPU-seconds a GB.** Packing takes 2.5 of 12 to 15. The compilers take 3 to 4, which a larger restore would spread further. No warm node was measured.
+- **A bucket within 20% of a folder.** It takes twice as long. Lanes that run out of work should take half of another's extent.
+- **A write p99 of 50 ms beside traffic.** With 57,600 payments operations a second, it was 6 to 8 ms before the restore. During it, eight of 14
+  windows were over 50 ms, and the worst had 151. The restore went at only 26 MB/s a node. The generator shared the nodes' cores,
+  and another benchmark was loading the same disk, so the cause is not known.
+- **Ignite at 5 GB,** nodes of eight cores, and the speed of serving after a restore were not measured.
