@@ -8,6 +8,7 @@ import io.stillframe.protocol.Span;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,19 +66,45 @@ public final class ReplicaTable {
         check(overlapping(range).isEmpty() && !byId.containsKey(replica.id), "a key has one replica on a node");
         byId.put(replica.id, replica);
         if (range.holdsKeys()) {
-            List<Replica> sorted = new ArrayList<>(inKeyOrder());
-            sorted.add(-Arrays.binarySearch(byKey.starts(), replica.start) - 1, replica);
-            publish(sorted);
+            ByKey table = byKey;
+            int at = -Arrays.binarySearch(table.starts(), replica.start) - 1;
+            byKey = new ByKey(with(table.starts(), at, replica.start), with(table.replicas(), at, replica));
         }
+    }
+
+    /** Fills an empty table, without a copy for each replica. */
+    public void fill(List<Replica> replicas) {
+        check(byId.isEmpty(), "the table is filled once");
+        replicas.forEach(replica -> byId.put(replica.id, replica));
+        Replica[] sorted = replicas.stream()
+                .filter(replica -> replica.descriptor().holdsKeys())
+                .sorted(Comparator.comparing(replica -> replica.start))
+                .toArray(Replica[]::new);
+        for (int i = 1; i < sorted.length; i++) {
+            check(!sorted[i - 1].shape().span().endsAfter(sorted[i].start), "a key has one replica on a node");
+        }
+        byKey = new ByKey(Arrays.stream(sorted).map(replica -> replica.start).toArray(Key[]::new), sorted);
     }
 
     public void remove(Replica replica) {
         byId.remove(replica.id);
-        publish(inKeyOrder().stream().filter(other -> other != replica).toList());
+        ByKey table = byKey;
+        int at = Arrays.binarySearch(table.starts(), replica.start);
+        if (at >= 0 && table.replicas()[at] == replica) {
+            byKey = new ByKey(without(table.starts(), at), without(table.replicas(), at));
+        }
     }
 
-    private void publish(List<Replica> sorted) {
-        Key[] starts = sorted.stream().map(replica -> replica.start).toArray(Key[]::new);
-        byKey = new ByKey(starts, sorted.toArray(Replica[]::new));
+    private static <T> T[] with(T[] items, int at, T item) {
+        T[] more = Arrays.copyOf(items, items.length + 1);
+        System.arraycopy(items, at, more, at + 1, items.length - at);
+        more[at] = item;
+        return more;
+    }
+
+    private static <T> T[] without(T[] items, int at) {
+        T[] fewer = Arrays.copyOf(items, items.length - 1);
+        System.arraycopy(items, at + 1, fewer, at, fewer.length - at);
+        return fewer;
     }
 }

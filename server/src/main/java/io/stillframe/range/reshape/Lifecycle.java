@@ -19,6 +19,7 @@ import io.stillframe.range.state.RangeShape;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.RangeStore;
 import io.stillframe.range.state.Tombstone;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,8 +65,12 @@ public final class Lifecycle implements Applier.Listener {
     }
 
     public void recover(RangeStore.Recovered recovered) {
-        for (RangeState state : recovered.states()) {
-            Replica replica = open(state);
+        List<Replica> all = recovered.states().stream()
+                .map(state -> new Replica(services, events, state))
+                .toList();
+        replicas.fill(all);
+        for (Replica replica : all) {
+            start(replica);
             replica.releaseLogThrough(replica.appliedIndex());
         }
         recovered.tombstones().forEach(this::recoverTombstone);
@@ -85,11 +90,15 @@ public final class Lifecycle implements Applier.Listener {
     private Replica open(RangeState state) {
         Replica replica = new Replica(services, events, state);
         replicas.add(replica);
+        start(replica);
+        return replica;
+    }
+
+    private void start(Replica replica) {
         replica.raft.members().all().forEach(replica::track);
         replica.wake();
         events.onNewState(replica);
         events.onCommit(replica);
-        return replica;
     }
 
     @Override
