@@ -1,5 +1,6 @@
 package io.stillframe.range;
 
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -7,10 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One term as leader of the metadata group, which stores named rows. Any thread may use it. */
 public interface MetaLease {
+    /** Starts the names of the directory's rows, which are too many to read before a term begins. */
+    String DIRECTORY = "meta.ranges/";
+
     long term();
 
-    /** Every row as of the start of the term. */
+    /** Every row as of the start of the term, but for those of the {@link #DIRECTORY}. */
     SortedMap<String, byte[]> initialRows();
+
+    /** The values of the rows with names from one up to another. They are no older than the start of the term. */
+    CompletableFuture<List<byte[]>> read(String from, String to);
 
     /**
      * Sets rows atomically; a null value deletes. Commits take effect in the order asked for, and if one is lost, so

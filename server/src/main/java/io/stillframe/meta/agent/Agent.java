@@ -11,8 +11,10 @@ import io.stillframe.meta.Setting;
 import io.stillframe.meta.Settings;
 import io.stillframe.meta.calls.Handlers;
 import io.stillframe.meta.calls.Internal;
+import io.stillframe.meta.leader.DirectoryStore;
 import io.stillframe.meta.leader.Leader;
 import io.stillframe.meta.leader.LeaderCalls;
+import io.stillframe.meta.leader.RangeSurvey;
 import io.stillframe.meta.time.ClusterTime;
 import io.stillframe.meta.time.Timekeeper;
 import io.stillframe.net.Connection.Role;
@@ -65,6 +67,7 @@ public final class Agent implements Cluster, AutoCloseable {
     private final List<Supplier<List<String>>> warningSources = new ArrayList<>();
     private final CompletableFuture<Void> firstNews = new CompletableFuture<>();
     private final Loop.Timer ticker;
+    private RangeSurvey survey = new RangeSurvey();
     private @Nullable Leader leader;
     private boolean stopping;
     private boolean cutFromAPeer;
@@ -94,11 +97,22 @@ public final class Agent implements Cluster, AutoCloseable {
 
     /** Starts a term as the metadata leader. */
     public void lead(MetaLease lease) {
+        if (!isUpgraded()) {
+            // A node of release 0.6.0 cannot say what has changed since an earlier term.
+            survey = new RangeSurvey();
+        }
+        if (!lease.ended().isDone()) {
+            DirectoryStore catalog = new DirectoryStore(lease, loop(), survey);
+            catalog.open(config.founding(), () -> lead(lease, catalog));
+        }
+    }
+
+    private void lead(MetaLease lease, DirectoryStore catalog) {
         if (lease.ended().isDone()) {
             return;
         }
         LOG.info("Leading the metadata group in term {}", lease.term());
-        Leader started = new Leader(this, jobs, lease, config.founding(), ranges::now);
+        Leader started = new Leader(this, jobs, lease, catalog, config.founding(), ranges::now);
         LeaderCalls calls = new LeaderCalls(
                 this,
                 started,
@@ -305,6 +319,13 @@ public final class Agent implements Cluster, AutoCloseable {
             link.found(nudge.leader().id(), nudge.term());
             return reporter.reportNow().thenApply(_ -> new Call.Ok());
         });
+        handle(Internal.ReportRanges.class, Role.NODE, report -> {
+            // A leader goes only by whole reports, whose senders it checks.
+            if (leader == null) {
+                survey.hear(report, loop().nanoTime());
+            }
+            return CompletableFuture.completedFuture(new Internal.Heard(survey.heardThrough(report)));
+        });
         handle(Internal.Introduce.class, Role.NODE, call -> {
             roster.hint(call.member());
             return CompletableFuture.completedFuture(new Call.Ok());
@@ -392,6 +413,9 @@ public final class Agent implements Cluster, AutoCloseable {
         config.store().raiseGcThreshold(news.gcThreshold());
         Settings before = settings();
         roster.update(news.view());
+        if (!news.view().metaVoters().contains(nodeId())) {
+            survey = new RangeSurvey();
+        }
         if (settings() != before) {
             settingsListeners.forEach(listener -> listener.accept(settings()));
         }

@@ -69,6 +69,10 @@ final class LeaderLink {
         nextSearchNanos = doubtSinceNanos;
     }
 
+    boolean leadsTo(int node) {
+        return !inDoubt && leader == node;
+    }
+
     boolean hasLeader() {
         return !inDoubt;
     }

@@ -108,6 +108,9 @@ final class RangeGauges {
                             sizing = false;
                             if (failure == null) {
                                 take(due, sizes);
+                                if (due.size() == SIZED_AT_ONCE) {
+                                    size(bytesMax);
+                                }
                             }
                         },
                         loop);

@@ -1,5 +1,7 @@
 package io.stillframe.meta.agent;
 
+import io.stillframe.environment.Knob;
+import io.stillframe.environment.Tuning;
 import io.stillframe.meta.calls.Internal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class RangeNews {
     private static final long UNLED_KEPT_NANOS = Duration.ofMinutes(1).toNanos();
 
+    /** Keeps a report, and the commit that it causes, small even if every bound is a key of the largest size. */
+    private static final Knob RANGES_PER_REPORT = Knob.limit("ranges in a report", 256);
+
+    /** If every node sends a page at once, signs of life wait behind this many ranges at most. */
+    private static final int RANGES_IN_FLIGHT = 32_768;
+
     private record Unled(long rangeId, long sinceNanos) {}
 
     private final int node;
@@ -30,6 +38,10 @@ final class RangeNews {
     RangeNews(int node, long run) {
         this.node = node;
         this.run = run;
+    }
+
+    static int pageSize(Tuning tuning, int nodes) {
+        return Math.clamp(RANGES_IN_FLIGHT / nodes, 1, (int) tuning.valueOf(RANGES_PER_REPORT));
     }
 
     long latest() {

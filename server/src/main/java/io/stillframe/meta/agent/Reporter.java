@@ -1,6 +1,5 @@
 package io.stillframe.meta.agent;
 
-import io.stillframe.environment.Knob;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.calls.ReportPeriod;
@@ -24,9 +23,6 @@ final class Reporter {
 
     private static final int TIMEOUT_PERIODS = 2;
 
-    /** Keeps a report, and the commit that it causes, small even if every bound is a key of the largest size. */
-    private static final Knob RANGES_PER_REPORT = Knob.limit("ranges in a report", 256);
-
     /** Listing the replicas takes the range loop's time, so a node with many of them hurries less. */
     private static final long REST_NANOS_PER_REPLICA = 40_000;
 
@@ -46,6 +42,7 @@ final class Reporter {
     private final BooleanSupplier halting;
     private final Consumer<Internal.News> onNews;
     private final RangeNews rangeNews;
+    private final Briefings briefings;
     private long reports;
     private boolean undelivered;
     private CompletableFuture<Void> nextReport = new CompletableFuture<>();
@@ -81,6 +78,7 @@ final class Reporter {
                 rangeNews,
                 this::hurry);
         cluster.reportWarnings(gauges::warnings);
+        briefings = new Briefings(cluster, config.roster(), link, rangeNews);
         retirer = new Retirer(cluster, config.ranges());
     }
 
@@ -101,12 +99,20 @@ final class Reporter {
     void tick() {
         long nowNanos = config.loop().nanoTime();
         long sinceNanos = nowNanos - lastReportNanos;
-        if (reporting || !link.hasLeader() || sinceNanos < restNanos) {
+        briefings.tick();
+        if (reporting || !link.hasLeader()) {
             return;
         }
-        if (!urgent
-                && sinceNanos < ReportPeriod.nanos(config.roster().size())
-                && !config.roster().takeMissedAddress()) {
+        boolean due = sinceNanos >= restNanos
+                && (urgent
+                        || sinceNanos >= ReportPeriod.nanos(config.roster().size())
+                        || config.roster().takeMissedAddress());
+        if (!due) {
+            // The rest of the news needs no new listing.
+            if (!undelivered && heardThrough < rangeNews.latest()) {
+                reporting = true;
+                await(send());
+            }
             return;
         }
         long requests = config.ranges().requestCount();
@@ -124,13 +130,20 @@ final class Reporter {
         nextReport = new CompletableFuture<>();
         CompletableFuture<?> sent =
                 list ? Futures.on(config.loop(), config.ranges().replicas()).thenCompose(this::report) : send();
-        sent.whenComplete((_, failure) -> {
+        await(sent).thenRun(() -> ended.complete(null));
+    }
+
+    private CompletableFuture<?> await(CompletableFuture<?> sent) {
+        long before = heardThrough;
+        return sent.handle((_, failure) -> {
             reporting = false;
             undelivered = failure != null;
             if (failure != null) {
                 failed(failure);
+            } else if (heardThrough != before && heardThrough < rangeNews.latest()) {
+                config.loop().execute(this::tick);
             }
-            ended.complete(null);
+            return undelivered;
         });
     }
 
@@ -147,8 +160,9 @@ final class Reporter {
     }
 
     private CompletableFuture<Internal.News> send() {
-        Internal.ReportRanges ranges =
-                rangeNews.after(heardThrough, (int) config.tuning().valueOf(RANGES_PER_REPORT));
+        Internal.ReportRanges ranges = rangeNews.after(
+                heardThrough,
+                RangeNews.pageSize(config.tuning(), config.roster().size()));
         Internal.Report report = new Internal.Report(
                 config.self().id(),
                 config.self().address(),
@@ -173,7 +187,7 @@ final class Reporter {
             // A leader of release 0.6.0 does not say. It has what it was sent in its term.
             heardThrough = Objects.requireNonNullElse(
                     news.heardThrough(), news.term() == term ? ranges.stretch().through() : 0L);
-            if (news.term() != term || heardThrough < rangeNews.latest()) {
+            if (news.term() != term) {
                 hurry();
             }
             term = news.term();

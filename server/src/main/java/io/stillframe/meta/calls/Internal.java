@@ -90,8 +90,11 @@ public final class Internal {
         }
     }
 
-    /** A node's news of the ranges that it leads, or has stopped leading. */
-    public record ReportRanges(int node, long run, Stretch stretch, List<RangeReport> changed, List<Long> unled) {}
+    /** A node's news of the ranges that it leads, or has stopped leading. It goes by itself to the metadata voters that do not lead. */
+    public record ReportRanges(int node, long run, Stretch stretch, List<RangeReport> changed, List<Long> unled)
+            implements Call<Heard> {}
+
+    public record Heard(long through) {}
 
     /**
      * Which of a node's news a report holds. In each run, the node numbers its news, and keeps the last of each range.

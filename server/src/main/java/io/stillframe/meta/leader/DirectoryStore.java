@@ -5,38 +5,99 @@ import io.stillframe.meta.MetaTable;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.placement.Directory;
 import io.stillframe.meta.placement.DirectoryEntry;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Json;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Route;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.range.MetaLease;
 import io.stillframe.runtime.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps the directory's descriptors in the metadata group, and hands out range ids. Leaders and load are not stored. */
-final class DirectoryStore {
+/**
+ * Keeps the directory's descriptors in the metadata group for one term, and hands out range ids. Leaders and load are not stored.
+ *
+ * <p>The {@link RangeSurvey} and the rows may each know what the other does not. So a term first reads every row into the
+ * survey, and then writes all that differs. It writes no descriptor before that, since the row might be the newer.
+ */
+public final class DirectoryStore {
     private static final String IDS_RESERVED = "range-ids-reserved";
     private static final int IDS_PER_RESERVATION = 256;
+    private static final int ROWS_PER_TURN = 256;
+    private static final Duration PAUSE = Duration.ofNanos(100_000);
 
-    private final Rows rows;
+    /** Rows are named by decimal ids. One read takes those that differ only in this many last digits. */
+    private static final int DIGITS_PER_READ = 5;
+
+    final Rows rows;
+    final RangeSurvey survey;
+    private final MetaLease lease;
     private final Loop loop;
     private final MetaTable<RangeDescriptor> table;
-    private final Directory directory = new Directory();
+    private final Directory directory;
+    private final CompletableFuture<Void> loaded = new CompletableFuture<>();
+
+    /** By id, the ranges that are known to have a row. */
+    private final BitSet stored = new BitSet();
+
+    private final SequencedSet<Long> outdated = new LinkedHashSet<>();
     private LongConsumer onNews = _ -> {};
     private long lastId;
     private CompletableFuture<Void> reservation = CompletableFuture.completedFuture(null);
 
-    DirectoryStore(Rows rows, Loop loop) {
-        this.rows = rows;
+    public DirectoryStore(MetaLease lease, Loop loop, RangeSurvey survey) {
+        this.lease = lease;
         this.loop = loop;
-        table = rows.table("meta.ranges", RangeDescriptor.class);
-        table.rows().values().forEach(range -> directory.offer(leaderless(range), loop.nanoTime()));
-        StoredTable.of(table).rows.clear();
+        this.survey = survey;
+        directory = survey.directory;
+        rows = new Rows(lease, loop);
+        table = rows.table(MetaLease.DIRECTORY.replace("/", ""), RangeDescriptor.class);
         lastId = Math.max(Founding.FIRST_RANGE_ID, rows.number(IDS_RESERVED));
     }
 
-    void found(Founding founding, Rows.Batch changes) {
-        founding.firstRanges().forEach(range -> offer(leaderless(range), changes));
+    /** Runs {@code lead} at once if the survey is warm, and otherwise when the rows have been read. */
+    public void open(Founding founding, Runnable lead) {
+        survey.store = this;
+        lease.ended().thenRunAsync(this::close, loop);
+        if (rows.isNew()) {
+            offer(founding.firstRanges().stream()
+                    .map(DirectoryStore::leaderless)
+                    .toList());
+            onLoaded();
+            lead.run();
+        } else if (survey.isWarm()) {
+            // Every node is told the metadata group's voters, so that row cannot wait.
+            String ownRow = MetaLease.DIRECTORY + RangeDescriptor.META_ID;
+            read(List.of(ownRow, ownRow + "0"), () -> {
+                read(boundsOfReads(), this::onLoaded);
+                lead.run();
+            });
+        } else {
+            read(boundsOfReads(), () -> {
+                onLoaded();
+                lead.run();
+            });
+        }
+    }
+
+    /** Completes once the directory has all that earlier leaders stored. */
+    CompletableFuture<Void> loaded() {
+        return loaded.copy();
+    }
+
+    boolean isLoaded() {
+        return loaded.isDone() && !loaded.isCompletedExceptionally();
     }
 
     Directory directory() {
@@ -49,18 +110,20 @@ final class DirectoryStore {
     }
 
     void offer(List<Route> routes) {
-        Rows.Batch changes = rows.changes();
-        routes.forEach(route -> offer(route, changes));
-        changes.commit();
+        survey.offer(routes, loop.nanoTime());
     }
 
-    void hear(List<Internal.RangeReport> reports) {
-        offer(reports.stream().map(Internal.RangeReport::route).toList());
-        for (Internal.RangeReport report : reports) {
-            if (report.figures() != null) {
-                directory.measure(report.route(), report.figures(), loop.nanoTime());
-            }
-            onNews.accept(report.route().range().id());
+    /** See {@link RangeSurvey#hear}. */
+    boolean hear(Internal.ReportRanges report) {
+        report.changed().forEach(range -> onNews.accept(range.route().range().id()));
+        return survey.hear(report, loop.nanoTime());
+    }
+
+    void onChanged(List<Long> rangeIds) {
+        if (isLoaded()) {
+            write(rangeIds);
+        } else {
+            outdated.addAll(rangeIds);
         }
     }
 
@@ -89,11 +152,88 @@ final class DirectoryStore {
         return reservation.thenApply(_ -> id);
     }
 
-    private void offer(Route route, Rows.Batch changes) {
-        for (long id : directory.offer(route, loop.nanoTime())) {
-            DirectoryEntry state = directory.get(id);
-            changes.store(table, Long.toString(id), state == null ? null : state.range());
+    private void close() {
+        if (survey.store == this) {
+            survey.store = null;
         }
+        loaded.completeExceptionally(new StillframeException(ErrorCode.UNAVAILABLE, "the metadata leader changed"));
+    }
+
+    private List<String> boundsOfReads() {
+        int digits = Long.toString(Math.max(lastId, directory.size())).length() - DIGITS_PER_READ;
+        long first = digits > 0 ? Math.powExact(10L, digits - 1) : 0;
+        List<String> bounds = new ArrayList<>(List.of(MetaLease.DIRECTORY));
+        LongStream.range(first + 1, 10 * first).forEach(start -> bounds.add(MetaLease.DIRECTORY + start));
+        bounds.add(MetaLease.DIRECTORY + Character.MAX_VALUE);
+        return bounds;
+    }
+
+    private void read(List<String> bounds, Runnable then) {
+        if (bounds.size() < 2) {
+            then.run();
+            return;
+        }
+        lease.read(bounds.get(0), bounds.get(1))
+                .thenAccept(values -> loop.execute(() ->
+                        takeIn(values.iterator(), () -> read(bounds.subList(1, bounds.size()), then))));
+    }
+
+    private void takeIn(Iterator<byte[]> values, Runnable then) {
+        if (lease.ended().isDone()) {
+            return;
+        }
+        for (int i = 0; i < ROWS_PER_TURN && values.hasNext(); i++) {
+            RangeDescriptor row = Json.fromBytes(values.next(), RangeDescriptor.class);
+            offer(List.of(leaderless(row)));
+            stored.set(Math.toIntExact(row.id()));
+            if (row.equals(descriptorOf(row.id()))) {
+                outdated.remove(row.id());
+            } else {
+                outdated.add(row.id());
+            }
+        }
+        loop.schedule(PAUSE, values.hasNext() ? () -> takeIn(values, then) : then);
+    }
+
+    private void onLoaded() {
+        loaded.complete(null);
+        writeOutdated();
+    }
+
+    private void writeOutdated() {
+        List<Long> some = outdated.stream().limit(ROWS_PER_TURN).toList();
+        some.forEach(outdated::remove);
+        writeAndGoOn(some, outdated.isEmpty() ? () -> writeMissing(Key.EMPTY) : this::writeOutdated);
+    }
+
+    private void writeMissing(Key from) {
+        List<DirectoryEntry> page = directory.page(from, ROWS_PER_TURN);
+        Key end = page.isEmpty() ? Key.EMPTY : page.getLast().span().end();
+        List<Long> missing = page.stream()
+                .map(DirectoryEntry::id)
+                .filter(id -> !stored.get(Math.toIntExact(id)))
+                .toList();
+        writeAndGoOn(missing, end.isEmpty() ? () -> {} : () -> writeMissing(end));
+    }
+
+    private void writeAndGoOn(List<Long> rangeIds, Runnable next) {
+        if (!lease.ended().isDone()) {
+            write(rangeIds).thenRun(() -> loop.schedule(PAUSE, next));
+        }
+    }
+
+    private CompletableFuture<Void> write(List<Long> rangeIds) {
+        Rows.Batch changes = rows.changes();
+        for (long id : rangeIds) {
+            changes.store(table, Long.toString(id), descriptorOf(id));
+            stored.set(Math.toIntExact(id));
+        }
+        return changes.commit();
+    }
+
+    private @Nullable RangeDescriptor descriptorOf(long rangeId) {
+        DirectoryEntry state = directory.get(rangeId);
+        return state == null ? null : state.range();
     }
 
     private static Route leaderless(RangeDescriptor range) {

@@ -2,20 +2,23 @@ package io.stillframe.meta.leader;
 
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.calls.Internal;
+import io.stillframe.meta.leader.Words.Cohort;
+import io.stillframe.meta.leader.Words.Word;
 import io.stillframe.meta.placement.Directory;
 import io.stillframe.meta.placement.DirectoryEntry;
-import io.stillframe.meta.placement.RangeFigures;
 import io.stillframe.meta.placement.Topology;
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Route;
+import io.stillframe.protocol.RangeDescriptor;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * keeps up and is not in doubt, and its own node reports that it is sound and can go on. Unknown means no.
  *
  * <p>A leaseholder reports only changes. So its word holds until it takes that back, restarts or falls silent.
+ * A word from before the term is said in it once its node has reported all that has changed since.
  * {@link Members#isLive} cannot stand in for this: it takes every node for live when a term begins, and a node reports
  * on while its disk hangs or nobody can call it.
  */
@@ -47,11 +51,8 @@ final class Fitness {
     /** Stands for a node that has yet to report. */
     private static final Internal.Condition UNSTATED = new Internal.Condition(0, 0, false, List.of(), Set.of(), false);
 
-    private record Word(Route route, List<Integer> lagging, long givenNanos, OptionalLong withdrawnNanos) {
-        boolean vouchesFor(int node) {
-            return route.range().voters().contains(node) && !lagging.contains(node);
-        }
-    }
+    /** Some ranges that stand alike, with the voters that count. */
+    record Group(int ranges, boolean holdsKeys, List<Integer> voters, int counted, Availability availability) {}
 
     /** Whether a range takes writes. */
     enum Availability {
@@ -65,10 +66,10 @@ final class Fitness {
     private final Directory directory;
     private final Members members;
     private final LongSupplier clock;
-    private final Map<Long, Word> words = new HashMap<>();
+    private final RangeSurvey survey;
+    private final Words words;
     private final Map<Integer, Internal.Condition> conditions = new HashMap<>();
-    private final Map<Integer, Hearing> hearings = new HashMap<>();
-    private final Map<Integer, Long> restartedNanos = new HashMap<>();
+    private final Map<Integer, Long> caughtUpNanos = new HashMap<>();
     private final Map<Integer, Long> reportedAt = new HashMap<>();
     private final Map<Integer, Long> outOfStepSinceNanos = new HashMap<>();
     private final Map<Key, Long> gapsSinceNanos = new HashMap<>();
@@ -77,53 +78,79 @@ final class Fitness {
     private long returnedNanos;
 
     /** The clock gives cluster time, which unlike the loop's goes on while the machine is suspended. */
-    Fitness(Cluster cluster, Directory directory, Members members, LongSupplier clock) {
+    Fitness(Cluster cluster, RangeSurvey survey, Members members, LongSupplier clock) {
         this.cluster = cluster;
-        this.directory = directory;
+        this.survey = survey;
+        directory = survey.directory;
+        words = survey.words;
         this.members = members;
         this.clock = clock;
         reviewedAt = clock.getAsLong();
     }
 
-    void hear(Internal.Report report) {
+    /** {@code caughtUp} if none of the node's words that stand is older than the report. */
+    void hear(Internal.Report report, boolean caughtUp) {
         int node = report.node();
         Internal.Condition condition = report.condition();
         Internal.Condition before = conditions.get(node);
-        if (before != null && before.run() != condition.run()) {
-            restartedNanos.put(node, nowNanos());
-        } else if (before != null && before.number() > condition.number()) {
+        if (before != null && before.run() == condition.run() && before.number() > condition.number()) {
             return;
         }
         conditions.put(node, condition);
         reportedAt.put(node, report.clock());
-        Internal.ReportRanges ranges = report.ranges();
-        Hearing hearing = hearings.get(node);
-        if (hearing == null || !hearing.isContinuedBy(ranges)) {
-            directory.holdings(node).rangeIds().forEach(rangeId -> withdraw(rangeId, node));
-            hearing = new Hearing(ranges);
-            hearings.put(node, hearing);
+        if (caughtUp) {
+            caughtUpNanos.putIfAbsent(node, nowNanos());
         }
-        hearing.take(ranges.stretch());
-        condition.unled().forEach(rangeId -> withdraw(rangeId, node));
-        for (Internal.RangeReport range : report.changed()) {
-            RangeFigures figures = range.figures();
-            List<Integer> lagging = report.condition() == null && figures != null ? figures.lagging() : range.lagging();
-            Word known = words.get(range.route().range().id());
-            if (lagging != null
-                    && (known == null || known.route().term() <= range.route().term())) {
-                words.put(
-                        range.route().range().id(), new Word(range.route(), lagging, nowNanos(), OptionalLong.empty()));
+    }
+
+    /** Whether nothing that the node has said is left over from before this term, and outdated. */
+    boolean hasCaughtUpWith(int node) {
+        return caughtUpNanos.containsKey(node);
+    }
+
+    /** Whether a leaseholder answers for the range as the directory has it. */
+    boolean hasStandingWord(DirectoryEntry range) {
+        Word word = freshWord(words.cohortOf(range));
+        return word != null && word.withdrawnNanos().isEmpty();
+    }
+
+    /** All ranges, and the metadata group. The cost grows with the number of nodes, and not with that of ranges. */
+    List<Group> census() {
+        Set<Long> apart = new TreeSet<>(Set.of(RangeDescriptor.META_ID));
+        conditions.values().forEach(condition -> apart.addAll(condition.damaged()));
+        List<Group> groups = new ArrayList<>();
+        Map<Cohort, Integer> taken = new HashMap<>();
+        for (long rangeId : apart) {
+            DirectoryEntry range = directory.get(rangeId);
+            if (range != null) {
+                Cohort cohort = words.cohortOf(range);
+                taken.merge(cohort, 1, Integer::sum);
+                groups.add(new Group(
+                        1,
+                        range.range().holdsKeys(),
+                        range.voters(),
+                        counted(range).size(),
+                        availability(cohort)));
             }
         }
+        for (Words.Tally tally : words.tallies()) {
+            Cohort cohort = tally.cohort;
+            int ranges = tally.ranges() - taken.getOrDefault(cohort, 0);
+            List<Integer> vouched = vouchedFor(cohort);
+            if (ranges > 0) {
+                groups.add(new Group(
+                        ranges, true, cohort.voters(), vouched == null ? 0 : vouched.size(), availability(cohort)));
+            }
+        }
+        return groups;
     }
 
     /** The voters that count, or null if no leaseholder answers for the range. */
     private @Nullable List<Integer> countedIfKnown(DirectoryEntry range) {
-        Word word = freshWord(range.id());
-        return word == null || !isCurrent(word.route().leader())
+        List<Integer> vouched = vouchedFor(words.cohortOf(range));
+        return vouched == null
                 ? null
-                : range.voters().stream()
-                        .filter(voter -> word.vouchesFor(voter) && isFit(voter) && !hasOutlived(voter, word))
+                : vouched.stream()
                         .filter(voter -> !conditions
                                 .getOrDefault(voter, UNSTATED)
                                 .damaged()
@@ -131,10 +158,14 @@ final class Fitness {
                         .toList();
     }
 
-    /** A word that was withdrawn is not kept up to date, so it says nothing of a later run of the node. */
-    private boolean hasOutlived(int node, Word word) {
-        Long restarted = restartedNanos.get(node);
-        return word.withdrawnNanos().isPresent() && restarted != null && restarted - word.givenNanos() > 0;
+    /** The same, if no replica is damaged. */
+    private @Nullable List<Integer> vouchedFor(Cohort cohort) {
+        Word word = freshWord(cohort);
+        return word == null || !isCurrent(word.leader())
+                ? null
+                : cohort.voters().stream()
+                        .filter(voter -> word.vouchesFor(voter) && isFit(voter) && !words.hasOutlived(voter, word))
+                        .toList();
     }
 
     /** Whether the node has written a report since this leader was last absent. One that waited for it is not enough. */
@@ -150,20 +181,14 @@ final class Fitness {
         return Objects.requireNonNullElse(countedIfKnown(range), List.of());
     }
 
-    long heardThrough(int node) {
-        Hearing hearing = hearings.get(node);
-        return hearing == null ? 0 : hearing.through();
-    }
-
     /** Whether the node is live, and has yet to tell this leader of all its ranges. */
     boolean owesNews(int node) {
-        Hearing hearing = hearings.get(node);
-        return members.isLive(node) && (hearing == null || !hearing.isComplete());
+        return members.isLive(node) && !(hasCaughtUpWith(node) && survey.hasAllNewsOf(node));
     }
 
     /** UNAVAILABLE raises an alarm, so news that is merely on its way is not enough for it. */
-    Availability availability(DirectoryEntry range) {
-        Word word = freshWord(range.id());
+    private Availability availability(Cohort range) {
+        Word word = freshWord(range);
         long working = range.voters().stream()
                 .filter(voter ->
                         members.isLive(voter) && !members.figures(voter).disk().full())
@@ -204,7 +229,7 @@ final class Fitness {
      */
     boolean mayDoubtNewRanges(DirectoryEntry range, int voter) {
         Internal.Condition condition = conditions.get(voter);
-        Word word = freshWord(range.id());
+        Word word = freshWord(words.cohortOf(range));
         return members.isLive(voter)
                 && !isOutOfStep(voter)
                 && (condition == null ? word == null || word.vouchesFor(voter) : condition.doubtsNewRanges());
@@ -247,29 +272,31 @@ final class Fitness {
             returnedAt = 0;
         }
         reviewedAt = clock.getAsLong();
-        words.keySet().removeIf(rangeId -> directory.get(rangeId) == null);
-        List<Key> gaps = directory.gaps();
-        gapsSinceNanos.keySet().retainAll(new HashSet<>(gaps));
+        Set<Key> gaps = directory.gaps();
+        gapsSinceNanos.keySet().retainAll(gaps);
         gaps.forEach(start -> gapsSinceNanos.putIfAbsent(start, nowNanos()));
         outOfStepSinceNanos.keySet().removeIf(node -> !members.isLive(node));
+        BitSet keepsUp = new BitSet();
+        BitSet lags = new BitSet();
+        for (Words.Tally tally : words.tallies()) {
+            Word word = freshWord(tally.cohort);
+            for (int voter : tally.cohort.voters()) {
+                if (word != null && word.voters().contains(voter)) {
+                    (word.vouchesFor(voter) ? keepsUp : lags).set(voter);
+                }
+            }
+        }
         conditions.forEach((node, condition) -> {
             if (members.isLive(node)) {
-                review(node, condition);
+                review(node, keepsUp.get(node) && !condition.halting(), lags.get(node) || condition.halting());
             }
         });
     }
 
-    private void review(int node, Internal.Condition condition) {
-        boolean lags = false;
-        for (long rangeId : directory.holdings(node).rangeIds()) {
-            Word word = freshWord(rangeId);
-            if (word != null && word.vouchesFor(node) && !condition.halting()) {
-                outOfStepSinceNanos.remove(node);
-                return;
-            }
-            lags |= word != null && word.route().range().voters().contains(node);
-        }
-        if (lags || condition.halting()) {
+    private void review(int node, boolean keepsUp, boolean lags) {
+        if (keepsUp) {
+            outOfStepSinceNanos.remove(node);
+        } else if (lags) {
             outOfStepSinceNanos.putIfAbsent(node, nowNanos());
         } else if (outOfStepSinceNanos.containsKey(node)) {
             // No range is left to speak of it. It gets replicas again once it can be called.
@@ -278,26 +305,24 @@ final class Fitness {
         }
     }
 
-    private @Nullable Word freshWord(long rangeId) {
-        Word word = words.get(rangeId);
-        boolean fresh = word != null
-                && members.isLive(word.route().leader())
-                && nowNanos() - word.withdrawnNanos().orElse(nowNanos()) < HANDOVER_NANOS;
-        return fresh ? word : null;
-    }
-
-    private long wordlessSinceNanos(DirectoryEntry range) {
-        Word last = words.get(range.id());
-        return last == null ? range.settledSinceNanos() : last.withdrawnNanos().orElse(nowNanos() - 2 * ELECTION_NANOS);
-    }
-
-    private void withdraw(long rangeId, int leader) {
-        Word word = words.get(rangeId);
-        if (word != null
-                && word.route().leader() == leader
-                && word.withdrawnNanos().isEmpty()) {
-            words.put(rangeId, new Word(word.route(), word.lagging(), word.givenNanos(), OptionalLong.of(nowNanos())));
+    /** A withdrawal that was heard of while catching up may have happened long before, so it leaves no time. */
+    private @Nullable Word freshWord(Cohort cohort) {
+        Word word = cohort.word();
+        Long sinceNanos = word == null ? null : caughtUpNanos.get(word.leader());
+        if (word == null || sinceNanos == null || !members.isLive(word.leader())) {
+            return null;
         }
+        OptionalLong withdrawn = word.withdrawnNanos();
+        return withdrawn.isEmpty()
+                        || (withdrawn.getAsLong() - sinceNanos > 0
+                                && nowNanos() - withdrawn.getAsLong() < HANDOVER_NANOS)
+                ? word
+                : null;
+    }
+
+    private long wordlessSinceNanos(Cohort cohort) {
+        Word last = cohort.word();
+        return last == null ? cohort.appearedNanos() : last.withdrawnNanos().orElse(nowNanos() - 2 * ELECTION_NANOS);
     }
 
     private long nowNanos() {

@@ -61,24 +61,29 @@ public final class Leader {
     final RangeCommands rangeCommands;
     final UnsettledTime unsettled;
 
-    public Leader(Cluster cluster, JobHost jobCluster, MetaLease lease, Founding founding, LongSupplier clock) {
+    public Leader(
+            Cluster cluster,
+            JobHost jobCluster,
+            MetaLease lease,
+            DirectoryStore catalog,
+            Founding founding,
+            LongSupplier clock) {
         this.lease = lease;
         this.founding = founding;
         loop = cluster.loop();
         ended = Futures.on(loop, lease.ended());
-        rows = new Rows(lease, loop);
+        this.catalog = catalog;
+        rows = catalog.rows;
         settingsTable = rows.table("meta.settings", Settings.class);
         settings = settingsTable.rows().getOrDefault(CURRENT, Settings.DEFAULTS);
         members = new Members(rows, loop);
         upgrade = new Upgrade(rows, members, founding);
-        catalog = new DirectoryStore(rows, loop);
         if (rows.isNew()) {
             Rows.Batch first = rows.firstChanges();
             members.found(founding, first);
-            catalog.found(founding, first);
             first.commit();
         }
-        fitness = new Fitness(cluster, catalog.directory(), members, clock);
+        fitness = new Fitness(cluster, catalog.survey, members, clock);
         repeat(Fitness.REVIEW_PERIOD, fitness::review);
         repeat(Fitness.REVIEW_PERIOD, () -> members.noteDeaths(settings.get(Setting.DEAD_AFTER)));
         Operations operations = new Operations(cluster, catalog, members, fitness, () -> !ended.isDone());

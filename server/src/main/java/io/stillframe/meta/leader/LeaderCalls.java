@@ -96,7 +96,9 @@ public final class LeaderCalls {
         leader.handle(Join.class, call -> claims.check(call).thenApply(_ -> join(call)));
         leader.handle(Admin.GetStatus.class, _ -> leader.jobReports.fetch().thenApply(this::status));
         answer(Admin.ListNodes.class, _ -> new Admin.Nodes(leader.nodes()));
-        answer(Admin.ListRanges.class, call -> leader.rangeCommands.list(call.from()));
+        handleOnceLoaded(
+                Admin.ListRanges.class,
+                call -> CompletableFuture.completedFuture(leader.rangeCommands.list(call.from())));
         leader.handle(
                 Admin.ListUnsettled.class, _ -> leader.unsettled.freshPeriods().thenApply(Admin.Unsettled::new));
         answer(ClockCalls.NoteUnsettled.class, call -> {
@@ -116,8 +118,8 @@ public final class LeaderCalls {
         leader.handle(
                 Admin.SpreadRanges.class,
                 call -> leader.rangeCommands.splitAndScatter(call.keys(), true).thenApply(_ -> new Call.Ok()));
-        leader.handle(Admin.MergeRanges.class, call -> leader.rangeCommands.merge(call.key()));
-        leader.handle(Admin.MoveLease.class, call -> leader.rangeCommands.moveLease(call.key(), call.to()));
+        handleOnceLoaded(Admin.MergeRanges.class, call -> leader.rangeCommands.merge(call.key()));
+        handleOnceLoaded(Admin.MoveLease.class, call -> leader.rangeCommands.moveLease(call.key(), call.to()));
     }
 
     /** Has every live node report now. Completes when they have, or have had their chance. */
@@ -134,7 +136,12 @@ public final class LeaderCalls {
     }
 
     private <R, C extends Call<R>> void answerOnFreshReports(Class<C> type, Function<C, R> handler) {
-        leader.handle(type, call -> nudgeAll().thenApply(_ -> handler.apply(call)));
+        handleOnceLoaded(type, call -> nudgeAll().thenApply(_ -> handler.apply(call)));
+    }
+
+    /** For a call that must see all that an earlier leader has answered. */
+    private <R, C extends Call<R>> void handleOnceLoaded(Class<C> type, Function<C, CompletableFuture<R>> handler) {
+        leader.handle(type, call -> leader.catalog.loaded().thenCompose(_ -> handler.apply(call)));
     }
 
     private Join.Joined join(Join call) {
@@ -148,8 +155,7 @@ public final class LeaderCalls {
             leader.upgrade.note().thenRun(this::nudgeAll);
         }
         ranges.observe(report.clock());
-        leader.catalog.hear(report.changed());
-        leader.fitness.hear(report);
+        leader.fitness.hear(report, leader.catalog.hear(report.ranges()));
         Holdings expected = directory.holdings(report.node());
         return new Internal.News(
                 leader.term(),
@@ -157,7 +163,7 @@ public final class LeaderCalls {
                 leader.durableGcThreshold(),
                 view(report.membersVersion()),
                 expected.digest() == report.replicaDigest() ? null : List.copyOf(expected.rangeIds()),
-                leader.fitness.heardThrough(report.node()));
+                leader.catalog.survey.heardThrough(report.ranges()));
     }
 
     private ClusterView view(long membersVersion) {

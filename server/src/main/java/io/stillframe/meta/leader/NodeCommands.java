@@ -8,7 +8,6 @@ import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.placement.Directory;
 import io.stillframe.meta.placement.DirectoryEntry;
 import io.stillframe.protocol.ErrorCode;
-import io.stillframe.protocol.Key;
 import io.stillframe.protocol.StillframeException;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,15 +105,16 @@ final class NodeCommands {
 
     /** The metadata group counts as a range here, though never as one more than there are. So does an unreported half of a split. */
     Shortfall shortfall(int factor) {
-        int underReplicated = directory.gaps().size() + (isShort(directory.metaGroup(), factor) ? 1 : 0);
+        int underReplicated = directory.gaps().size();
         boolean newsIsOwed = members.all().stream().anyMatch(member -> fitness.owesNews(member.id()));
         int unavailable = newsIsOwed ? 0 : fitness.leaderlessGaps();
         int unknown = 0;
-        for (DirectoryEntry state : directory.from(Key.EMPTY)) {
-            underReplicated += isShort(state, factor) ? 1 : 0;
-            Fitness.Availability availability = fitness.availability(state);
-            unavailable += availability == Fitness.Availability.UNAVAILABLE ? 1 : 0;
-            unknown += availability == Fitness.Availability.UNKNOWN ? 1 : 0;
+        for (Fitness.Group group : fitness.census()) {
+            underReplicated += isShort(group, factor) ? group.ranges() : 0;
+            if (group.holdsKeys()) {
+                unavailable += group.availability() == Fitness.Availability.UNAVAILABLE ? group.ranges() : 0;
+                unknown += group.availability() == Fitness.Availability.UNKNOWN ? group.ranges() : 0;
+            }
         }
         return new Shortfall(
                 Math.min(underReplicated, directory.size()), Math.min(unavailable, directory.size()), unknown);
@@ -122,27 +122,27 @@ final class NodeCommands {
 
     Internal.Redundancy redundancy(int askerId) {
         int factor = settings.get().get(Setting.REPLICATION_FACTOR);
-        List<DirectoryEntry> all = new ArrayList<>(directory.from(Key.EMPTY));
-        all.add(directory.metaGroup());
-        boolean sound = directory.gaps().isEmpty()
-                && all.stream().allMatch(state -> 2 * fitness.counted(state).size() > factor);
-        return new Internal.Redundancy(all.stream().anyMatch(state -> cannotDoWithout(askerId, state, factor)), sound);
+        List<Fitness.Group> all = fitness.census();
+        boolean sound = directory.gaps().isEmpty() && all.stream().allMatch(group -> 2 * group.counted() > factor);
+        return new Internal.Redundancy(
+                all.stream().anyMatch(group -> cannotDoWithout(askerId, group.voters(), factor)), sound);
     }
 
     /** A node that is down, but not yet dead, may come back to keep its replica or to take one. */
-    private boolean cannotDoWithout(int id, DirectoryEntry state, int factor) {
+    private boolean cannotDoWithout(int id, List<Integer> voters, int factor) {
         long others = members.all().stream()
                 .filter(other -> other.id() != id && takesReplicas(other))
-                .filter(other -> state.voters().contains(other.id())
+                .filter(other -> voters.contains(other.id())
                         || !members.figures(other.id()).disk().nearlyFull())
+                .limit(factor)
                 .count();
-        return others < factor && !state.voters().contains(id) && takesReplicas(members.get(id));
+        return others < factor && !voters.contains(id) && takesReplicas(members.get(id));
     }
 
-    private boolean isShort(DirectoryEntry state, int factor) {
-        int counted = fitness.counted(state).size();
+    private boolean isShort(Fitness.Group group, int factor) {
+        int counted = group.counted();
         // A dead voter that has a successor still raises the majority, until it is removed.
-        int spare = counted - (state.voters().size() / 2 + 1);
+        int spare = counted - (group.voters().size() / 2 + 1);
         return counted < factor || spare < factor / 2;
     }
 

@@ -136,15 +136,24 @@ final class Operations {
         if (state == null) {
             return notYet("the directory does not know the range of " + key);
         }
-        if (state.span().start().equals(key) && (state.range().pinned() || !pinned)) {
-            return done();
+        if (isSplitAt(key, pinned)) {
+            return catalog.isLoaded() || fitness.hasStandingWord(state)
+                    ? done()
+                    : notYet("the boundary at " + key + " may have been merged away");
         }
         if (state.voters().stream().anyMatch(voter -> fitness.mayDoubtNewRanges(state, voter))) {
             return notYet("a node of range " + state.id() + " has only just started, or has yet to report");
         }
         return catalog.newRangeId()
                 .thenCompose(id -> change(state, new RangeChange.Split(key, id, pinned)))
-                .thenCompose(_ -> stepSplit(key, pinned));
+                .thenCompose(_ -> isSplitAt(key, pinned) ? done() : stepSplit(key, pinned));
+    }
+
+    private boolean isSplitAt(Key key, boolean pinned) {
+        DirectoryEntry state = directory.at(key);
+        return state != null
+                && state.span().start().equals(key)
+                && (state.range().pinned() || !pinned);
     }
 
     private CompletableFuture<Void> stepLease(long rangeId, int node) {

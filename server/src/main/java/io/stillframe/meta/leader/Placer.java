@@ -15,9 +15,7 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,6 +49,7 @@ final class Placer {
     private static final long BUSY_PAUSE_NANOS_PER_NODE = 250_000;
 
     private final Loop loop;
+    private final DirectoryStore catalog;
     private final Directory directory;
     private final Members members;
     private final Fitness fitness;
@@ -89,6 +88,7 @@ final class Placer {
             BooleanSupplier leading) {
         this.leading = leading;
         this.loop = loop;
+        this.catalog = catalog;
         this.directory = catalog.directory();
         this.members = members;
         this.fitness = fitness;
@@ -146,7 +146,7 @@ final class Placer {
     /** Whether nothing has moved for long enough that every range with news has been looked at. */
     boolean isQuietSince(long sinceNanos) {
         long quietNanos = loop.nanoTime() - Math.max(sinceNanos, lastBusyNanos);
-        return running.isEmpty() && quietNanos > 2 * IDLE_PAUSE.toNanos();
+        return catalog.isLoaded() && running.isEmpty() && quietNanos > 2 * IDLE_PAUSE.toNanos();
     }
 
     /** Makes no move for balance until the work ends, as the counts are misleading while it is half done. */
@@ -190,13 +190,9 @@ final class Placer {
         sweep(Math.max(1, sweepCount)).forEach(state -> consider(state, round));
     }
 
-    /** The next ranges in turn. A stream would first count all the later ones, by walking them. */
+    /** The next ranges in turn. */
     private List<DirectoryEntry> sweep(int count) {
-        List<DirectoryEntry> swept = new ArrayList<>();
-        Iterator<DirectoryEntry> later = directory.from(sweepAt).iterator();
-        while (swept.size() < count && later.hasNext()) {
-            swept.add(later.next());
-        }
+        List<DirectoryEntry> swept = directory.page(sweepAt, count);
         sweepAt = swept.isEmpty() ? Key.EMPTY : swept.getLast().span().end();
         return swept;
     }
@@ -227,6 +223,10 @@ final class Placer {
         Rest rest = resting.get(state.id());
         Move move = rest != null && rest.complete() ? null : round.plan(state, rest != null);
         if (move == null || involved(state, move).stream().anyMatch(running::containsKey)) {
+            return;
+        }
+        // What this node heard before it led may be old. A split at a stale key does no harm.
+        if (!fitness.hasCaughtUpWith(state.leader()) || !(catalog.isLoaded() || move instanceof Move.Split)) {
             return;
         }
         Runnable giveBack = budget.take(state, move);

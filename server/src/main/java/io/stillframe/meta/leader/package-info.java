@@ -7,6 +7,7 @@
  *   <li>Jobs' protections and the GC threshold change on one loop and in one log, so neither can overtake the other.
  *   <li>The directory is a hint. A move looks at it, asks the range's leader for one step, and looks again. A move that
  *       is abandoned leaves a sound range.
+ *   <li>Only the {@code RangeSurvey} outlasts a term. Until the stored directory has been read into it, no range moves or merges.
  *   <li>Only {@code Fitness} says whether a replica counts, and unknown means no.
  *   <li>The release that every node runs is noted once and for all.
  * </ul>

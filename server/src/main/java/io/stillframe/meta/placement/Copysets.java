@@ -1,6 +1,5 @@
 package io.stillframe.meta.placement;
 
-import io.stillframe.protocol.Key;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -71,8 +70,8 @@ final class Copysets {
 
     private static List<List<Integer>> mostUsedFirst(Directory directory) {
         Map<List<Integer>, Integer> uses = new LinkedHashMap<>();
-        for (DirectoryEntry state : directory.from(Key.EMPTY)) {
-            uses.merge(state.voters().stream().sorted().toList(), 1, Integer::sum);
+        for (Directory.VoterSet set : directory.voterSets()) {
+            uses.merge(set.voters().stream().sorted().toList(), set.ranges(), Integer::sum);
         }
         return uses.entrySet().stream()
                 .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))

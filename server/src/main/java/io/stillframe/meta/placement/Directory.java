@@ -6,11 +6,15 @@ import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +28,11 @@ public final class Directory {
     private final RangeMap<DirectoryEntry> byKey = new RangeMap<>(DirectoryEntry::range);
     private final Map<Long, DirectoryEntry> byId = new HashMap<>();
     private final Map<Integer, Holdings> holdings = new HashMap<>();
+    private final SortedSet<Key> gaps = new TreeSet<>();
+    private final Map<List<Integer>, VoterSet> voterSets = new LinkedHashMap<>();
+
+    /** The ranges of keys that have these voters all share the one list. */
+    record VoterSet(List<Integer> voters, int ranges) {}
 
     /**
      * Takes in a route, unless it is out of date.
@@ -43,8 +52,9 @@ public final class Directory {
             return List.of();
         }
         DirectoryEntry next = known != null && known.span().equals(range.span())
-                ? new DirectoryEntry(route, known.figures(), known.settledSinceNanos(), known.unused())
-                : new DirectoryEntry(route, RangeFigures.UNKNOWN, nowNanos, route.leader() != RangeDescriptor.NO_NODE);
+                ? new DirectoryEntry(compact(route), known.figures(), known.settledSinceNanos(), known.unused())
+                : new DirectoryEntry(
+                        compact(route), RangeFigures.UNKNOWN, nowNanos, route.leader() != RangeDescriptor.NO_NODE);
         return put(next);
     }
 
@@ -54,7 +64,9 @@ public final class Directory {
         if (known != null && known.span().equals(route.range().span()) && known.leader() == route.leader()) {
             boolean busy = Math.max(figures.load(), known.figures().load()) > COLD_LOAD_MAX;
             boolean unused = known.unused() && figures.load() == 0;
-            put(new DirectoryEntry(known.route(), figures, busy ? nowNanos : known.settledSinceNanos(), unused));
+            update(
+                    known,
+                    new DirectoryEntry(known.route(), figures, busy ? nowNanos : known.settledSinceNanos(), unused));
         }
     }
 
@@ -103,25 +115,28 @@ public final class Directory {
         return new Route(new RangeDescriptor(range.id(), 0, gap, range.voters(), List.of(), false), near.leader(), 0);
     }
 
-    /** Where ranges start that no leaseholder has reported yet. This walks the whole directory. */
-    public List<Key> gaps() {
-        List<Key> gaps = new ArrayList<>();
-        Key covered = Key.EMPTY;
-        for (DirectoryEntry entry : byKey.from(Key.EMPTY)) {
-            if (!entry.span().start().equals(covered)) {
-                gaps.add(covered);
-            }
-            covered = entry.span().end();
-        }
-        if (!covered.equals(Key.EMPTY)) {
-            gaps.add(covered);
-        }
-        return gaps;
+    /** Where ranges start that no leaseholder has reported yet. It is a live view. */
+    public SortedSet<Key> gaps() {
+        return Collections.unmodifiableSortedSet(gaps);
     }
 
-    /** This walks the whole directory. */
-    public synchronized SizeMap sizes() {
+    Collection<VoterSet> voterSets() {
+        return voterSets.values();
+    }
+
+    /** This walks the whole directory, a page at a time. */
+    public SizeMap sizes() {
         return new SizeMap(this);
+    }
+
+    /** The key's range and the next ones, up to a number. Any thread may ask. */
+    public synchronized List<DirectoryEntry> page(Key key, int limit) {
+        List<DirectoryEntry> page = new ArrayList<>();
+        // A stream would first count all the later ones, by walking them.
+        for (Iterator<DirectoryEntry> later = from(key).iterator(); page.size() < limit && later.hasNext(); ) {
+            page.add(later.next());
+        }
+        return page;
     }
 
     /** Hints that tile the span. */
@@ -136,7 +151,35 @@ public final class Directory {
     private void offerLeader(DirectoryEntry known, Route route) {
         Route next = new Route(known.range(), route.leader(), route.term());
         if (known.range().hasMember(next.leader()) && !next.equals(known.route())) {
-            put(new DirectoryEntry(next, known.figures(), known.settledSinceNanos(), known.unused()));
+            update(known, new DirectoryEntry(next, known.figures(), known.settledSinceNanos(), known.unused()));
+        }
+    }
+
+    private Route compact(Route route) {
+        RangeDescriptor range = route.range();
+        VoterSet inUse = voterSets.get(range.voters());
+        List<Integer> voters = inUse == null ? List.copyOf(range.voters()) : inUse.voters();
+        return new Route(
+                new RangeDescriptor(
+                        range.id(),
+                        range.generation(),
+                        range.span(),
+                        voters,
+                        List.copyOf(range.learners()),
+                        range.pinned()),
+                route.leader(),
+                route.term());
+    }
+
+    /** For an entry with the same descriptor. */
+    private synchronized void update(DirectoryEntry known, DirectoryEntry next) {
+        if (next.range().holdsKeys()) {
+            byKey.replace(next);
+        }
+        byId.put(next.id(), next);
+        for (int node : next.range().members()) {
+            holdings(node).countLoad(node, known, -1);
+            holdings(node).countLoad(node, next, 1);
         }
     }
 
@@ -151,13 +194,41 @@ public final class Directory {
         }
         byId.put(state.id(), state);
         state.range().members().forEach(node -> holdings(node).add(node, state));
+        if (state.range().holdsKeys()) {
+            countVoters(state, 1);
+            noteGapsBeside(state.span());
+        }
         return changed;
+    }
+
+    private void countVoters(DirectoryEntry state, int change) {
+        voterSets.merge(
+                state.voters(),
+                new VoterSet(state.voters(), change),
+                (set, _) -> set.ranges() + change == 0 ? null : new VoterSet(set.voters(), set.ranges() + change));
+    }
+
+    private void noteGapsBeside(Span span) {
+        DirectoryEntry left = byKey.before(span.start());
+        for (Key edge : List.of(left == null ? Key.EMPTY : left.span().end(), span.end())) {
+            if (byKey.at(edge) == null) {
+                gaps.add(edge);
+            } else {
+                gaps.remove(edge);
+            }
+        }
     }
 
     private void forget(long rangeId) {
         DirectoryEntry old = byId.remove(rangeId);
         if (old != null) {
             old.range().members().forEach(node -> holdings(node).remove(node, old));
+        }
+        if (old != null && old.range().holdsKeys()) {
+            countVoters(old, -1);
+            if (!old.span().end().isEmpty()) {
+                gaps.remove(old.span().end());
+            }
         }
     }
 }

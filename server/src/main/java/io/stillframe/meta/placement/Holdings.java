@@ -59,6 +59,13 @@ public final class Holdings {
         for (int member : state.range().members()) {
             sharedWith.merge(member, sign, (count, change) -> count + change == 0 ? null : count + change);
         }
+        countLoad(node, state, sign);
+    }
+
+    void countLoad(int node, DirectoryEntry state, int sign) {
+        if (!state.range().holdsKeys()) {
+            return;
+        }
         replicaLoad += sign * state.figures().load();
         if (state.leader() == node) {
             leases += sign;

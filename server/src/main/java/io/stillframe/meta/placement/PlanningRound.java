@@ -249,7 +249,8 @@ public final class PlanningRound {
         for (int node : withIdleNodes(voters)) {
             for (List<Integer> set : copysets.of(node)) {
                 double gain = replicas.gain(voters, set, state.figures().load(), stray);
-                if (gain > 0 && canMove(state, set) && topology.isDiverse(set)) {
+                boolean mayWin = gain > (best == null || best.crowded() ? 0 : best.gain());
+                if (mayWin && canMove(state, set) && topology.isDiverse(set)) {
                     Candidate next = new Candidate(set, overlaps.isCrowded(set, voters), gain);
                     best = best == null || next.isBetterThan(best) ? next : best;
                 }

@@ -66,6 +66,11 @@ public final class RangeMap<T> {
         return replaced;
     }
 
+    /** Puts a value in the place of the one with the same span. */
+    void replace(T value) {
+        byStart.replace(spanOf(value).start(), value);
+    }
+
     public List<T> overlapping(Span span) {
         List<T> found = new ArrayList<>();
         for (T value : from(span.start())) {

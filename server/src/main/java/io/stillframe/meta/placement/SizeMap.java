@@ -1,6 +1,7 @@
 package io.stillframe.meta.placement;
 
 import io.stillframe.protocol.Key;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -23,12 +24,14 @@ public final class SizeMap {
     public SizeMap(Directory directory) {
         int rangesPerMark = Math.ceilDiv(directory.size(), MARKS_MAX);
         long bytes = 0;
-        int ranges = 0;
-        for (DirectoryEntry state : directory.from(Key.EMPTY)) {
-            if (ranges++ % rangesPerMark == 0) {
-                bytesBefore.put(state.span().start(), bytes);
-            }
-            bytes += Math.max(1, state.figures().bytes());
+        List<DirectoryEntry> page = directory.page(Key.EMPTY, rangesPerMark);
+        while (!page.isEmpty()) {
+            bytesBefore.put(page.getFirst().span().start(), bytes);
+            bytes += page.stream()
+                    .mapToLong(state -> Math.max(1, state.figures().bytes()))
+                    .sum();
+            Key end = page.getLast().span().end();
+            page = end.isEmpty() ? List.of() : directory.page(end, rangesPerMark);
         }
         totalBytes = bytes;
     }

@@ -15,6 +15,7 @@ import io.stillframe.storage.Store;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -28,14 +29,24 @@ public final class MetaTerm implements MetaLease, Waiter {
     private record Commit(byte[] command, CompletableFuture<Void> done) {}
 
     private final LocalNode node;
+    private final Store store;
+    private final Executor background;
     private final Replica replica;
     private final Leadership leadership;
     private final SortedMap<String, byte[]> initialRows;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final Deque<Commit> unproposed = new ArrayDeque<>();
 
-    private MetaTerm(LocalNode node, Replica replica, Leadership leadership, SortedMap<String, byte[]> initialRows) {
+    private MetaTerm(
+            LocalNode node,
+            Store store,
+            Executor background,
+            Replica replica,
+            Leadership leadership,
+            SortedMap<String, byte[]> initialRows) {
         this.node = node;
+        this.store = store;
+        this.background = background;
         this.replica = replica;
         this.leadership = leadership;
         this.initialRows = initialRows;
@@ -45,7 +56,7 @@ public final class MetaTerm implements MetaLease, Waiter {
     public static void begin(LocalNode node, Store store, Executor background, Replica replica, Leadership leadership) {
         node.offLoop(background, () -> readRows(store), rows -> {
             if (!replica.isGone() && replica.raft.leadership() == leadership) {
-                MetaTerm term = new MetaTerm(node, replica, leadership, rows);
+                MetaTerm term = new MetaTerm(node, store, background, replica, leadership, rows);
                 replica.await(term, WHOLE_TERM);
                 node.listener().onMetaLease(term);
             }
@@ -54,7 +65,7 @@ public final class MetaTerm implements MetaLease, Waiter {
 
     private static SortedMap<String, byte[]> readRows(Store store) {
         try (Store.Snapshot snapshot = store.snapshot()) {
-            return MetaRows.readByName(snapshot);
+            return MetaRows.readAllBut(DIRECTORY, snapshot);
         }
     }
 
@@ -66,6 +77,20 @@ public final class MetaTerm implements MetaLease, Waiter {
     @Override
     public SortedMap<String, byte[]> initialRows() {
         return initialRows;
+    }
+
+    @Override
+    public CompletableFuture<List<byte[]>> read(String from, String to) {
+        CompletableFuture<List<byte[]>> values = new CompletableFuture<>();
+        node.offLoop(
+                background,
+                () -> {
+                    try (Store.Snapshot snapshot = store.snapshot()) {
+                        return MetaRows.readValues(from, to, snapshot);
+                    }
+                },
+                values::complete);
+        return values;
     }
 
     @Override

@@ -32,11 +32,20 @@ public final class MetaRows {
         return versions;
     }
 
-    public static SortedMap<String, byte[]> readByName(Store.Snapshot snapshot) {
+    public static SortedMap<String, byte[]> readAllBut(String prefix, Store.Snapshot snapshot) {
+        Span skipped = Span.ofPrefix(Key.of(PREFIX + prefix));
         SortedMap<String, byte[]> rows = new TreeMap<>();
-        snapshot.forEachSystem(
-                SPAN, (key, value) -> rows.put(new String(key.bytes(), UTF_8).substring(PREFIX.length()), value));
+        for (Span span : List.of(SPAN.withEnd(skipped.start()), SPAN.withStart(skipped.end()))) {
+            snapshot.forEachSystem(
+                    span, (key, value) -> rows.put(new String(key.bytes(), UTF_8).substring(PREFIX.length()), value));
+        }
         return rows;
+    }
+
+    public static List<byte[]> readValues(String from, String to, Store.Snapshot snapshot) {
+        List<byte[]> values = new ArrayList<>();
+        snapshot.forEachSystem(new Span(Key.of(PREFIX + from), Key.of(PREFIX + to)), (_, value) -> values.add(value));
+        return values;
     }
 
     static void write(List<Version> rows, Store.Batch batch) {

@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -37,6 +38,7 @@ public final class MetadataBenchmark {
     private static final Duration SPLIT_PAUSE = Duration.ofMillis(100);
     private static final Duration STATUS_PAUSE = Duration.ofMillis(500);
     private static final int LOOPS = 3;
+    private static final int JOINS_AT_ONCE = 16;
     private static final int COPYSETS_PER_NODE = 3;
     private static final int CHANGES_PER_NODE_SECOND = 5;
     private static final long GENERATION = 100;
@@ -79,13 +81,17 @@ public final class MetadataBenchmark {
         Map<Loop, Roster> rosters = new HashMap<>();
         AtomicLongArray digests = new AtomicLongArray(nodes + 1);
         call(new Admin.SplitRanges(List.of(startOf(0))));
-        for (int i = 0; i < nodes - realNodes.size(); i++) {
-            String address = "127.0.0.1:" + (firstPort + i);
-            Join.Joined joined = call(new Join(address, address, "", Release.CURRENT));
-            Loop loop = loops.get(i % LOOPS);
-            Roster roster = rosters.computeIfAbsent(loop, _ -> new Roster(joined.view(), _ -> {}));
-            standIns.add(new StandIn(environment, loop, roster, digests, joined, address));
-        }
+        IntStream.range(firstPort, firstPort + nodes - realNodes.size())
+                .mapToObj(port -> "127.0.0.1:" + port)
+                .gather(Gatherers.mapConcurrent(
+                        JOINS_AT_ONCE,
+                        address -> Map.entry(address, call(new Join(address, address, "", Release.CURRENT)))))
+                .forEachOrdered(joined -> {
+                    Loop loop = loops.get(standIns.size() % LOOPS);
+                    Roster roster = rosters.computeIfAbsent(
+                            loop, _ -> new Roster(joined.getValue().view(), _ -> {}));
+                    standIns.add(new StandIn(environment, loop, roster, digests, joined.getValue(), joined.getKey()));
+                });
         await(status -> status.metaVoters().size() == realNodes.size() && status.underReplicatedRanges() == 0);
     }
 
@@ -118,11 +124,18 @@ public final class MetadataBenchmark {
     }
 
     private void measureSteady(Duration duration) {
-        ProcessHandle leader = realNodes.get(leaderAddress());
         probe("Warming up", duration, _ -> {});
+        // The real nodes are all but empty, and no move succeeds, so balancing never comes to rest.
+        measureLoad("While balancing", duration);
+        call(new Admin.SetSetting("placement.balance", "off"));
+        measureLoad("Without balancing", duration);
+    }
+
+    private void measureLoad(String name, Duration duration) {
+        ProcessHandle leader = realNodes.get(leaderAddress());
         Duration before = leader.info().totalCpuDuration().orElseThrow();
         long startNanos = System.nanoTime();
-        probe("Steady", duration, _ -> {});
+        probe(name, duration, _ -> {});
         Duration used = leader.info().totalCpuDuration().orElseThrow().minus(before);
         System.out.printf("The leader's whole process used %.2f cores%n", used.toMillis() / millisSince(startNanos));
     }

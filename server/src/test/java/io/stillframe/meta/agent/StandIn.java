@@ -52,6 +52,8 @@ final class StandIn implements Self {
     private final RpcCaller caller;
     private final LeaderLink link;
     private final RangeNews news;
+    private final Briefings briefings;
+    private final Environment environment;
     private final List<Long> led = new ArrayList<>();
     private boolean reporting;
     private long dueNanos;
@@ -67,6 +69,7 @@ final class StandIn implements Self {
             AtomicLongArray digests,
             Join.Joined joined,
             String address) {
+        this.environment = environment;
         this.joined = joined;
         this.address = address;
         this.loop = loop;
@@ -76,6 +79,7 @@ final class StandIn implements Self {
         caller = new RpcCaller(environment, loop, this);
         link = new LeaderLink(asCluster(), roster, () -> null, random);
         news = new RangeNews(nodeId(), random.nextLong());
+        briefings = new Briefings(asCluster(), roster, link, news);
         dueNanos = loop.nanoTime();
         new RpcServer(environment, this)
                 .onCall(Internal.Nudge.class, Role.NODE, loop, this::onNudge)
@@ -151,6 +155,7 @@ final class StandIn implements Self {
 
     private void tick() {
         link.tick();
+        briefings.tick();
         if (!reporting && link.hasLeader() && (heardThrough < news.latest() || loop.nanoTime() - dueNanos >= 0)) {
             report();
         }
@@ -160,7 +165,7 @@ final class StandIn implements Self {
         long periodNanos = ReportPeriod.nanos(roster.size());
         reporting = true;
         dueNanos = loop.nanoTime() + periodNanos;
-        Internal.ReportRanges ranges = news.after(heardThrough, 32);
+        Internal.ReportRanges ranges = news.after(heardThrough, RangeNews.pageSize(environment, roster.size()));
         // Until it has ranges it takes no leases, so that the metadata group stays on the real nodes.
         Internal.NodeFigures figures = new Internal.NodeFigures(
                 0,
@@ -214,6 +219,8 @@ final class StandIn implements Self {
                 (_, method, with) -> switch (method.getName()) {
                     case "nodeId" -> nodeId();
                     case "loop" -> loop;
+                    case "tuning" -> environment;
+                    case "isUpgraded" -> roster.isUpgraded();
                     case "call" -> call((int) with[0], (Call<?>) with[1], (Duration) with[2]);
                     default -> throw new UnsupportedOperationException(method.getName());
                 });

@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.Json;
-import io.stillframe.range.MetaLease;
 import io.stillframe.runtime.Loop;
 import io.stillframe.sim.Simulator;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class RowsTest {
@@ -36,42 +34,16 @@ class RowsTest {
     void rowsWithKeysInOtherDigitsAreReadChangedAndDeleted() {
         stored.put(String.format(ARABIC, "jobs/%012d", 1), Json.toBytes("first"));
         stored.put(String.format(ARABIC, "jobs/%012d.%012d", 2, 3), Json.toBytes("second"));
-        Rows rows = new Rows(new Lease(), loop);
+        Rows rows = new Rows(new MemoryLease(stored), loop);
         MetaTable<String> jobs = rows.table("jobs", String.class);
         String second = Term.rowKey(2) + "." + Term.rowKey(3);
         assertThat(jobs.rows()).isEqualTo(Map.of(Term.rowKey(1), "first", second, "second"));
 
         rows.changes().put(jobs, Term.rowKey(1), "changed").delete(jobs, second).commit();
 
-        assertThat(new Rows(new Lease(), loop).table("jobs", String.class).rows())
+        assertThat(new Rows(new MemoryLease(stored), loop)
+                        .table("jobs", String.class)
+                        .rows())
                 .isEqualTo(Map.of(Term.rowKey(1), "changed"));
-    }
-
-    private final class Lease implements MetaLease {
-        @Override
-        public long term() {
-            return 1;
-        }
-
-        @Override
-        public SortedMap<String, byte[]> initialRows() {
-            return new TreeMap<>(stored);
-        }
-
-        @Override
-        public CompletableFuture<Void> commit(Map<String, byte[]> rows) {
-            rows.forEach((key, row) -> stored.compute(key, (_, _) -> row));
-            return CompletableFuture.completedFuture(null);
-        }
-
-        @Override
-        public boolean isHeld() {
-            return true;
-        }
-
-        @Override
-        public CompletableFuture<Void> ended() {
-            return new CompletableFuture<>();
-        }
     }
 }

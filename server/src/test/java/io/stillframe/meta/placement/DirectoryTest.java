@@ -63,6 +63,16 @@ class DirectoryTest {
     }
 
     @Test
+    void newsOfTheMetadataGroupLeavesTheRangesOfKeysAlone() {
+        offer(RangeDescriptor.META_ID, 1, "", "", 1, 2, 3);
+        offer(2, 1, "", "", 1, 2, 3);
+
+        directory.offer(new Route(directory.metaGroup().range(), 2, 5), 0);
+
+        assertThat(directory.at(Key.EMPTY).id()).isEqualTo(2);
+    }
+
+    @Test
     void lateNewsOfAMergedRangeIsIgnored() {
         offer(2, 2, "", "m", 1, 2, 3);
         offer(3, 2, "m", "", 4, 5, 6);
