@@ -42,6 +42,11 @@ final class Progress {
     /** What was paid for its next run of old entries, while that is being read. */
     long prepaidBytes;
 
+    /** Whether it has had such a turn since the logs were last compared, and whether it was just refused one. */
+    boolean hasHadTurn;
+
+    boolean awaitsTurn;
+
     /** Whether it has caught up once in this epoch. Until then its vote may be in doubt, as after a reboot. */
     boolean sure;
 
@@ -59,6 +64,7 @@ final class Progress {
 
     void probeAfter(long index) {
         mode = Mode.PROBING;
+        hasHadTurn = false;
         next = Math.max(index, match) + 1;
         probeDue = true;
         windowEndIndex = 0;

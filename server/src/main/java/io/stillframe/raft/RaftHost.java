@@ -31,8 +31,11 @@ public interface RaftHost extends Tuning {
     /** Whether the link to this node has room for more entries. */
     boolean hasRoomFor(int node);
 
-    /** Whether it is time for more old entries to a member that the group can do without. It is asked again each tick. */
-    boolean mayCatchUp(int node);
+    /**
+     * Whether it is time for more old entries to a member that the group can do without. If not, the host {@linkplain #wake wakes}
+     * the group when it may be. A member that has begun goes first, so that groups become whole one after another.
+     */
+    boolean mayCatchUp(int node, boolean hasBegun);
 
     /** Counts the payloads of such entries. A negative number gives back what was paid in advance. */
     void chargeCatchUp(long bytes);

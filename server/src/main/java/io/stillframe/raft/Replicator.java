@@ -59,7 +59,8 @@ final class Replicator {
         member.watch(raft.commit(), nowNanos);
         member.probeDue |= member.polled && isStreamingTo(member);
         member.polled = false;
-        if (!isAlive(member) || isSettled(member)) {
+        member.hasHadTurn &= isAlive(member);
+        if (!isAlive(member) || isSettled(member) || onlyAwaitsTurn(member)) {
             return false;
         }
         member.probeDue |= nowNanos - member.waitingSinceNanos > host.valueOf(PROBE_AFTER);
@@ -78,6 +79,7 @@ final class Replicator {
 
     /** A member is paced if it lacks committed entries, and a majority keeps up without it. */
     void replicate(Progress member, boolean paced) {
+        member.awaitsTurn = false;
         if (member.mode != Mode.COPYING && member.next <= log.baseIndex() && isAlive(member)) {
             startCopy(member);
         }
@@ -97,12 +99,18 @@ final class Replicator {
 
     /** A turn is paid for before its entries are read, or every range would start to read at once. */
     private boolean takeTurn(Progress member) {
-        if (member.prepaidBytes == 0 && host.mayCatchUp(member.node)) {
+        if (member.prepaidBytes == 0 && host.mayCatchUp(member.node, member.hasHadTurn)) {
+            member.hasHadTurn = true;
             long missing = log.lastIndex() - member.next + 1;
             member.prepaidBytes = Math.min(missing * ENTRY_BYTES_GUESS, host.valueOf(APPEND_BYTES_MAX));
             host.chargeCatchUp(member.prepaidBytes);
         }
-        return member.prepaidBytes > 0;
+        member.awaitsTurn = member.prepaidBytes == 0;
+        return !member.awaitsTurn;
+    }
+
+    private boolean onlyAwaitsTurn(Progress member) {
+        return member.awaitsTurn && !member.owesAnswer() && member.epoch == promises.heldFrom(member.node);
     }
 
     private void settleTurn(Progress member, List<Entry> sent) {

@@ -51,7 +51,7 @@ final class NodeParts {
         NodeHealth health = new NodeHealth(self);
         Liveness liveness = new Liveness(environment, diskCheck, outbox, clock, timeExchange, health);
         Vouching vouching = new Vouching(self, wal, loop, diskCheck, liveness, config.listener()::onVouchedFor);
-        services = new NodeServices(wal, new CatchUpPace(), liveness, vouching, health, clock, knownTimelines);
+        services = new NodeServices(wal, new CatchUpPace(loop), liveness, vouching, health, clock, knownTimelines);
 
         background = environment.newBackgroundWorkers("copy", COPY_THREADS);
         damage = new DamageWatch(environment);

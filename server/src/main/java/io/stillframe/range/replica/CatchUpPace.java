@@ -1,5 +1,10 @@
 package io.stillframe.range.replica;
 
+import java.util.Set;
+import java.util.SequencedSet;
+import java.util.LinkedHashSet;
+import java.util.HashSet;
+import io.stillframe.runtime.Loop;
 import io.stillframe.governor.ByteRate;
 import io.stillframe.governor.Flow;
 import java.time.Duration;
@@ -23,11 +28,25 @@ public final class CatchUpPace {
     /** This sends a whole log of 1 GiB within 40 s. */
     private static final double RISE_PER_PERIOD = 1.15;
 
+    private static final Duration BETWEEN_CALLS = Duration.ofMillis(10);
+    private static final int CALLED_AT_ONCE = 16;
+
+    private final Loop loop;
+
+    /** They need no ticks meanwhile, which for thousands of ranges would cost more than the entries do. */
+    private final SequencedSet<Replica> waiting = new LinkedHashSet<>();
+
+    private final Set<Replica> called = new HashSet<>();
+    private boolean calling;
     private final BitSet peersBehind = new BitSet();
     private volatile Flow flow = Flow.unlimited();
     private volatile boolean governed;
     private long proposedBytes;
     private double risingBytesPerSecond = BYTES_PER_SECOND_MIN;
+
+    public CatchUpPace(Loop loop) {
+        this.loop = loop;
+    }
 
     /** Until this is called there is no limit. Any thread may call it. */
     public void follow(Flow governedFlow) {
@@ -42,16 +61,47 @@ public final class CatchUpPace {
             flow.setLimits(Math.max((long) risingBytesPerSecond, needed), ByteRate.UNLIMITED);
         }
         proposedBytes = 0;
-        peersBehind.clear();
+        if (waiting.isEmpty()) {
+ peersBehind.clear();
+}
     }
 
     void onProposed(long bytes) {
         proposedBytes += bytes;
     }
 
-    boolean allows(int peer) {
+    /** If not, the replica is woken when it is its turn. */
+    boolean allows(Replica replica, int peer, boolean hasBegun) {
         peersBehind.set(peer);
-        return flow.delay().isZero();
+        boolean first = hasBegun || waiting.isEmpty() || called.contains(replica);
+        if (first && flow.delay().isZero()) {
+            return true;
+        }
+        if (first) {
+            waiting.addFirst(replica);
+        } else {
+            waiting.add(replica);
+        }
+        callSoon();
+        return false;
+    }
+
+    private void callSoon() {
+        if (!calling && !waiting.isEmpty()) {
+            calling = true;
+            loop.schedule(BETWEEN_CALLS, this::callNext);
+        }
+    }
+
+    private void callNext() {
+        calling = false;
+        called.clear();
+        while (!waiting.isEmpty() && called.size() < CALLED_AT_ONCE && flow.delay().isZero()) {
+            Replica next = waiting.removeFirst();
+            called.add(next);
+            next.wake();
+        }
+        callSoon();
     }
 
     void charge(long bytes) {

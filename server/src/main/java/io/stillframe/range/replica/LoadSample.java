@@ -1,5 +1,6 @@
 package io.stillframe.range.replica;
 
+import java.util.ArrayList;
 import io.stillframe.protocol.Key;
 import java.util.Arrays;
 import java.util.List;
@@ -32,8 +33,15 @@ final class LoadSample {
 
     List<Key> keys() {
         @Nullable Key[] sample = keys;
-        return sample == null
-                ? List.of()
-                : Arrays.stream(sample).filter(Objects::nonNull).toList();
+        if (sample == null) {
+            return List.of();
+        }
+        List<Key> found = new ArrayList<>(KEYS);
+        for (Key key : sample) {
+            if (key != null) {
+                found.add(key);
+            }
+        }
+        return found;
     }
 }

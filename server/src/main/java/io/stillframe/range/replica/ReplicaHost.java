@@ -82,8 +82,8 @@ record ReplicaHost(ReplicaServices services, Replica.Events events, Replica repl
     }
 
     @Override
-    public boolean mayCatchUp(int member) {
-        return services.shared().catchUp().allows(member);
+    public boolean mayCatchUp(int member, boolean hasBegun) {
+        return services.shared().catchUp().allows(replica, member, hasBegun);
     }
 
     @Override

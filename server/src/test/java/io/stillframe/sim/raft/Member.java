@@ -127,8 +127,12 @@ final class Member implements RaftHost {
     }
 
     @Override
-    public boolean mayCatchUp(int node) {
-        return simulator.chance(0.5);
+    public boolean mayCatchUp(int node, boolean hasBegun) {
+        boolean may = simulator.chance(0.5);
+        if (!may) {
+            wake();
+        }
+        return may;
     }
 
     @Override
