@@ -18,7 +18,8 @@ import java.util.function.Supplier;
 /** Decides which of a span's files a {@link SpanCopy} sends unchanged, and how it groups the other rows. */
 final class CopyPlan {
     /**
-     * The oldest runs that hold this share of the span are never packed with newer rows, so that an incremental need not read them.
+     * The oldest runs that hold this share of the span become one layer, which lands in the receiver's oldest run and
+     * stays there. The newer rows are kept apart, so that an incremental need not read the old ones.
      */
     private static final double BOTTOM_SHARE_MIN = 0.85;
 
@@ -76,54 +77,36 @@ final class CopyPlan {
                 .noneMatch(interval.span()::overlaps);
     }
 
-    /** Adds the lower layers, and gives the number of their runs. A run whose files mostly go unchanged is a layer by itself. */
+    /** Adds the lower layer, unless it would be too small for a file, and gives the number of its runs. */
     private int addBottom() {
-        int done = 0;
-        for (int index = 0; index < runs.size(); index++) {
-            if (isMostlyShipped(runs.get(index))) {
-                addLayer(runs.subList(done, index));
-                addLayer(runs.subList(index, index + 1));
-                done = index + 1;
-            }
-        }
-        int count = Math.max(done, countOldRuns());
-        addLayer(runs.subList(done, count));
-        return count;
-    }
-
-    private boolean isMostlyShipped(Run run) {
-        return slicesToShip(List.of(run)).stream().mapToLong(Slice::bytes).sum() > run.estimateBytes(interval) / 2;
-    }
-
-    /** None if they would be too small for a file. */
-    private int countOldRuns() {
         double wantedBytes = BOTTOM_SHARE_MIN * bytesFrom(0);
         int count = 0;
         long bytes = 0;
         while (count < runs.size() && bytes < wantedBytes) {
             bytes += runs.get(count++).estimateBytes(interval);
         }
-        return bytes < fileBytesMin ? 0 : count;
-    }
-
-    private void addLayer(List<Run> layer) {
+        if (bytes < fileBytesMin) {
+            return 0;
+        }
+        List<Run> bottom = runs.subList(0, count);
         Cursor done = interval.start();
-        for (Slice slice : slicesToShip(layer)) {
-            addPack(layer, new Interval(done, slice.interval().start()));
+        for (Slice slice : slicesToShip(bottom)) {
+            addPack(bottom, new Interval(done, slice.interval().start()));
             steps.add(new Ship(slice));
             done = slice.interval().end();
         }
-        addPack(layer, new Interval(done, interval.end()));
+        addPack(bottom, new Interval(done, interval.end()));
+        return count;
     }
 
     /** In order. None shares a key with another of the runs. */
-    private List<Slice> slicesToShip(List<Run> layer) {
+    private List<Slice> slicesToShip(List<Run> bottom) {
         List<Slice> shipped = new ArrayList<>();
-        for (Run run : layer) {
+        for (Run run : bottom) {
             for (Slice whole : run.overlapping(interval)) {
                 Slice slice = whole.part(interval);
                 Interval keys = Interval.of(slice.interval().span());
-                if (layer.stream()
+                if (bottom.stream()
                                 .allMatch(other ->
                                         other == run || other.overlapping(keys).isEmpty())
                         && isWorthShipping(slice)) {

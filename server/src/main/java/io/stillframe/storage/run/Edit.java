@@ -44,15 +44,14 @@ public final class Edit {
         }
     }
 
-    /** Adds rows that are newer than any in their interval. Each slice sinks as far as the rows beneath it allow. */
+    /** Adds rows that are newer than any in their interval. Those that overlap nothing go straight to the oldest run. */
     public void ingest(Run.Origin origin, long arrival, List<Slice> slices) {
         Run.Arrived arrived = new Run.Arrived(Run.Arrived.UNSEEN.before(), arrival);
         List<Slice> overlapping = new ArrayList<>();
         for (Slice slice : slices) {
-            int index = lowestRunFor(slice, overlapping);
-            if (index < runs.size()) {
-                runs.set(index, runs.get(index).with(arrived));
-                replace(index, slice.interval(), List.of(slice));
+            if (fitsInOldest(slice, overlapping)) {
+                runs.set(0, runs.getFirst().with(arrived));
+                replace(0, slice.interval(), List.of(slice));
             } else {
                 overlapping.add(slice);
             }
@@ -121,18 +120,14 @@ public final class Edit {
         return removed;
     }
 
-    /**
-     * The number of runs if it must go on top. Above its own run whole keys count: a copy's file may go on with the versions of
-     * the key that ended the last.
-     */
-    private int lowestRunFor(Slice slice, List<Slice> goingOnTop) {
+    /** Above the oldest run whole keys count: a copy's file may go on with the versions of the key that ended the last. */
+    private boolean fitsInOldest(Slice slice, List<Slice> goingOnTop) {
         Interval keys = Interval.of(slice.interval().span());
-        int index = runs.size();
-        boolean blocked = goingOnTop.stream().anyMatch(other -> !other.interval().intersect(keys).isEmpty());
-        while (!blocked && index > 0 && runs.get(index - 1).overlapping(slice.interval()).isEmpty()) {
-            blocked = !runs.get(--index).overlapping(keys).isEmpty();
-        }
-        return index;
+        return !runs.isEmpty()
+                && runs.getFirst().overlapping(slice.interval()).isEmpty()
+                && runs.stream().skip(1).allMatch(run -> run.overlapping(keys).isEmpty())
+                && (goingOnTop.isEmpty()
+                        || goingOnTop.getLast().interval().intersect(keys).isEmpty());
     }
 
     private int indexOf(Run run) {
