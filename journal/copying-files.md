@@ -68,3 +68,18 @@ in Java. Sending from the file would avoid that, but could not check the checksu
 That rebuild sent most files unchanged. `bench/bulk-costs` on the same machine gave 9.2 for such a one, and 13.3 and 15.9 after its
 load, where most are packed and the receiver spent 1.6 to 1.9 on compactions, which were not traced. So the goal of 2 is missed by far.
 **What the new loop gains for the writes' p99 was not measured:** the one comparison on a quiet machine ran out of its time.
+
+## A layer for each large run, again
+
+The first attempt lost because the receiver stacked the layers and compacted them. So this one ("Copy each large run as its own files") also let each file sink to the lowest
+run that it could lie in. Every run whose files could mostly go unchanged was a layer by itself. One run each of `bench/bulk-costs --steps rebuild`,
+after a load of 2 GB, on a machine with a load of 100, in CPU-seconds for a GB:
+
+| | All, less what idle nodes use | Compilers | Copy threads | Range loops | Links | Compactions |
+|---|--:|--:|--:|--:|--:|--:|
+| Two layers | 17.5 | 7.0 | 4.2 | 3.0 | 1.6 | 1.2 |
+| A layer for each large run | 15.6 | 6.9 | 4.4 | 3.6 | 1.8 | 1.7 |
+
+No thread saved anything, so the first column's difference is noise, and the change was taken back. Probably each run had too little of a range
+for a file to go unchanged; that was not checked, nor was an aged store. **The goal of 2 is still missed.** At this size compiling alone is
+above it, so showing it needs tens of GB.
