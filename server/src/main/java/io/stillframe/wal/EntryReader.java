@@ -68,13 +68,18 @@ final class EntryReader {
     private static int[] chunkBytesAt(List<Address> addresses) {
         int[] bytes = new int[addresses.size()];
         for (int i = bytes.length - 1; i >= 0; i--) {
-            long gap = i + 1 < bytes.length ? addresses.get(i + 1).location() - addresses.get(i).location() : 0;
-            bytes[i] = gap > 0 && gap <= GAP_BYTES_MAX ? Math.min(CHUNK_BYTES_MAX, (int) gap + bytes[i + 1]) : RECORD_BYTES_GUESS;
+            long gap = i + 1 < bytes.length
+                    ? addresses.get(i + 1).location() - addresses.get(i).location()
+                    : 0;
+            bytes[i] = gap > 0 && gap <= GAP_BYTES_MAX
+                    ? Math.min(CHUNK_BYTES_MAX, (int) gap + bytes[i + 1])
+                    : RECORD_BYTES_GUESS;
         }
         return bytes;
     }
 
-    private static Entry readOne(Address address, LogSegment segment, FileWindow window, int chunkBytes) throws IOException {
+    private static Entry readOne(Address address, LogSegment segment, FileWindow window, int chunkBytes)
+            throws IOException {
         long offset = segment.offsetOf(address.location());
         ByteBuffer prefix = window.read(offset, Integer.BYTES, chunkBytes);
         int length = prefix.limit() < Integer.BYTES ? 0 : Math.max(0, prefix.getInt());

@@ -1,14 +1,14 @@
 package io.stillframe.range.replica;
 
-import java.util.Set;
-import java.util.SequencedSet;
-import java.util.LinkedHashSet;
-import java.util.HashSet;
-import io.stillframe.runtime.Loop;
 import io.stillframe.governor.ByteRate;
 import io.stillframe.governor.Flow;
+import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
 
 /**
  * How fast this node's leaders send old entries to members that their ranges can do without.
@@ -62,8 +62,8 @@ public final class CatchUpPace {
         }
         proposedBytes = 0;
         if (waiting.isEmpty()) {
- peersBehind.clear();
-}
+            peersBehind.clear();
+        }
     }
 
     void onProposed(long bytes) {
@@ -96,7 +96,9 @@ public final class CatchUpPace {
     private void callNext() {
         calling = false;
         called.clear();
-        while (!waiting.isEmpty() && called.size() < CALLED_AT_ONCE && flow.delay().isZero()) {
+        while (!waiting.isEmpty()
+                && called.size() < CALLED_AT_ONCE
+                && flow.delay().isZero()) {
             Replica next = waiting.removeFirst();
             called.add(next);
             next.wake();

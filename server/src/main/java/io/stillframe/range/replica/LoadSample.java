@@ -1,10 +1,8 @@
 package io.stillframe.range.replica;
 
-import java.util.ArrayList;
 import io.stillframe.protocol.Key;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A count of one replica's requests, and some of their keys. Threads race on it freely: it is only an estimate. */
