@@ -71,7 +71,7 @@ load, where most are packed and the receiver spent 1.6 to 1.9 on compactions, wh
 
 ## A layer for each large run, again
 
-The first attempt lost because the receiver stacked the layers and compacted them. So this one ("Copy each large run as its own files") also let each file sink to the lowest
+The first attempt lost because the receiver stacked the layers and compacted them. So this one (d773e2c5) also let each file sink to the lowest
 run that it could lie in. Every run whose files could mostly go unchanged was a layer by itself. One run each of `bench/bulk-costs --steps rebuild`,
 after a load of 2 GB, on a machine with a load of 100, in CPU-seconds for a GB:
 
