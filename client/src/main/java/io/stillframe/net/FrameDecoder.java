@@ -1,16 +1,14 @@
 package io.stillframe.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.Limits;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -42,12 +40,6 @@ final class FrameDecoder extends ByteToMessageDecoder {
     private final Consumer<byte[]> receiver;
     private final Predicate<byte[]> refuses;
     private final Runnable onSlowFrame;
-
-    /** The start of a large frame, without its header. Netty would copy that to new native memory each time it grew. */
-    private final List<byte[]> pieces = new ArrayList<>(0);
-
-    private int piecesBytes;
-    private int largeFrameBytes;
     private boolean timingFrame;
     private long frameNotedNanos;
     private int budgetedBytes;
@@ -90,72 +82,32 @@ final class FrameDecoder extends ByteToMessageDecoder {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
         skip(in);
-        for (byte[] frame = nextFrame(context, in); frame != null; frame = nextFrame(context, in)) {
+        while (in.readableBytes() >= Integer.BYTES) {
+            int length = in.getInt(in.readerIndex());
+            if (length < 0 || length > Limits.FRAME_BYTES_MAX) {
+                in.skipBytes(in.readableBytes());
+                throw new DecoderException(describeBadLength(context, length));
+            }
+            if (in.readableBytes() - Integer.BYTES < length) {
+                break;
+            }
+            byte[] frame = new byte[length];
+            in.skipBytes(Integer.BYTES).readBytes(frame);
             sawFrame = true;
             timingFrame = false;
             receiver.accept(frame);
         }
         progressed = sawFrame;
-        if (in.readableBytes() > UNBUDGETED_BYTES) {
-            keepPiece(in);
-        }
-        if (hasNoRoomFor(heldBytes(in)) && refuses.test(Arrays.copyOf(pieces.getFirst(), START_BYTES))) {
-            bytesToSkip = largeFrameBytes - piecesBytes;
-            dropPieces();
+        if (hasNoRoomFor(in.readableBytes())
+                && refuses.test(ByteBufUtil.getBytes(in, in.readerIndex() + Integer.BYTES, START_BYTES))) {
+            bytesToSkip = in.readInt();
             skip(in);
         }
-        hold(heldBytes(in));
+        hold(in.readableBytes());
         if (isInsideFrame()) {
             watchForStall(context);
             noteProgress(context.executor().ticker().nanoTime());
         }
-    }
-
-    private byte @Nullable [] nextFrame(ChannelHandlerContext context, ByteBuf in) {
-        if (!pieces.isEmpty()) {
-            return piecesBytes + in.readableBytes() < largeFrameBytes ? null : joinPieces(in);
-        }
-        if (in.readableBytes() < Integer.BYTES) {
-            return null;
-        }
-        int length = in.getInt(in.readerIndex());
-        if (length < 0 || length > Limits.FRAME_BYTES_MAX) {
-            in.skipBytes(in.readableBytes());
-            throw new DecoderException(describeBadLength(context, length));
-        }
-        if (in.readableBytes() - Integer.BYTES < length) {
-            return null;
-        }
-        byte[] frame = new byte[length];
-        in.skipBytes(Integer.BYTES).readBytes(frame);
-        return frame;
-    }
-
-    private void keepPiece(ByteBuf in) {
-        if (pieces.isEmpty()) {
-            largeFrameBytes = in.readInt();
-        }
-        byte[] piece = new byte[in.readableBytes()];
-        in.readBytes(piece);
-        pieces.add(piece);
-        piecesBytes += piece.length;
-    }
-
-    private byte[] joinPieces(ByteBuf rest) {
-        ByteBuffer frame = ByteBuffer.allocate(largeFrameBytes);
-        pieces.forEach(frame::put);
-        dropPieces();
-        rest.readBytes(frame);
-        return frame.array();
-    }
-
-    private void dropPieces() {
-        pieces.clear();
-        piecesBytes = 0;
-    }
-
-    private int heldBytes(ByteBuf in) {
-        return in.readableBytes() + (pieces.isEmpty() ? 0 : Integer.BYTES + piecesBytes);
     }
 
     private void noteProgress(long nowNanos) {
@@ -170,7 +122,6 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
     @Override
     protected void handlerRemoved0(ChannelHandlerContext context) {
-        dropPieces();
         hold(0);
         stopWatching();
     }
@@ -189,7 +140,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
     }
 
     private boolean isInsideFrame() {
-        return bytesToSkip > 0 || !pieces.isEmpty() || actualReadableBytes() > 0;
+        return bytesToSkip > 0 || actualReadableBytes() > 0;
     }
 
     /** A frame that is alone always has room. */

@@ -13,7 +13,6 @@ import io.stillframe.protocol.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -51,25 +50,6 @@ class FrameDecoderTest {
         }
 
         assertThat(frames).containsExactlyElementsOf(sent);
-    }
-
-    @Property(tries = 100)
-    void largeFramesSurviveAnyCuttingAndGiveTheirMemoryBack(
-            @ForAll @Size(max = 5) List<@IntRange(max = 400_000) Integer> lengths,
-            @ForAll @IntRange(min = 999, max = 200_000) int step) {
-        List<byte[]> sent = lengths.stream().map(byte[]::new).toList();
-        sent.forEach(new Random(step)::nextBytes);
-
-        framesSurviveAnyCuttingOfTheStream(sent, step);
-        assertThat(budget.heldBytes()).isZero();
-    }
-
-    @Example
-    void aSenderThatStallsWithinALargeFrameIsCutOff() {
-        EmbeddedChannel channel = open();
-        channel.writeInbound(Unpooled.copyInt(0, 1 << 20), Unpooled.wrappedBuffer(new byte[100_000]));
-
-        assertThatThrownBy(() -> idle(channel)).hasMessageContaining("no whole frame");
     }
 
     @Property

@@ -1,6 +1,5 @@
 package io.stillframe.wal;
 
-import io.stillframe.protocol.Limits;
 import io.stillframe.runtime.Loop;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -10,12 +9,7 @@ import java.util.List;
 /** Gathers records into batches, and keeps at most one batch on its way to the disk. */
 final class GroupCommit {
     private static final int BUFFER_BYTES_MIN = 4 << 10;
-
-    /** Room for the small records that share a batch with a large one. */
-    private static final int SLACK_BYTES = 512 << 10;
-
-    /** A steady stream of the largest values makes no new buffers. */
-    private static final int BUFFER_BYTES_KEPT_MAX = Limits.VALUE_BYTES_MAX + 2 * SLACK_BYTES;
+    private static final int BUFFER_BYTES_KEPT_MAX = 4 << 20;
 
     /**
      * Damage to the very last batch looks like a torn write, so a log that falls idle ends with an empty batch. One bad
@@ -84,8 +78,7 @@ final class GroupCommit {
     long add(LogRecord record) {
         int bytes = record.storedBytes();
         if (pending.remaining() < bytes) {
-            int capacity = Math.addExact(
-                    pending.position(), Math.max(bytes + Math.min(bytes, SLACK_BYTES), pending.position()));
+            int capacity = Math.addExact(pending.position(), Math.max(bytes, pending.position()));
             pending = ByteBuffer.allocate(capacity).put(pending.flip());
         }
         long location = pendingLocation + pending.position();
