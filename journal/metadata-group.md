@@ -13,9 +13,9 @@ from memory, and a node can never hear of a GC threshold that is not committed.
 
 The alternative was to apply commands on every replica. It was rejected by reasoning, not measured: liveness, placement
 and the backup coordinator all depend on clocks and calls, so they would have needed a leader-only half anyway. The
-price of our choice is the load at each change of leader: 755 ms of CPU for 100,000 ranges.
+price of our choice was the load at each change of leader, until [voters were kept warm](#warm-voters-and-counts-by-cohort): 755 ms of CPU for 100,000 ranges.
 
-Descriptors are stored. Leaseholders, sizes and load are not: each node sends them again to a new leader.
+Descriptors are stored. Leaseholders, sizes and load are not: the nodes report them.
 
 ## What it costs
 
@@ -47,6 +47,35 @@ Each stand-in has news of five ranges a second, and refuses every move, so place
 Of three real nodes with 20,000 replicas each, one was killed and restarted, on an early 0.7.0. `status` called all ranges whole after 88 s.
 The node took 11 s to serve, and `ReplicaTable.publish` had 633 of its range loop's 740 samples in that time. After that the count fell by about 600 ranges a second,
 which is the pace of the other two nodes' reports.
+
+## Warm voters, and counts by cohort
+
+| Change | Why |
+|---|---|
+| Nodes send their numbered news to every voter, each from where it has heard to | A successor need not load or relearn anything before it leads. A relay through the leader needs fewer connections, but a new voter would need a snapshot from it; not built |
+| The rows are read during the term, and then all differences are written | Feeding followers from the log would be exact, but would leave a second path for a cold start; not built |
+| Ranges that stand alike are one cohort | Whether a range is whole depends on its nodes' liveness and on time, so plain counters would need a walk at each such change. There are about ten cohorts for each node |
+| A backlog is sent without a rest or a new listing, and the table of replicas is built once | These were the two causes of the slow restart above |
+
+| One run each, as above | Before | After | Target |
+|---|---|---|---|
+| The first split after the kill | 10.6 s | 3.1 s | 2 s |
+| Median `status` | 932 ms | 65 ms | 100 ms |
+| Median split | 1,905 ms | 168 ms | |
+| The leader's process | 1.7 cores | 1.7 cores | 0.5 |
+| A restart with 20,000 replicas | 88 s | 8 s | 10 s |
+
+The changes were not measured one by one. On six shared cores at a load of 100, the first three were 5.1 s, 154 ms and 188 ms.
+There the control loop took 0.65 cores and the compiler 0.4. Half of that loop's samples were the placer's, mostly in `searchCopysets`, and a twenty-fifth were the counts.
+That search now skips sets that cannot win, which is not in these figures. The benchmark cannot show a balanced cluster at rest.
+
+A million ranges ran only on those six shared cores, with heaps of 2 GiB; `docs/scale.md` has the figures. Storing them took 234 s, so a first run ended at the benchmark's
+limit of three minutes, and the second ran with that raised. We did not find out where the 9.9 s until the first split went.
+
+**Several Raft groups for the directory** were not built. On the shared cores, ten times the ranges left `status` and splits no slower (106 and 141 ms against 154 and 188, at a somewhat lower load),
+and in the profile at 100,000 the range loop and the store's writer had 16 of 286 samples. So the steady work does not call for them. The change of leader, and a start of all voters, leave that open.
+
+The first version put news of the metadata group in the place of the first range of keys, since both start at the empty key. It passed 121 tests, and failed 44 of 300 `cluster` seeds.
 
 ## Removed replicas
 
