@@ -68,5 +68,14 @@ machine, where a node was away for 20 s or more at each kill. All four runs stop
 | The same again | One merge of two. It took 61 s, through the loss of its worker and then of its leader |
 | Five days | Two merges, which both outlived their worker. The first pass of the proof took over three minutes, so no merge was proved and nothing pruned |
 
-The likely causes, not confirmed: samples wait in the leader's memory for the next incremental, and go with that leader. A dead worker holds its
-tasks for a quarter of such a day. And the first pass is spent on the exported full, which needs no proof. It could begin anew at the first merge.
+The first guesses were samples that go with their leader, and a first pass that is spent on the exported full. The slow pass had another cause:
+[the proof ignored its rate](bugs/the-proof-ignores-its-rate-beside-traffic.md). Two more runs followed that fix, on 20 shared cores.
+
+| Run | Load | Result |
+|---|--:|---|
+| Three days | About 160 | One merge of two, so it was stopped. A node or a worker took 25 s to start |
+| Five days | About 85 | Two merges outlived their worker. The first was proved in 37 s, and the exported full was pruned. Two restores equalled the load generator's record. The run still failed |
+
+That last run failed for three reasons. It had never written the words whose increments must fail, so the checker knew no writer of those
+keys; that is mended, and has not been run in full. It has no bank, whose promise the checker counts as untested. And disk use did not level off,
+since only one merge was proved: one that outlasts its minute makes the schedule skip the next. No run was made on a quiet machine.

@@ -79,6 +79,7 @@ class Days:
         time.sleep(5)
         # The checker needs every version that clients write, so they start after the first backup's timestamp.
         persist(lambda: require(any(int(job["as_of"] or 0) for job in self._jobs()), "no backup has begun"), 30)
+        self._write_words()
 
     def live(self, days):
         """Returns the bytes on each day: in the collection at its end, and in the stores at their smallest."""
@@ -141,6 +142,13 @@ class Days:
                                  rows=[row[:2] for row in rows])
         shutil.rmtree(self._folder / f"restored-{moment}")
         print(f"Restored {moment} into {len(target.nodes)} nodes.", flush=True)
+
+    def _write_words(self):
+        """Clients increment these keys, and expect that to fail."""
+        session = Session(self._cluster.redis_addresses[0], None, self._record)
+        session.connect()
+        replies = session.pipeline([("SF.PUT", group + keyspace.GROUP_WORD, "word") for group in keyspace.GROUPS])
+        require(not any(isinstance(reply, resp.Error) for reply in replies), f"a write failed: {replies}")
 
     def _require_merged_fulls(self, exported):
         merged = self._collection.merged

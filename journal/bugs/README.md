@@ -81,6 +81,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [Every round wrote one name twice, and was throttled](every-round-writes-one-name-twice.md)
 - [One failed incremental let the schedule's history go](failed-incremental-lets-the-schedules-history-go.md)
 - [`fingerprint URI` failed beside a continuous schedule](fingerprint-of-a-continuous-collection-fails.md)
+- [A finished merge waited for its lost answer](a-finished-merge-waits-for-its-lost-answer.md)
 - [A new schedule did not follow the backups that were there](new-schedule-does-not-follow-a-backup-by-hand.md)
 - [No warning while a scheduled backup waited for its share](no-warning-while-a-scheduled-backup-waits-for-its-share.md)
 - [One node without its share stopped every scheduled backup](one-unmounted-node-stops-scheduled-backups.md)
@@ -93,6 +94,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A scheduled full waited for ever for a manifest that could not be read](scheduled-full-waits-for-an-unreadable-manifest.md)
 - [A skipped run was forgotten when the earlier one ended](skipped-run-is-forgotten-when-the-earlier-one-ends.md)
 - [A backup that was stuck at its manifest held history until the disk was full](stuck-manifest-holds-history-until-the-disk-is-full.md)
+- [The proof ignored its rate beside traffic](the-proof-ignores-its-rate-beside-traffic.md)
 - [A warning about folding outlasted its cause](warning-about-folding-outlasts-its-cause.md)
 - [The warning about a replica that differs left out a dropped schedule's rounds](warning-omits-a-dropped-schedule.md)
 
