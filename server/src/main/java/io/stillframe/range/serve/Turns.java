@@ -97,7 +97,8 @@ final class Turns {
         @Override
         public boolean advance(Replica replica) {
             ReplicaView view = replica.view();
-            if (!view.serves(proposal.command().routingKey())) {
+            if (view.lease() == null
+                    || !view.served().contains(proposal.command().routingKey())) {
                 abandon();
                 return true;
             }
