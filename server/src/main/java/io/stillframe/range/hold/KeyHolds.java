@@ -43,12 +43,11 @@ final class KeyHolds {
         long lowest = base;
         long highest = base;
         for (Hold hold : holds) {
-            // One that has committed is sure to come before the newcomer.
-            lowest += hold.committed ? hold.use.delta() : Math.min(0, hold.use.delta());
-            highest += hold.committed ? hold.use.delta() : Math.max(0, hold.use.delta());
+            lowest += Math.min(0, hold.use.delta());
+            highest += Math.max(0, hold.use.delta());
         }
-        if (Math.min(base, lowest) < use.least()) {
-            return Math.max(base, highest) < use.least();
+        if (lowest < use.least()) {
+            return highest < use.least();
         }
         lowest += Math.min(0, use.delta());
         for (Hold hold : holds) {

@@ -97,8 +97,7 @@ final class Turns {
         @Override
         public boolean advance(Replica replica) {
             ReplicaView view = replica.view();
-            if (view.lease() == null
-                    || !view.served().contains(proposal.command().routingKey())) {
+            if (!view.serves(proposal.command().routingKey())) {
                 abandon();
                 return true;
             }

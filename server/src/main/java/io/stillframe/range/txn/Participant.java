@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 /** Takes coordinators' prepares and outcomes to this node's ranges. Any thread may call it. */
 final class Participant {
     /** It may be in a deadlock, which lasts until one of its tries gives up. */
-    static final Duration IMPATIENT = Duration.ofMillis(10);
+    private static final Duration IMPATIENT = Duration.ofMillis(10);
 
     private static final Response NO_ROOM = new Response.Failure(
             ErrorCode.OVERLOADED, "too many transactions are unfinished on this node; retry after a pause");
@@ -26,7 +26,7 @@ final class Participant {
         this.held = held;
     }
 
-    private static Duration patience(boolean patient) {
+    static Duration patience(boolean patient) {
         return patient ? Proposal.PATIENT : IMPATIENT;
     }
 

@@ -19,7 +19,6 @@ import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.serve.Proposal;
 import io.stillframe.range.state.LogCommand;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -29,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** One round of prepares, and the decision that follows if they all succeed. */
 final class Try implements Proposal.Stamper {
     private static final int PREPARES_IN_FLIGHT_MAX = 32;
-    private static final int ROUNDS_OF_PATIENCE = 5;
-    private static final Duration SHORT_PATIENCE_MAX = Duration.ofMillis(100);
 
     /** Beyond this the anchor's part votes too, so that the size of the whole reply is known before the decision. */
     private static final int UNCOUNTED_REPLY_BYTES_MAX = 64 << 10;
@@ -48,7 +45,6 @@ final class Try implements Proposal.Stamper {
     private final Replica decider;
     private final ReplicaView began;
     private final boolean inKeyOrder;
-    private final long beganNanos;
     private final Deque<Part> unsent = new ArrayDeque<>(2);
     private final List<Part> awaited = new ArrayList<>(2);
     private final List<Part> prepared = new ArrayList<>(2);
@@ -73,7 +69,6 @@ final class Try implements Proposal.Stamper {
         this.stamps = coordinator.stamps();
         this.decider = decider;
         this.began = began;
-        this.beganNanos = coordinator.loop.nanoTime();
         this.inKeyOrder = inKeyOrder;
         this.results = new Results(coordinator, transaction);
         List<Part> parts = transaction.whole.cut(this::rangeOf);
@@ -236,14 +231,8 @@ final class Try implements Proposal.Stamper {
             patient &= span.start().isBefore(transaction.anchor);
         }
         coordinator.requests.propose(
-                new Proposal(decision, above + 1, patient ? Proposal.PATIENT : shortPatience(), this),
+                new Proposal(decision, above + 1, Participant.patience(patient), this),
                 outcome -> coordinator.loop.execute(() -> onDecided(outcome, spans)));
-    }
-
-    /** A hold lasts about three rounds, and under load a round takes far longer than usual. The prepares have just timed one. */
-    private Duration shortPatience() {
-        long roundsNanos = ROUNDS_OF_PATIENCE * (coordinator.loop.nanoTime() - beganNanos);
-        return Duration.ofNanos(Math.clamp(roundsNanos, Participant.IMPATIENT.toNanos(), SHORT_PATIENCE_MAX.toNanos()));
     }
 
     @Override

@@ -44,17 +44,6 @@ class HoldsTest {
         assertThat(holds.admit(tryOf(2, 0), ADDING)).isFalse();
     }
 
-    @Test
-    void aCommittedCreditCountsForLaterDebitsBeforeItIsWritten() {
-        Holds holds = new Holds();
-        KeyUse debit = new KeyUse(Access.ADD, -60, 60);
-        holds.add(new Hold(tryOf(1, 0), KEY, KEY, debit, null, 10), 100);
-        assertThat(holds.admit(tryOf(2, 0), Map.of(KEY, debit))).isFalse();
-
-        holds.add(Hold.joining(tryOf(3, 0), KEY, new KeyUse(Access.ADD, 20, KeyUse.UNBOUNDED), 20), 0);
-        assertThat(holds.admit(tryOf(2, 0), Map.of(KEY, debit))).isTrue();
-    }
-
     private static TryId tryOf(int node, long run) {
         return new TryId(new CommitStamps(node, run).coordinator(), 1);
     }
