@@ -51,6 +51,29 @@ These options were dropped by reasoning, and not built.
 - **A span is held first, and searched afterwards.** The first design searched first, as a watch does, and trusted the marks for what came between. Marks are hashes, and say nothing of a span.
 - **Spans come before keys,** since the search would wait for the try's own holds. Such a try cannot take everything in key order, so it never waits long, and backs off at random.
 
+## Speed
+
+The aims were 100,000 transfers a second on three nodes of four cores, 80,000 with one fee account, and a p99 of 20 ms beside a backup. All three are missed.
+
+`bench/transfers --keys 200000 --warm-up 20 --rate 25000 --cores 0-3/4-7/8-11 --client-cores 12-19` ran three times on a quiet AMD EPYC machine. Three durable nodes had four cores and 4 GiB of heap
+each, and 2,048 transfers were in flight. All rows but the third come from a build with the change that lost, below.
+
+| Transfers | A second | p99, ms |
+|---|--:|--:|
+| Between any two accounts | 57,000 to 66,000 | 86 to 170 |
+| Each also credits one fee account | 35,000 to 39,000 | 80 to 107 |
+| Skew 0.99, where a hot account's balance covers only a few debits | 16,000 to 23,000 | 900 to 2,100 |
+| With the fee account, at a fixed rate, while full backups follow one another | 25,000 | 119 to 228 |
+
+- **Uniform transfers are bound by CPU,** at about 150 µs over all nodes: 42 on the store writers, 30 on the range loops, 28 on the coordinators and 27 on the network loops. The profile is flat. A transfer is
+  three log entries on three replicas, and up to three requests. Sending and logging a range's prepares and outcomes in batches is the next thing to try.
+- **With a fee account, one node coordinates everything,** and the three together use only 6.5 of their 12 cores.
+- **Skewed transfers probably wait for nearly empty hot accounts.** The generator's accounts open with 1,000 and pay up to 100, so few debits fit side by side. This was not confirmed by counting.
+
+**A change that lost** (the commit "Let more debits share a hot account") did two things. It counted committed credits before they were written, and let a decision wait five rounds for its key in place of 10 ms.
+Skewed transfers fell from 16,400, 19,800 and 23,100 a second to 13,900, 12,100 and 13,500, in alternating runs on a quiet machine. The two were not measured apart. The guess is that the longer
+wait prolongs deadlocks between the hottest accounts.
+
 ## For expiry
 
 A hold keeps the value that it will write. A vote will also have to carry the earliest deadline among the keys that it read, and the decision

@@ -16,6 +16,7 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import io.stillframe.range.state.Fences;
 import io.stillframe.storage.Store;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -68,6 +69,26 @@ class TransactionTest {
         assertThat(cluster.get("a")).isEqualTo("100");
         assertThat(cluster.get("m")).isNull();
         awaitNothingUnfinished();
+    }
+
+    @Test
+    void ofSeveralFailedStepsTheFirstIsReported() {
+        cluster.put("m", "text");
+        cluster.put("x", "text");
+        Step overflow = new Step.Increment(A, Long.MAX_VALUE);
+        for (Key text : List.of(M, X)) {
+            for (Key anchor : List.of(A, text)) {
+                List<Step> steps = List.of(overflow, new Step.Increment(text, 1));
+                assertThat(((Response.Failure)
+                                        cluster.ask(attempt(new Write(List.of(), steps, false).withAnchor(anchor))))
+                                .message())
+                        .contains("overflow");
+                assertThat(((Response.Failure) cluster.ask(
+                                        attempt(new Write(List.of(), steps.reversed(), false).withAnchor(anchor))))
+                                .message())
+                        .contains("not an integer");
+            }
+        }
     }
 
     @Test
@@ -204,8 +225,9 @@ class TransactionTest {
         assertThat(cluster.ask(fence)).isInstanceOf(Response.Redirect.class);
         assertThat(((Response.Failure) cluster.ask(transfer(1, M))).code()).isEqualTo(ErrorCode.RESTORING);
         cluster.delayRequests(_ -> false);
-        cluster.await(stuck);
-        assertThat(cluster.ask(fence)).isInstanceOf(Response.Done.class);
+        assertThat(sums(cluster.await(stuck))).containsExactly("70", "30", "30");
+        long fencedAt = ((Response.Done) cluster.ask(fence)).timestamp();
+        assertThat(cluster.ask(new Request.Get(List.of(A), fencedAt))).isEqualTo(Fences.REFUSAL);
     }
 
     @Test

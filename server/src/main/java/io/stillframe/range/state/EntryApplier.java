@@ -239,8 +239,9 @@ final class EntryApplier {
 
     /** The fence stops new prepares at once. Its job hears of it only once the old ones have ended, and asks again until then. */
     private Response fence(long job, Span part) {
-        Response raised = setFences(state.shape.fences().raise(job, part, timestamp));
-        return raised instanceof Response.Done && state.peekAtHolds().isAnyHeld(part) ? NOT_SERVED : raised;
+        boolean held = state.peekAtHolds().isAnyHeld(part);
+        Response raised = setFences(state.shape.fences().raise(job, part, held ? Fences.DRAINING : timestamp));
+        return raised instanceof Response.Done && held ? NOT_SERVED : raised;
     }
 
     private Response write(LogCommand.Attempt attempt, LogCommand.@Nullable Decide decide) {

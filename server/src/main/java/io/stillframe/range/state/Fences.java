@@ -21,6 +21,9 @@ public final class Fences {
 
     private static final long STANDING = Long.MAX_VALUE;
 
+    /** The start of a fence that waits for transactions to end. It hides no past yet, since their results are read from there. */
+    static final long DRAINING = STANDING - 1;
+
     record Fence(long job, Span span, long since, long until) {
         boolean stands() {
             return until == STANDING;
@@ -114,7 +117,7 @@ public final class Fences {
             if (!fence.span().overlaps(span) || fence.job() == FenceToken.GATE || (!sameJob && !fence.stands())) {
                 result.add(fence);
             } else if (sameJob && fence.stands() && !FenceToken.supersedes(fence.job(), job)) {
-                result.add(new Fence(job, fence.span(), fence.since(), STANDING));
+                result.add(new Fence(job, fence.span(), Math.min(fence.since(), timestamp), STANDING));
             } else {
                 return null;
             }

@@ -113,11 +113,9 @@ public final class WriteEvaluator {
         List<StepResult> results = new ArrayList<>(write.steps().size());
         for (Step step : write.steps()) {
             StepResult result = applyStep(step);
-            if (!write.continueOnError() && result.status() == Status.NOT_AN_INTEGER) {
-                return new Outcome.Failed(ErrorCode.ERR, "value is not an integer or out of range");
-            }
-            if (!write.continueOnError() && result.status() == Status.OVERFLOW) {
-                return new Outcome.Failed(ErrorCode.ERR, "increment or decrement would overflow");
+            String error = write.continueOnError() ? null : errorOf(result);
+            if (error != null) {
+                return new Outcome.Failed(ErrorCode.ERR, error);
             }
             byte[] returned = result.value();
             returnedBytes += returned == null ? 0 : returned.length;
@@ -132,6 +130,15 @@ public final class WriteEvaluator {
         // A receipt keeps the results for a while.
         return new Outcome.Written(
                 timestamp, results.equals(ONE_STEP_DONE) ? ONE_STEP_DONE : StepResult.compact(results));
+    }
+
+    /** Null unless the step has failed. */
+    public static @Nullable String errorOf(StepResult result) {
+        return switch (result.status()) {
+            case NOT_AN_INTEGER -> "value is not an integer or out of range";
+            case OVERFLOW -> "increment or decrement would overflow";
+            case DONE, SKIPPED -> null;
+        };
     }
 
     private StepResult applyStep(Step step) {

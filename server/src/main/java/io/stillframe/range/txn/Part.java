@@ -31,12 +31,11 @@ final class Part {
             int place) {}
 
     private final List<Item> items;
-    private final boolean continueOnError;
+
     private @Nullable Write write;
 
-    private Part(List<Item> items, boolean continueOnError) {
+    private Part(List<Item> items) {
         this.items = items;
-        this.continueOnError = continueOnError;
     }
 
     static Part whole(Write write) {
@@ -49,7 +48,7 @@ final class Part {
             items.add(new Item(condition.key(), condition, null, -1));
         }
         items.sort(Comparator.comparing(Item::key));
-        return new Part(items, write.continueOnError());
+        return new Part(items);
     }
 
     /** Cuts it wherever the function, which gives a key's range, changes its answer. The parts are in key order. */
@@ -61,12 +60,12 @@ final class Part {
             Key key = items.get(i).key();
             Object next = key.equals(items.get(i - 1).key()) ? range : rangeOf.apply(key);
             if (!next.equals(range)) {
-                parts.add(new Part(items.subList(from, i), continueOnError));
+                parts.add(new Part(items.subList(from, i)));
                 from = i;
                 range = next;
             }
         }
-        parts.add(new Part(items.subList(from, items.size()), continueOnError));
+        parts.add(new Part(items.subList(from, items.size())));
         return parts;
     }
 
@@ -78,6 +77,7 @@ final class Part {
         return new Span(firstKey(), items.getLast().key().next());
     }
 
+    /** It goes on after a failed step, since only the coordinator can tell which of the transaction's is the first. */
     Write write() {
         if (write == null) {
             List<Condition> conditions = new ArrayList<>(0);
@@ -89,7 +89,7 @@ final class Part {
                     conditions.add(requireNonNull(item.condition()));
                 }
             }
-            write = new Write(conditions, steps, continueOnError);
+            write = new Write(conditions, steps, true);
         }
         return write;
     }

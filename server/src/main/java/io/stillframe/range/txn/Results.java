@@ -32,6 +32,17 @@ final class Results {
         part.place(own, results);
     }
 
+    /** Every part must have voted. */
+    Response.Failure firstFailure() {
+        for (StepResult result : results) {
+            String error = WriteEvaluator.errorOf(result);
+            if (error != null) {
+                return new Response.Failure(ErrorCode.ERR, error);
+            }
+        }
+        throw new IllegalStateException("no step has failed");
+    }
+
     /** Gives what takes the answer to the part's resolve. */
     Consumer<Response> expectSums(Part part, long commit) {
         awaited++;

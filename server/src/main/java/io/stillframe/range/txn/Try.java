@@ -19,6 +19,7 @@ import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.serve.Proposal;
 import io.stillframe.range.state.LogCommand;
+import io.stillframe.range.state.WriteEvaluator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -57,7 +58,8 @@ final class Try implements Proposal.Stamper {
     private Phase phase = Phase.PREPARING;
     private long newestVote;
     private long returnedBytes;
-    private Response.@Nullable Failure failedStep;
+    private boolean hasFailedStep;
+    private Response.@Nullable Failure refusal;
 
     /** The range loop sets it, before the decision's outcome comes from there. */
     private long stamp;
@@ -155,7 +157,7 @@ final class Try implements Proposal.Stamper {
             case Response.Written written when written.applied() -> onYes(part, written);
             case Response.Failure failure
             when failure.code() == ErrorCode.ERR || failure.equals(Response.Failure.WRITE_RETURNS_TOO_MUCH) -> {
-                failedStep = failure;
+                refusal = failure;
                 prepare();
             }
             default -> onRefused(part.firstKey(), vote);
@@ -175,13 +177,15 @@ final class Try implements Proposal.Stamper {
         for (StepResult result : vote.results()) {
             byte[] value = result.value();
             returnedBytes += value == null ? 0 : value.length;
+            hasFailedStep |= WriteEvaluator.errorOf(result) != null
+                    && !transaction.attempt.write().continueOnError();
         }
         if (returnedBytes > Limits.REQUEST_BYTES_MAX) {
-            failedStep = Response.Failure.WRITE_RETURNS_TOO_MUCH;
+            refusal = Response.Failure.WRITE_RETURNS_TOO_MUCH;
         } else {
             results.take(part, vote.results());
         }
-        if (returnedBytes > UNCOUNTED_REPLY_BYTES_MAX && own != null) {
+        if ((hasFailedStep || returnedBytes > UNCOUNTED_REPLY_BYTES_MAX) && own != null) {
             unsent.add(own);
             own = null;
         }
@@ -204,6 +208,7 @@ final class Try implements Proposal.Stamper {
 
     private void decide() {
         phase = Phase.DECIDING;
+        refusal = hasFailedStep && refusal == null ? results.firstFailure() : refusal;
         List<Span> spans = new ArrayList<>(prepared.size());
         prepared.forEach(part -> spans.add(part.span()));
         if (spanCheck != null) {
@@ -223,7 +228,7 @@ final class Try implements Proposal.Stamper {
                 transaction.anchor,
                 List.of());
         LogCommand.Decide decision = new LogCommand.Decide(
-                id, LogCommand.Attempt.of(transaction.attempt).with(rest), spans, falseAt, failedStep);
+                id, LogCommand.Attempt.of(transaction.attempt).with(rest), spans, falseAt, refusal);
         long above = Math.max(
                 transaction.attempt.after(), Math.max(newestVote, falseAt == SpanCheck.FROM_NOW_ON ? 0 : falseAt));
         boolean patient = spanCheck == null;
