@@ -70,7 +70,7 @@ public record Wiretap(ServerNetwork network, String nodeAddress, BooleanSupplier
 
         @Override
         public boolean send(byte[] frame) {
-            if (greeted || frame[0] != FrameKind.HELLO.ordinal()) {
+            if (greeted || frame.length == 0 || frame[0] != FrameKind.HELLO.ordinal()) {
                 return connection.send(frame);
             }
             greeted = true;
