@@ -48,6 +48,7 @@ final class Services implements AgentConfig.Host {
     private final ReplicaAudit audit;
     private final SilentPeers silentPeers;
     private final CutLinks cutLinks;
+    private final CpuShortage cpuShortage;
     private final FullPeers fullPeers;
     private final FrontDoor frontDoor;
     private boolean checkingDisk;
@@ -113,6 +114,7 @@ final class Services implements AgentConfig.Host {
                 () -> BackupHistory.of(jobs),
                 config.listener()::onUnusableDisk);
         silentPeers = new SilentPeers(config, loop, caller, replicas, agent);
+        cpuShortage = new CpuShortage(agent, environment.newLoop("pulse"), ranges::absences);
         cutLinks = new CutLinks(agent, replicas.ranges()::absences);
         fullPeers = new FullPeers(agent, ranges);
         frontDoor = new FrontDoor(identity.nodeId(), ranges, fullPeers, loop, governor, onWrite);
@@ -148,6 +150,7 @@ final class Services implements AgentConfig.Host {
         governor.close();
         silentPeers.close();
         cutLinks.close();
+        cpuShortage.close();
         client.close();
     }
 

@@ -2,6 +2,7 @@ package io.stillframe.sim;
 
 import io.stillframe.backup.CollectionScenario;
 import io.stillframe.node.AddressScenario;
+import io.stillframe.node.CrowdedScenario;
 import io.stillframe.sim.cluster.ClusterScenario;
 import io.stillframe.sim.cluster.ContinuousScenario;
 import io.stillframe.sim.cluster.Extra;
@@ -40,6 +41,8 @@ public enum Scenario {
     CONTINUOUS,
     /** Whole nodes that move to new addresses, one by one and all at once, and then a copy of one beside its original. */
     ADDRESSES,
+    /** Whole nodes on machines that withhold the processor. */
+    CROWDED,
     /** Two clusters that share one collection, under random commands. */
     COLLECTION;
 
@@ -76,6 +79,7 @@ public enum Scenario {
             case RECOVERY -> new RecoveryScenario(simulator).run();
             case CONTINUOUS -> new ContinuousScenario(simulator).run();
             case COLLECTION -> new CollectionScenario(simulator).run();
+            case CROWDED -> new CrowdedScenario(simulator).run();
             case ADDRESSES -> new AddressScenario(simulator).run();
             case CLUSTER -> new ClusterScenario(simulator, false).run();
             case REDIS -> new ClusterScenario(simulator, false, Extra.REDIS).run();

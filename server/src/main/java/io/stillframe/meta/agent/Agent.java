@@ -71,6 +71,7 @@ public final class Agent implements Cluster, AutoCloseable {
     private @Nullable Leader leader;
     private boolean stopping;
     private boolean cutFromAPeer;
+    private boolean shortOfCpu;
     private boolean refusingLeases;
 
     /** Call it on the control loop. */
@@ -185,6 +186,14 @@ public final class Agent implements Cluster, AutoCloseable {
     /** While a peer that is well cannot reach this node, it refuses leases. */
     public void setCutFromAPeer(boolean cut) {
         cutFromAPeer = cut;
+    }
+
+    public void setShortOfCpu(boolean isShort) {
+        shortOfCpu = isShort;
+    }
+
+    public boolean refusesLeases() {
+        return refusingLeases;
     }
 
     /** Gives this node's leases away, before a stop. */
@@ -377,6 +386,7 @@ public final class Agent implements Cluster, AutoCloseable {
     private void tick() {
         boolean refuse = isHalting()
                 || cutFromAPeer
+                || shortOfCpu
                 || state() != NodeStatus.State.ACTIVE
                 || config.host().diskUse().full();
         if (refuse != refusingLeases) {

@@ -1,0 +1,134 @@
+package io.stillframe.node;
+
+import io.stillframe.meta.agent.Agent;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.Call;
+import io.stillframe.range.olddisk.Absences;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has a node give its leases away while its machine withholds the processor. Its heartbeats still get through, so
+ * nothing else would take them, and its ranges would set the whole cluster's latency.
+ *
+ * <p>It does so only if two thirds of the nodes that share its ranges are far better off. So a cluster that is short all
+ * over keeps all its leaders. See {@code journal/starved-nodes.md}.
+ */
+final class CpuShortage implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CpuShortage.class);
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    /** Their median counts, so one long pause does not. */
+    private static final int WINDOWS = 5;
+
+    private static final int SHORT_PERCENT = 25;
+    private static final int RECOVERED_PERCENT = 10;
+    private static final int TIMES_WORSE = 3;
+
+    /** A node may be well only because it has no leases. So each relapse doubles the time for which it must be. */
+    private static final long PROBATION_NANOS_MIN = Duration.ofSeconds(10).toNanos();
+
+    private static final long PROBATION_NANOS_MAX = Duration.ofMinutes(5).toNanos();
+
+    record AskShortage() implements Call<Shortage> {}
+
+    record Shortage(int latePercent, boolean refusesLeases) {}
+
+    private final Agent agent;
+    private final Loop loop;
+    private final Supplier<CompletableFuture<Absences>> absences;
+    private final Pulse pulse;
+    private final int[] latePercents = new int[WINDOWS];
+    private int nextWindow;
+    private boolean asking;
+    private boolean shedding;
+    private long probationNanos = PROBATION_NANOS_MIN;
+    private long lastShortNanos;
+
+    /** It lives on the control loop. */
+    CpuShortage(Agent agent, Loop idleLoop, Supplier<CompletableFuture<Absences>> absences) {
+        this.agent = agent;
+        this.loop = agent.loop();
+        this.absences = absences;
+        lastShortNanos = loop.nanoTime() - 2 * PROBATION_NANOS_MAX;
+        agent.handle(
+                AskShortage.class,
+                Role.NODE,
+                _ -> CompletableFuture.completedFuture(new Shortage(worstRecentPercent(), agent.refusesLeases())));
+        agent.reportWarnings(() -> shedding
+                ? List.of(
+                        "is short of CPU, and gives its leases away until that is over. See what else runs on its machine, and any limit on its CPU")
+                : List.of());
+        pulse = new Pulse(idleLoop, percent -> loop.execute(() -> review(percent)));
+    }
+
+    @Override
+    public void close() {
+        pulse.close();
+    }
+
+    /** Where a shortage strikes all nodes at once, another's median may be a window ahead of this one's. */
+    private int worstRecentPercent() {
+        return ranked(WINDOWS - 2);
+    }
+
+    private int ranked(int rank) {
+        return Arrays.stream(latePercents).sorted().toArray()[rank];
+    }
+
+    private void review(int latePercent) {
+        latePercents[nextWindow] = latePercent;
+        nextWindow = (nextWindow + 1) % WINDOWS;
+        int own = ranked(WINDOWS / 2);
+        if (own >= (shedding ? RECOVERED_PERCENT : SHORT_PERCENT) && !asking && agent.isUpgraded()) {
+            asking = true;
+            Futures.on(loop, absences.get())
+                    .thenCompose(peers -> isSingledOut(own, peers))
+                    .thenAccept(this::onComparison)
+                    .whenComplete((_, _) -> asking = false);
+        }
+        if (shedding && loop.nanoTime() - lastShortNanos > probationNanos) {
+            LOG.info("This node is no longer shorter of CPU than its peers, and takes leases again");
+            setShedding(false);
+        }
+    }
+
+    private CompletableFuture<Boolean> isSingledOut(int own, Absences known) {
+        List<Integer> peers = Stream.concat(known.heard().stream(), known.silent().stream())
+                .distinct()
+                .toList();
+        return Futures.all(peers.stream()
+                        .filter(known.heard()::contains)
+                        .map(peer -> agent.call(peer, new AskShortage(), TIMEOUT)
+                                .thenApply(its -> !its.refusesLeases() && TIMES_WORSE * its.latePercent() <= own)
+                                .exceptionally(_ -> false))
+                        .toList())
+                .thenApply(betterOff -> 3 * betterOff.stream().filter(is -> is).count() >= 2L * (peers.size() + 1));
+    }
+
+    private void onComparison(boolean singledOut) {
+        if (!singledOut) {
+            return;
+        }
+        if (!shedding) {
+            boolean relapse = loop.nanoTime() - lastShortNanos < 2 * PROBATION_NANOS_MAX;
+            probationNanos = relapse ? Math.min(2 * probationNanos, PROBATION_NANOS_MAX) : PROBATION_NANOS_MIN;
+            LOG.warn("This node is short of CPU, and gives its leases away");
+            setShedding(true);
+        }
+        lastShortNanos = loop.nanoTime();
+    }
+
+    private void setShedding(boolean sheds) {
+        shedding = sheds;
+        agent.setShortOfCpu(sheds);
+    }
+}
