@@ -23,7 +23,7 @@ public final class TrafficOptions {
     @Option(
             names = "--duration",
             paramLabel = "TIME",
-            description = "How long to measure, rounded up to whole five-second windows. Default: 30s.")
+            description = "How long to measure, rounded up to whole windows. Default: 30s.")
     public Duration duration = Duration.ofSeconds(30);
 
     @Option(
@@ -33,6 +33,10 @@ public final class TrafficOptions {
     public Duration warmUp = Duration.ofSeconds(5);
 
     /** Windows start at multiples of this on the wall clock, so that those of several processes can be merged. */
+    @Option(
+            names = "--window",
+            paramLabel = "TIME",
+            description = "The length of each window of the report. Default: 5s.")
     public Duration window = Duration.ofSeconds(5);
 
     @Option(
@@ -108,6 +112,8 @@ public final class TrafficOptions {
         WorkloadOptions.requireBetween("--rate", rate, 0, 1_000_000_000);
         WorkloadOptions.requireBetween(
                 "--duration, in milliseconds,", (double) duration.toMillis(), 1, Integer.MAX_VALUE);
+        WorkloadOptions.requireBetween(
+                "--window, in milliseconds,", (double) window.toMillis(), 100, Integer.MAX_VALUE);
         WorkloadOptions.requireBetween("--skew", skew, 0, 10);
         WorkloadOptions.requireBetween("--batch", batch, 1, 100_000);
         WorkloadOptions.requireBetween("--counters", counters, 1, 1_000_000);

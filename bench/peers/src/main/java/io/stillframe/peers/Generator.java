@@ -36,9 +36,6 @@ final class Generator {
     @Option(names = "--audit")
     boolean audit;
 
-    @Option(names = "--window", defaultValue = "5")
-    Duration window;
-
     @Mixin
     WorkloadOptions data;
 
@@ -76,7 +73,6 @@ final class Generator {
             if (audit) {
                 return workload.audit(Request.LATEST, _ -> {});
             }
-            traffic.window = window;
             return workload.run(traffic, () -> false, _ -> {});
         }
     }
