@@ -67,7 +67,8 @@ class RightClocksTest {
     private static void assertSettled(TestCluster cluster, String event) {
         cluster.awaitServing();
         cluster.put("k", event);
-        cluster.runFor(Duration.ofSeconds(3));
+        // By then the operator has noticed that a power cut broke its connection.
+        cluster.runFor(Duration.ofSeconds(5));
         assertThat(cluster.call(new Admin.ListUnsettled()).periods())
                 .as("after " + event)
                 .isEmpty();

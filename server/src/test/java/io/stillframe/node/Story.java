@@ -74,6 +74,7 @@ final class Story {
             case "zones" ->
                 form(rest.stream().map(zone -> zone.equals("-") ? "" : zone).toList());
             case "replicas" -> place(rest);
+            case "call-added-metadata-voters" -> renameAddedMetaVoters(rest);
             case "set" -> cluster.set(rest.getFirst(), rest.getLast());
             case "lease-to" -> cluster.call(new Admin.MoveLease(KEY, number(rest)));
             case "begin-lease-to" -> cluster.send(anyNode(), new Admin.MoveLease(KEY, number(rest)));
@@ -112,6 +113,18 @@ final class Story {
         cluster.set("replication.factor", Integer.toString(voters.size()));
         cluster.awaitAllOn(voters.stream().map(Integer::valueOf).toArray(Integer[]::new));
         cluster.runFor(Duration.ofSeconds(5));
+    }
+
+    /** Chance decides which nodes join the founders in that group. They swap their names with these. */
+    private void renameAddedMetaVoters(List<String> names) {
+        List<Integer> added =
+                cluster.status().metaVoters().stream().filter(id -> id > 3).toList();
+        assertThat(added).hasSameSizeAs(names);
+        for (int i = 0; i < names.size(); i++) {
+            TestNode voter = cluster.withId(added.get(i));
+            TestNode named = nodes.get(Integer.valueOf(names.get(i)));
+            nodes.replaceAll((_, node) -> node == voter ? named : node == named ? voter : node);
+        }
     }
 
     private void cut(List<String> side, List<String> others) {
