@@ -3,6 +3,7 @@ package io.stillframe.node;
 import io.stillframe.meta.agent.Agent;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
+import io.stillframe.range.host.RangeHost;
 import io.stillframe.range.olddisk.Absences;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
@@ -10,7 +11,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +32,7 @@ final class CpuShortage implements AutoCloseable {
 
     private static final int SHORT_PERCENT = 25;
     private static final int RECOVERED_PERCENT = 10;
-    private static final int TIMES_WORSE = 3;
+    private static final int TIMES_WORSE = 4;
 
     /** A node may be well only because it has no leases. So each relapse doubles the time for which it must be. */
     private static final long PROBATION_NANOS_MIN = Duration.ofSeconds(10).toNanos();
@@ -40,13 +41,13 @@ final class CpuShortage implements AutoCloseable {
 
     record AskShortage() implements Call<Shortage> {}
 
-    record Shortage(int latePercent, boolean refusesLeases) {}
+    record Shortage(long delayNanos, boolean refusesLeases) {}
 
     private final Agent agent;
     private final Loop loop;
-    private final Supplier<CompletableFuture<Absences>> absences;
+    private final RangeHost ranges;
     private final Pulse pulse;
-    private final int[] latePercents = new int[WINDOWS];
+    private final Pulse.Window[] windows = new Pulse.Window[WINDOWS];
     private int nextWindow;
     private boolean asking;
     private boolean shedding;
@@ -54,20 +55,21 @@ final class CpuShortage implements AutoCloseable {
     private long lastShortNanos;
 
     /** It lives on the control loop. */
-    CpuShortage(Agent agent, Loop idleLoop, Supplier<CompletableFuture<Absences>> absences) {
+    CpuShortage(Agent agent, Loop idleLoop, RangeHost ranges) {
         this.agent = agent;
         this.loop = agent.loop();
-        this.absences = absences;
+        this.ranges = ranges;
+        Arrays.fill(windows, new Pulse.Window(0, 0));
         lastShortNanos = loop.nanoTime() - 2 * PROBATION_NANOS_MAX;
         agent.handle(
                 AskShortage.class,
                 Role.NODE,
-                _ -> CompletableFuture.completedFuture(new Shortage(worstRecentPercent(), agent.refusesLeases())));
+                _ -> CompletableFuture.completedFuture(new Shortage(recentDelayNanos(), agent.refusesLeases())));
         agent.reportWarnings(() -> shedding
                 ? List.of(
                         "is short of CPU, and gives its leases away until that is over. See what else runs on its machine, and any limit on its CPU")
                 : List.of());
-        pulse = new Pulse(idleLoop, percent -> loop.execute(() -> review(percent)));
+        pulse = new Pulse(idleLoop, window -> loop.execute(() -> review(window)));
     }
 
     @Override
@@ -76,22 +78,23 @@ final class CpuShortage implements AutoCloseable {
     }
 
     /** Where a shortage strikes all nodes at once, another's median may be a window ahead of this one's. */
-    private int worstRecentPercent() {
-        return ranked(WINDOWS - 2);
+    private long recentDelayNanos() {
+        return ranked(WINDOWS - 2, Pulse.Window::meanDelayNanos);
     }
 
-    private int ranked(int rank) {
-        return Arrays.stream(latePercents).sorted().toArray()[rank];
+    private long ranked(int rank, ToLongFunction<Pulse.Window> figure) {
+        return Arrays.stream(windows).mapToLong(figure).sorted().toArray()[rank];
     }
 
-    private void review(int latePercent) {
-        latePercents[nextWindow] = latePercent;
+    private void review(Pulse.Window window) {
+        windows[nextWindow] = window;
         nextWindow = (nextWindow + 1) % WINDOWS;
-        int own = ranked(WINDOWS / 2);
-        if (own >= (shedding ? RECOVERED_PERCENT : SHORT_PERCENT) && !asking && agent.isUpgraded()) {
+        long delayNanos = ranked(WINDOWS / 2, Pulse.Window::meanDelayNanos);
+        long latePercent = ranked(WINDOWS / 2, Pulse.Window::latePercent);
+        if (latePercent >= (shedding ? RECOVERED_PERCENT : SHORT_PERCENT) && !asking && agent.isUpgraded()) {
             asking = true;
-            Futures.on(loop, absences.get())
-                    .thenCompose(peers -> isSingledOut(own, peers))
+            Futures.on(loop, ranges.absences())
+                    .thenCompose(peers -> isSingledOut(delayNanos, peers))
                     .thenAccept(this::onComparison)
                     .whenComplete((_, _) -> asking = false);
         }
@@ -101,14 +104,14 @@ final class CpuShortage implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<Boolean> isSingledOut(int own, Absences known) {
+    private CompletableFuture<Boolean> isSingledOut(long delayNanos, Absences known) {
         List<Integer> peers = Stream.concat(known.heard().stream(), known.silent().stream())
                 .distinct()
                 .toList();
         return Futures.all(peers.stream()
                         .filter(known.heard()::contains)
                         .map(peer -> agent.call(peer, new AskShortage(), TIMEOUT)
-                                .thenApply(its -> !its.refusesLeases() && TIMES_WORSE * its.latePercent() <= own)
+                                .thenApply(its -> !its.refusesLeases() && TIMES_WORSE * its.delayNanos() <= delayNanos)
                                 .exceptionally(_ -> false))
                         .toList())
                 .thenApply(betterOff -> 3 * betterOff.stream().filter(is -> is).count() >= 2L * (peers.size() + 1));
@@ -129,6 +132,7 @@ final class CpuShortage implements AutoCloseable {
 
     private void setShedding(boolean sheds) {
         shedding = sheds;
+        ranges.setTooSlowToHandOver(sheds);
         agent.setShortOfCpu(sheds);
     }
 }

@@ -2,7 +2,7 @@ package io.stillframe.node;
 
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 
 /** Measures for how much of the time a thread that wakes gets no processor. Its loop must have no other work. */
 final class Pulse {
@@ -12,14 +12,17 @@ final class Pulse {
     /** The node's own threads seldom keep a core for this long. */
     private static final long LATE_NANOS = Duration.ofMillis(5).toNanos();
 
+    record Window(long latePercent, long meanDelayNanos) {}
+
     private final Loop loop;
-    private final IntConsumer onWindow;
+    private final Consumer<Window> onWindow;
     private long elapsedNanos;
     private long lateNanos;
+    private int wakings;
     private volatile boolean closed;
 
-    /** {@code onWindow} gets the percentage about twice a second, on the loop. */
-    Pulse(Loop loop, IntConsumer onWindow) {
+    /** {@code onWindow} is called about twice a second, on the loop. */
+    Pulse(Loop loop, Consumer<Window> onWindow) {
         this.loop = loop;
         this.onWindow = onWindow;
         loop.execute(this::sleep);
@@ -39,11 +42,13 @@ final class Pulse {
     /** A late waking stands for its whole sleep, which may have had more such moments. */
     private void wake(long sleptNanos) {
         elapsedNanos += sleptNanos;
+        wakings++;
         if (sleptNanos - SLEEP.toNanos() > LATE_NANOS) {
             lateNanos += sleptNanos;
         }
         if (elapsedNanos >= WINDOW_NANOS) {
-            onWindow.accept((int) (100 * lateNanos / elapsedNanos));
+            onWindow.accept(new Window(100 * lateNanos / elapsedNanos, elapsedNanos / wakings - SLEEP.toNanos()));
+            wakings = 0;
             elapsedNanos = 0;
             lateNanos = 0;
         }

@@ -114,7 +114,7 @@ final class Services implements AgentConfig.Host {
                 () -> BackupHistory.of(jobs),
                 config.listener()::onUnusableDisk);
         silentPeers = new SilentPeers(config, loop, caller, replicas, agent);
-        cpuShortage = new CpuShortage(agent, environment.newLoop("pulse"), ranges::absences);
+        cpuShortage = new CpuShortage(agent, environment.newLoop("pulse"), ranges);
         cutLinks = new CutLinks(agent, replicas.ranges()::absences);
         fullPeers = new FullPeers(agent, ranges);
         frontDoor = new FrontDoor(identity.nodeId(), ranges, fullPeers, loop, governor, onWrite);

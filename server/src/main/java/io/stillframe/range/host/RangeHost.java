@@ -185,6 +185,11 @@ public final class RangeHost implements Ranges, AutoCloseable {
                 () -> new Sighting(node.id(), shared.diskCheck.witnessed(peer, incarnation)), node.loop());
     }
 
+    /** While this is set, leases that the node refuses are given up without a handover. */
+    public void setTooSlowToHandOver(boolean tooSlow) {
+        node.loop().execute(() -> parts.leaseShedder.setTooSlowToHandOver(tooSlow));
+    }
+
     /** See {@link Liveness#isForsaken}. */
     public boolean isForsaken() {
         return shared.services.liveness().isForsaken();

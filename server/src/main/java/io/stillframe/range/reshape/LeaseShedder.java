@@ -34,6 +34,7 @@ public final class LeaseShedder {
     private final List<CompletableFuture<Void>> waiting = new ArrayList<>();
     private IntPredicate hasFullDisk = _ -> false;
     private long refusingSinceNanos;
+    private boolean tooSlowToHandOver;
 
     public LeaseShedder(LocalNode node, ReplicaTable replicas, Liveness liveness, NodeHealth health) {
         this.node = node;
@@ -48,6 +49,10 @@ public final class LeaseShedder {
         waiting.add(done);
         node.loop().schedule(PATIENCE, () -> done.complete(null));
         tick();
+    }
+
+    public void setTooSlowToHandOver(boolean tooSlow) {
+        tooSlowToHandOver = tooSlow;
     }
 
     public void watchFullDisks(IntPredicate isFull) {
@@ -66,13 +71,23 @@ public final class LeaseShedder {
         int underWay = 0;
         for (Replica replica : replicas.all()) {
             Leadership leadership = replica.raft.leadership();
-            if (leadership != null
+            if (leadership != null && tooSlowToHandOver && othersCanElect(replica, leadership)) {
+                replica.raft.resign();
+            } else if (leadership != null
                     && underWay < node.valueOf(HANDOVERS_PER_TICK)
                     && (handOver(replica, leadership) || maySoonHaveHeir(replica))) {
                 underWay++;
             }
         }
         return underWay;
+    }
+
+    private boolean othersCanElect(Replica replica, Leadership leadership) {
+        return replica.raft.members().voters().stream()
+                        .filter(voter -> voter != node.id() && !liveness.refusesLeases(voter))
+                        .filter(voter -> voter != replica.raft.imposedBy() && leadership.isCaughtUp(voter))
+                        .count()
+                >= replica.raft.members().majority();
     }
 
     /** Just after a split or an election, no follower counts as caught up yet. */
