@@ -1,0 +1,25 @@
+# A node that is short of CPU
+
+**The problem.** A node that ran for 20 ms in every 200 still sent its heartbeats, so it kept its leases. Balancing took an eighth every five seconds, and never over half.
+The cluster's write p99 stayed at 179 ms or more, though the other nodes could have carried all of the load. A dead node would have cost one second.
+
+| Evidence | Verdict |
+|---|---|
+| How late a node applies entries, as balancing uses | A hot range or plain overload looks the same, and taking all leases then makes things worse. Reasoned |
+| Followers time the leader's heartbeats, and stop promising | It changes the rule that leases rest on, and a far node looks slow. Reasoned |
+| How late the range or control loop runs its timers | Their own work makes them late too. Reasoned |
+| **How late a thread wakes that has nothing else to do** | Chosen. It sees a stopped process, a CPU limit and stolen time, but not a node that is merely busy |
+
+The node judges itself, and then asks its peers by a call. It sheds through the refusal of leases that a stop, a drain and a cut link already use, so no rule of votes or promises changes, and the metadata group is not needed.
+
+| Danger | Rule |
+|---|---|
+| One long pause | The median of five half-second windows counts |
+| All nodes are slow | Two thirds of the nodes that share its ranges must answer, take leases, and have a quarter of its delay at most |
+| It is well only because it has no leases | It must be well for ten seconds, and twice as long after each relapse. The ramp then gives leases back in steps |
+
+**The first version** compared the share of late wakings, and handed leases over one by one. At 2,000 operations a second that was enough: the node kept none of 30 leases, and write p99 was 17 ms, as before the fault.
+On nodes of one core, at 12,000 a second on an overloaded machine, p99 stayed near a second. The peers' cores were full, so that run does not show the cause. Two things were changed on reasoning. A share cannot pass 100%,
+so a busy peer can hide a starved node; mean delays are now compared. And a handover takes several rounds of the slow leader, so it now resigns where the others can elect without it. What each of the two gains alone was not measured.
+
+**Limits.** A node with more load than its share of a core allows, but whose sleeping threads Linux still wakes promptly, is not noticed. Nor is anything until every node is upgraded.
