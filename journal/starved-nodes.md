@@ -22,4 +22,14 @@ The node judges itself, and then asks its peers by a call. It sheds through the 
 On nodes of one core, at 12,000 a second on an overloaded machine, p99 stayed near a second. The peers' cores were full, so that run does not show the cause. Two things were changed on reasoning. A share cannot pass 100%,
 so a busy peer can hide a starved node; mean delays are now compared. And a handover takes several rounds of the slow leader, so it now resigns where the others can elect without it. What each of the two gains alone was not measured.
 
+**Result.** `bench/failures-at-peak --fault node-starved --rate 15000 --keys 100000`, on three nodes of three cores and a busy machine, one run each. Write p99 was 8 to 10 ms before the fault.
+
+| | Each second's write p99, ms |
+|---|---|
+| 0.6.0 | 184, 578, 856, 1671, 1663, 14, 3277, 1565, 1458, 87, then 12 to 21 |
+| With this | 201, 991, 1606, 2245, 3260, 1352, 2163, then 10 to 52 |
+
+**That misses the target of 50 ms within 5 s**, and one run does not show a gain at this load. Release 0.6.0 recovered too, presumably because the backlog made its promises lapse. The gain is at lighter loads, where they never do.
+Where the seven seconds go was not traced. The node's first call of this kind loads classes on a tenth of its CPU, and clients wait a second for a busy node before they look for another leader.
+
 **Limits.** A node with more load than its share of a core allows, but whose sleeping threads Linux still wakes promptly, is not noticed. Nor is anything until every node is upgraded.

@@ -22,6 +22,9 @@ public final class LeaseShedder {
     /** Each may take a second. After these, a slow heir is better than the failover that would follow the stop. */
     private static final int TRIALS_MAX = 2;
 
+    /** Until a heartbeat has told the peers of the refusal, a lease may still be on its way here. */
+    private static final long NOTICE_NANOS = Duration.ofMillis(200).toNanos();
+
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     /** In a rolling restart, the node before this one still runs cold code, and would get many leases at once. */
@@ -60,7 +63,7 @@ public final class LeaseShedder {
     }
 
     public void tick() {
-        if (!health.refusesLeases() || shed() == 0) {
+        if (!health.refusesLeases() || (shed() == 0 && node.loop().nanoTime() - refusingSinceNanos > NOTICE_NANOS)) {
             waiting.forEach(done -> done.complete(null));
             waiting.clear();
         }
