@@ -11,6 +11,7 @@ import time
 from faults.days.worker import KilledWorker
 from faults.record import CLIENT_PREFIXES
 from faults.recorder import keyspace
+from faults.recorder.bank import open_bank
 from faults.recorder.clients import Client
 from faults.recorder.jobs import PATIENCE_SECONDS, await_job
 from faults.recorder.reshaper import Reshaper
@@ -67,6 +68,7 @@ class Days:
         self._worker = KilledWorker(self._cli, self._server, self._collection, uri) if merge else None
         self._cli("workload", "load", "--keys", KEYS, "--ranges", 12, timeout=600)
         self._cli("range", "split", *keyspace.BOUNDARIES[::2])
+        open_bank(self._insist, self._record)
         self._cli("config", "set", "history.retention", f"{RETENTION_SECONDS}s")
         self._record.add("retention", seconds=RETENTION_SECONDS)
         self._cli("config", "set", "export.rate", EXPORT_RATE_WITH_ROUNDS if continuous else EXPORT_RATE)
@@ -145,9 +147,12 @@ class Days:
 
     def _write_words(self):
         """Clients increment these keys, and expect that to fail."""
+        self._insist([("SF.PUT", group + keyspace.GROUP_WORD, "word") for group in keyspace.GROUPS])
+
+    def _insist(self, commands: list[tuple[str, ...]]) -> None:
         session = Session(self._cluster.redis_addresses[0], None, self._record)
         session.connect()
-        replies = session.pipeline([("SF.PUT", group + keyspace.GROUP_WORD, "word") for group in keyspace.GROUPS])
+        replies = session.pipeline(commands)
         require(not any(isinstance(reply, resp.Error) for reply in replies), f"a write failed: {replies}")
 
     def _require_merged_fulls(self, exported):

@@ -13,6 +13,7 @@ from faults.record import CLIENT_PREFIXES, RESTORED_PREFIX
 from faults.recorder import java, keyspace, monitor
 from faults.recorder.background import Background
 from faults.recorder.backups import Backups, collection
+from faults.recorder.bank import open_bank
 from faults.recorder.clients import Client
 from faults.recorder.jobs import PATIENCE_SECONDS, JobFailed
 from faults.recorder.probes import Probes
@@ -128,7 +129,7 @@ class Recorder:
         self._cli("config", "set", "replication.check-rate", "2MiB")
         self._timestamps += self._insist([("SF.PUT", key, keyspace.unique().zfill(200)) for key in keyspace.RESTORED])
         self._insist([("SF.PUT", group + keyspace.GROUP_WORD, "word") for group in keyspace.GROUPS])
-        self._open_bank()
+        open_bank(self._insist, self._record)
         as_of = self._chain.take("full")
         if self._standby:
             self._standby.follow(self._chain.uri)
@@ -137,11 +138,6 @@ class Recorder:
         self._restores.restore(RESTORED_PREFIX, as_of, cancel_after_seconds=0)
         self._cli("config", "set", "restore.rate", "12KiB")  # So that faults meet half-loaded spans.
         return as_of
-
-    def _open_bank(self) -> None:
-        balances = {account: keyspace.money(15) for account in keyspace.ACCOUNTS}
-        self._insist([("SF.TXN", "INCRBY", account, str(balance)) for account, balance in balances.items()])
-        self._record.add("bank", accounts=keyspace.ACCOUNTS, total=sum(balances.values()))
 
     def _tasks(self, first_as_of):
         stop = self._stop
