@@ -129,6 +129,10 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [The large runs](large-runs.md) | What held 60 and 1,000 nodes back |
 | [The performance of version 0.3.0](performance-of-0.3.0.md) | That release's figures on one machine |
 | [The large runs of version 0.3.0](scale-of-0.3.0.md) | That release's figures on many machines |
+| [Where an exported full's CPU goes](cheaper-exports.md) | Two designs that lost |
+| [A node that returns](returning-nodes.md) | What it costs the others |
+| [A node that is short of CPU](starved-nodes.md) | How it is found |
+| [Crowded machines](crowded-machines.md) | CPU and the tail, with cores stolen |
 
 ## Testing and tools
 

@@ -297,6 +297,13 @@ These are `cluster` seeds, with damaged segments, large values, Redis users, upg
 | 7cb2da1d | 4,001 to 6,000 | 13 | Disputes that never ended, from a fix of that hour. Ten were replayed with 143c61e3: nine passed, and 4612 was the bug above |
 | 0d2a7b23 | 1 to 2,000, and 4,001 to 5,000 | 2 | 4612, and 4684 |
 | 268c322e | 1 to 5,000 | 1 | 4684 |
+| 268c322e | 5,001 to 10,000 | 2 | 7826 and 7928 |
 
-**Seed 4684 is open.** Node 4 misapplies writes, and node 1 is then found to differ too, after a dispute of range 6. That fits a
-[copy that was not compared](running-hash.md#copies), but was not traced.
+Seeds 4684 and 7826 were [a copy that was not compared](running-hash.md#copies). Seed 7928 looked like a stall, and was a loss: copies of a split's
+left half erased the right half's last keys. f18d81db mends that.
+
+Two stalls are open. Neither gave a wrong answer.
+
+- `addresses` seed 2010 at ae0092d9: a node stops a second after a split, and the new range takes no write for 5.3 s.
+- `bank` seed 2167, on a build near 38ddaf2d: node 2 sets an old disk aside while a rebooted metadata voter still waits for its word. The group has a
+  leader again only as the seed's time runs out.
