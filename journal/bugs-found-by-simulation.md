@@ -305,5 +305,6 @@ left half erased the right half's last keys. f18d81db mends that.
 Two stalls are open. Neither gave a wrong answer.
 
 - `addresses` seed 2010 at ae0092d9: a node stops a second after a split, and the new range takes no write for 5.3 s.
-- `bank` seed 2167, on a build near 38ddaf2d: node 2 sets an old disk aside while a rebooted metadata voter still waits for its word. The group has a
-  leader again only as the seed's time runs out.
+- `bank` seed 3048 at 4db0956d, and 2167 on an earlier build: one metadata voter sets an old disk aside while others reboot. The group has a
+  working leader again only some 100 s later, as the seed's time runs out. In 3048 part of that passes before a new timeline begins. Both seeds recover at
+  127.7 s or so, which may point at the scenario itself. The cause was not found.
