@@ -114,9 +114,15 @@ class Verdict:
 
 def _without_early_transactions(requests: list[operations.Operation],
                                 events: dict[str, list]) -> list[operations.Operation]:
-    """Writes across groups are rightly refused until an upgrade is over."""
+    """Writes across groups, and IFATLEAST, are rightly refused until an upgrade is over."""
     is_due = _served_by_this_release(events, UPGRADE_NEWS_SECONDS)
-    return [request for request in requests if is_due(request) or "CROSSGROUP" not in (request.error or "")]
+    return [request for request in requests if is_due(request) or not _is_refused_as_too_new(request)]
+
+
+def _is_refused_as_too_new(request: operations.Operation) -> bool:
+    error = request.error or ""
+    lacks_condition = error == "ERR syntax error" or (error.startswith("ERR") and "every node" in error)
+    return "CROSSGROUP" in error or ("IFATLEAST" in request.command and lacks_condition)
 
 
 def _served_by_this_release(events: dict[str, list], for_seconds: float = 0) -> Callable[[operations.Operation], bool]:

@@ -58,3 +58,18 @@ class BankTest(HistoryTest):
         self.assert_allowed()
         self.pay(31, error="CROSSGROUP", start=90, end=91)
         self.assert_breaks(Promise.NO_ERRORS)
+
+    def test_the_new_condition_may_be_unknown_only_until_then(self):
+        self.fault("kill", 900, 901)
+        self.add("old_release")
+        self.add("upgraded", time=25)
+        self.pay(30, error="ERR syntax error")
+        self.assert_allowed()
+        self.pay(31, error="ERR syntax error", start=90, end=91)
+        self.assert_breaks(Promise.NO_ERRORS)
+
+    def test_an_upgrade_excuses_no_other_error(self):
+        self.fault("kill", 900, 901)
+        self.add("old_release")
+        self.pay(30, error="ERR value is not an integer")
+        self.assert_breaks(Promise.NO_ERRORS)
