@@ -397,3 +397,13 @@ That guess was wrong: [the product kept stale figures](bugs/one-stall-freezes-th
 
 The gap was the checker's error. A full was listed 13 s before the round that covers its moment, and `backup list` truly showed two periods until then. The checker now demands that the rounds
 reach such a full. It also judges the lag by the rounds alone, which that full used to hide. The run that passed had the old checker.
+
+## A bank
+
+Transactions brought 13 accounts, whose balances are added up apart from the replay of writes. The probe that expected `CROSSGROUP` went.
+
+| Run | Result |
+|---|---|
+| Transactions' first build, on four cores that were shared with much else | Failed: no incremental began within the retention. It was stopped before its verdict |
+| The same build, on twelve quiet cores, 100 s | Passed, with 73,973 requests and 826 sums |
+| 4db0956d, `--upgrade-from` 0.6.0 `--aged --continuous --seconds 480 --faults lose-node kill-coordinator` | Failed one promise: 0.6.0 answers `IFATLEAST` with a syntax error, which the checker counted. It now excuses that until the upgrade is over, and the same record passes: 271,069 requests, 2,388 sums and three rebuilds |

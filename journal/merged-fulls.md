@@ -79,3 +79,6 @@ The first guesses were samples that go with their leader, and a first pass that 
 That last run failed for three reasons. It had never written the words whose increments must fail, so the checker knew no writer of those
 keys; that is mended, and has not been run in full. It has no bank, whose promise the checker counts as untested. And disk use did not level off,
 since only one merge was proved: one that outlasts its minute makes the schedule skip the next. No run was made on a quiet machine.
+
+With the words and a bank, a run of three days at a load of about 100 made two merges, each of which lost its worker. Its ten restores were exact, and every
+check of its 47,586 requests held. It failed only because disk use did not level off: the collection had 24, 79 and 116 MB.

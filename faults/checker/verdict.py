@@ -121,8 +121,7 @@ def _without_early_transactions(requests: list[operations.Operation],
 
 def _is_refused_as_too_new(request: operations.Operation) -> bool:
     error = request.error or ""
-    lacks_condition = error == "ERR syntax error" or (error.startswith("ERR") and "every node" in error)
-    return "CROSSGROUP" in error or ("IFATLEAST" in request.command and lacks_condition)
+    return "CROSSGROUP" in error or ("IFATLEAST" in request.command and error == "ERR syntax error")
 
 
 def _served_by_this_release(events: dict[str, list], for_seconds: float = 0) -> Callable[[operations.Operation], bool]:
