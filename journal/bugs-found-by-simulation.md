@@ -308,3 +308,6 @@ Two stalls are open. Neither gave a wrong answer.
 - `bank` seed 3048 at 4db0956d, and 2167 on an earlier build: one metadata voter sets an old disk aside while others reboot. The group has a
   working leader again only some 100 s later, as the seed's time runs out. In 3048 part of that passes before a new timeline begins. Both seeds recover at
   127.7 s or so, which may point at the scenario itself. The cause was not found.
+
+`cluster` seed 1067 at 4db0956d reported a version without an author, and the checker was wrong. A transaction of unknown outcome had made both of its versions,
+a delete and a put. The checker gave the delete to another write of unknown outcome, which left the put unexplained. It now attributes values before deletes.

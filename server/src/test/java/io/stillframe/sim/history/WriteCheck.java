@@ -110,8 +110,12 @@ final class WriteCheck {
         unsettled.sort(Comparator.comparingInt((WriteCall call) ->
                         -call.write.conditions().size() - call.write.steps().size())
                 .thenComparingLong(call -> -floor(call)));
-        for (Version version :
-                clientKeys.stream().flatMap(span -> ledger.all(span).stream()).toList()) {
+        // A value names its write, which then takes its own deletes too. So values come first.
+        List<Version> versions = clientKeys.stream()
+                .flatMap(span -> ledger.all(span).stream())
+                .sorted(Comparator.comparing(version -> !version.isLive()))
+                .toList();
+        for (Version version : versions) {
             if (!authors.containsKey(version)) {
                 attribute(version, unsettled);
             }
