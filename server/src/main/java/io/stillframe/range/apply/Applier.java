@@ -245,7 +245,7 @@ public final class Applier {
             listener.onParcelMissing(replica);
             return false;
         }
-        replica.countWritten(ingest.parcel().rowBytes());
+        replica.load.countWritten(ingest.parcel().rowBytes(), replica.shape());
         return true;
     }
 
@@ -313,8 +313,8 @@ public final class Applier {
 
     private void report(Replica replica, ApplyTask task, Applied result) {
         if (!result.outcomes().isEmpty()) {
-            replica.countWritten(
-                    bytesOf(firstOf(task.entries(), result.outcomes().size())));
+            replica.load.countWritten(
+                    bytesOf(firstOf(task.entries(), result.outcomes().size())), replica.shape());
             meter.onApplied(task.entries().getFirst().timestamp(), replica.raft.leadership() != null);
             listener.onApplied(replica, task, result);
         }

@@ -37,6 +37,7 @@ import io.stillframe.range.peer.PeerFrame;
 import io.stillframe.range.replica.CatchUpPace;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaLoad;
 import io.stillframe.range.replica.ReplicaScheduler;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.reshape.RangeChanger;
@@ -280,7 +281,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
     @Override
     public CompletableFuture<List<ReplicaStatus>> replicas() {
         return CompletableFuture.supplyAsync(
-                () -> replicas.all().stream().map(Replica::status).toList(), node.loop());
+                () -> replicas.all().stream().map(ReplicaLoad::statusOf).toList(), node.loop());
     }
 
     @Override
@@ -292,7 +293,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
     public long requestCount() {
         long requests = 0;
         for (Replica replica : replicas.inKeyOrder()) {
-            requests += replica.requestCount();
+            requests += replica.load.requests();
         }
         return requests;
     }

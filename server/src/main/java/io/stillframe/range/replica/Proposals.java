@@ -1,18 +1,59 @@
 package io.stillframe.range.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stillframe.protocol.Response;
+import io.stillframe.raft.Entry;
+import io.stillframe.raft.Leadership;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** The callers who wait for entries that this replica proposed. Each is answered exactly once. */
+/** The writes and seals that this replica proposes as leader. The caller of each write is answered exactly once. */
 final class Proposals {
     private record Proposal(long index, Consumer<Response> reply) {}
 
-    private final Deque<Proposal> pending = new ArrayDeque<>(0);
+    /** The newest empty entry that this leader logged for a reader, and the last change before it. */
+    private record Seal(long index, long term, long changedAt) {}
 
-    void add(long index, Consumer<Response> reply) {
-        pending.add(new Proposal(index, reply));
+    final Traces traces = new Traces();
+    private final NodeServices shared;
+    private final Replica replica;
+    private final Deque<Proposal> pending = new ArrayDeque<>(0);
+    private @Nullable Seal lastSeal;
+
+    Proposals(NodeServices shared, Replica replica) {
+        this.shared = shared;
+        this.replica = replica;
+    }
+
+    void write(byte[] command, Footprint footprint, LongUnaryOperator stamping, Consumer<Response> reply) {
+        Leadership leadership = requireNonNull(replica.proposer());
+        replica.marks.mark(footprint, replica.log.lastTimestamp());
+        Entry entry = leadership.propose(Entry.Kind.DATA, command, stamping);
+        replica.marks.onStamped(entry.timestamp());
+        pending.add(new Proposal(entry.index(), reply));
+        shared.catchUp().onProposed(command.length);
+    }
+
+    void seal(long timestamp) {
+        Leadership leadership = replica.proposer();
+        if (leadership != null
+                && replica.log.lastTimestamp() < timestamp
+                && timestamp <= shared.clock().stamp()
+                && !replica.shape().isFrozen()) {
+            long changedAt = lastChange();
+            Entry entry = leadership.propose(Entry.Kind.EMPTY, new byte[0]);
+            lastSeal = new Seal(entry.index(), entry.term(), changedAt);
+        }
+    }
+
+    long lastChange() {
+        return lastSeal != null && lastSeal.index() == replica.log.lastIndex() && lastSeal.term() == replica.raft.term()
+                ? lastSeal.changedAt()
+                : replica.log.lastTimestamp();
     }
 
     void onApplied(long index, Response outcome) {
@@ -24,6 +65,7 @@ final class Proposals {
 
     /** Gives up on entries that another leader may overwrite. Those up to the commit index are still answered. */
     void abandonAfter(long commit) {
+        traces.clear();
         while (!pending.isEmpty() && pending.getLast().index() > commit) {
             pending.removeLast().reply().accept(Replica.UNSETTLED);
         }

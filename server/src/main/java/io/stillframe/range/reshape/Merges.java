@@ -64,13 +64,13 @@ public final class Merges {
         MergeRole wanted = new MergeRole.Left(frozen.rightId(), frozen.rightGeneration(), false);
         if (left.changer() != null && left.shape().merge().equals(wanted)) {
             clock.stampAbove(frozen.timestamp());
-            left.proposeChange(new LogCommand.Merge(frozen.rightId(), frozen.index()));
+            left.changes.propose(new LogCommand.Merge(frozen.rightId(), frozen.index()));
         }
     }
 
     public void onThawed(Replica left, PeerMessage.Thawed thawed) {
         if (left.changer() != null && isAbout(left, thawed.rightId(), thawed.rightGeneration())) {
-            left.proposeChange(new LogCommand.TakeRole(new MergeRole.None()));
+            left.changes.propose(new LogCommand.TakeRole(new MergeRole.None()));
         }
     }
 
@@ -106,7 +106,7 @@ public final class Merges {
             askedNanos = now;
             boolean givenUp = ((MergeRole.Left) left.shape().merge()).givenUp();
             if (!givenUp && now - startNanos > node.valueOf(GIVE_UP)) {
-                left.proposeChange(new LogCommand.TakeRole(new MergeRole.Left(rightId, rightGeneration, true)));
+                left.changes.propose(new LogCommand.TakeRole(new MergeRole.Left(rightId, rightGeneration, true)));
             } else {
                 long generation = left.shape().generation();
                 FreezeRequest request = new FreezeRequest(rightId, rightGeneration, left.id, generation, !givenUp);
@@ -148,13 +148,13 @@ public final class Merges {
                 return true;
             }
             if (!request.freeze()) {
-                right.proposeChange(new LogCommand.TakeRole(new MergeRole.None()));
+                right.changes.propose(new LogCommand.TakeRole(new MergeRole.None()));
             } else if (role instanceof MergeRole.Frozen frozen) {
                 return confirm(right, leadership, frozen);
             } else if (allApply(right, leadership) && leadership.allHave(commitWhenAsked)) {
                 // A member that was behind would keep the range frozen until the merge was given up, at every try.
                 MergeRole frozen = new MergeRole.Frozen(request.leftId(), request.leftGeneration(), 0, 0);
-                right.proposeChange(new LogCommand.TakeRole(frozen));
+                right.changes.propose(new LogCommand.TakeRole(frozen));
             }
             return false;
         }

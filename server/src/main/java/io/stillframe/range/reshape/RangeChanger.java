@@ -138,7 +138,7 @@ public final class RangeChanger implements Waiter {
             case RangeChange.MoveLease(int target) -> moveLease(replica, leadership, target);
             case RangeChange.CopyAgain(int target) -> copyAgain(replica, leadership, target);
             case RangeChange.AddReplica(int target) -> {
-                replica.proposeMembers(replica.raft.members().withLearner(target));
+                replica.changes.proposeMembers(replica.raft.members().withLearner(target));
                 proposed = true;
             }
             case RangeChange.RemoveReplica(int target, int votersMin) -> remove(replica, leadership, target, votersMin);
@@ -177,7 +177,7 @@ public final class RangeChanger implements Waiter {
         if (tombstone.exists() || wal.log(split.rightId()).term() > 0) {
             refuseId(split);
         } else {
-            replica.proposeChange(new LogCommand.Split(split.key(), split.rightId(), split.pinned()));
+            replica.changes.propose(new LogCommand.Split(split.key(), split.rightId(), split.pinned()));
             proposed = true;
         }
     }
@@ -203,7 +203,7 @@ public final class RangeChanger implements Waiter {
             failSoon("a merge needs every replica of both ranges to be up and idle");
         } else {
             MergeRole role = new MergeRole.Left(right.id, right.shape().generation(), false);
-            left.proposeChange(new LogCommand.TakeRole(role));
+            left.changes.propose(new LogCommand.TakeRole(role));
             proposed = true;
         }
     }
@@ -251,7 +251,7 @@ public final class RangeChanger implements Waiter {
         } else if (rest.voters().stream().filter(leadership::isCaughtUp).count() < rest.majority()) {
             failSoon("without node %d, range %d would have no live majority".formatted(target, replica.id));
         } else {
-            replica.proposeMembers(rest);
+            replica.changes.proposeMembers(rest);
             proposed = true;
         }
     }
