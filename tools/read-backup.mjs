@@ -95,7 +95,7 @@ function* versionsIn(section) {
   check(file.length === section.file_bytes && sha256(tail) === section.tail_sha256, `${section.file} is damaged`);
 
   const footer = tail.subarray(-FOOTER_BYTES);
-  check(footer[21] === 1 && footer.toString("ascii", 22) === "SFBK", `${section.file} has an unknown format`);
+  check([1, 2].includes(footer[21]) && footer.toString("ascii", 22) === "SFBK", `${section.file} has an unknown format`);
   const key = footer[20] ? derive(`file ${section.file}`, footer.subarray(0, 16)) : null;
   const index = unpack(tail.subarray(0, -FOOTER_BYTES), tailOffset, key, footer.readUInt32BE(16));
 
@@ -105,7 +105,8 @@ function* versionsIn(section) {
     const packed = file.subarray(offset, offset + storedBytes);
     check(crc32c(packed) === crc, `${section.file} is damaged`);
     for (const block = unpack(packed, offset, key, rawBytes); block.hasMore(); ) {
-      yield { key: block.bytes(), ts: block.int64(), value: block.flag() ? block.bytes() : null };
+      const [key, ts, kind] = [block.bytes(), block.int64(), block.take(1)[0]];
+      yield { key, ts, value: kind > 0 ? block.bytes() : null, expires: kind === 2 ? block.int64() : undefined };
     }
     offset += storedBytes;
   }
@@ -161,7 +162,8 @@ function readManifest() {
 }
 
 for (const section of sectionsOf(readManifest())) {
-  for (const { key, ts, value } of versionsIn(section)) {
-    console.log(JSON.stringify({ key: key.toString("base64"), ts: `${ts}`, value: value && value.toString("base64") }));
+  for (const { key, ts, value, expires } of versionsIn(section)) {
+    const line = { key: key.toString("base64"), ts: `${ts}`, value: value && value.toString("base64") };
+    console.log(JSON.stringify({ ...line, expires: expires?.toString() }));
   }
 }

@@ -19,6 +19,9 @@ final class VersionJson {
         } else {
             writeBytes(out, "value", value);
         }
+        if (version.hasDeadline()) {
+            out.writeStringField("expires", Long.toString(version.expires()));
+        }
         out.writeEndObject();
     }
 

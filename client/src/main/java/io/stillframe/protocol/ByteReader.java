@@ -124,7 +124,14 @@ public final class ByteReader {
     }
 
     public Version readVersion() {
-        return new Version(readKey(), readLong(), readNullableBytes());
+        Key key = readKey();
+        long timestamp = readLong();
+        return switch (readByte()) {
+            case ByteWriter.DELETE -> new Version(key, timestamp, null);
+            case ByteWriter.VALUE -> new Version(key, timestamp, readBytes());
+            case ByteWriter.VALUE_AND_DEADLINE -> new Version(key, timestamp, readBytes(), readLong());
+            default -> throw malformed("unknown kind of version");
+        };
     }
 
     public <T> List<T> readList(Function<ByteReader, T> readItem) {

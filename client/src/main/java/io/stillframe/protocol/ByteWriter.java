@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the binary form that {@link ByteReader} reads. */
 public final class ByteWriter {
+    // What follows a version's key and timestamp.
+    public static final int DELETE = 0;
+    public static final int VALUE = 1;
+    public static final int VALUE_AND_DEADLINE = 2;
+
     static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int VARINT_BYTES_MAX = 10;
 
@@ -81,7 +86,11 @@ public final class ByteWriter {
     }
 
     public ByteWriter writeVersion(Version version) {
-        return writeKey(version.key()).writeLong(version.timestamp()).writeNullableBytes(version.value());
+        writeKey(version.key()).writeLong(version.timestamp());
+        byte[] value = version.value();
+        return value != null && version.hasDeadline()
+                ? writeByte(VALUE_AND_DEADLINE).writeBytes(value).writeLong(version.expires())
+                : writeNullableBytes(value);
     }
 
     public <T> ByteWriter writeList(Collection<T> items, BiConsumer<ByteWriter, T> writeItem) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one write made of one key. A null value is a delete.
  *
- * @param expires the timestamp of the value's deadline, or {@link #NEVER}. Stores keep it, but no write sets one
+ * @param expires the timestamp of the value's deadline, or {@link #NEVER}. From then on the key is absent
  */
 public record Version(Key key, long timestamp, byte @Nullable [] value, long expires) {
     public static final long NEVER = 0;
@@ -27,6 +27,25 @@ public record Version(Key key, long timestamp, byte @Nullable [] value, long exp
         return value != null;
     }
 
+    public boolean hasDeadline() {
+        return expires != NEVER;
+    }
+
+    /** Whether a value with this deadline, which may be {@link #NEVER}, is gone at the time. */
+    public static boolean hasExpired(long expires, long time) {
+        return expires != NEVER && expires <= time;
+    }
+
+    /** What a read finds at the time, if this is then the key's newest version. */
+    public Version seenAt(long time) {
+        return hasExpired(expires, time) ? absent(key) : this;
+    }
+
+    /** Whether the two have the same value and deadline. */
+    public boolean hasSameContent(Version other) {
+        return expires == other.expires && Arrays.equals(value, other.value);
+    }
+
     /** The same with an empty value, for those who ask only whether and when a key was written. */
     public Version outline() {
         return value == null ? this : new Version(key, timestamp, NO_BYTES, expires);
@@ -42,8 +61,7 @@ public record Version(Key key, long timestamp, byte @Nullable [] value, long exp
         return other instanceof Version that
                 && key.equals(that.key)
                 && timestamp == that.timestamp
-                && expires == that.expires
-                && Arrays.equals(value, that.value);
+                && hasSameContent(that);
     }
 
     @Override

@@ -18,7 +18,7 @@ public final class Frames {
     public static final byte[] PING = {};
 
     private static final int HEADER_BYTES = 96;
-    private static final int VERSION_HEADER_BYTES = 16;
+    private static final int VERSION_HEADER_BYTES = 24;
 
     private static final int SCRATCH_BYTES = 4 << 10;
 

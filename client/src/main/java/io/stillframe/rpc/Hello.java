@@ -20,6 +20,8 @@ public record Hello(
     /** Releases 0.4.0 and 0.5.0 state the format of 0.6.0, and are known by their shorter hello. */
     private static final Support FORMAT_BEFORE_V06 = new Support(1, 1);
 
+    private static final int FORMAT_WITH_EXPIRY = 3;
+
     /** The version that a build uses, and the oldest that it can still work with. */
     public record Support(int version, int oldest) {
         boolean worksWith(Support other) {
@@ -59,6 +61,11 @@ public record Hello(
                 .writeLong(clock)
                 .writeBoolean(application)
                 .toBytes();
+    }
+
+    /** Whether that end can read a version with a deadline, as 0.6.0 cannot. */
+    public boolean knowsExpiry() {
+        return format.version >= FORMAT_WITH_EXPIRY;
     }
 
     public boolean opensLink() {

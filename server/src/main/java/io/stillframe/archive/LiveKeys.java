@@ -19,7 +19,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges a chain into each key's newest version at the chain's time, leaving out deleted keys. Overlaps do no harm:
+ * Merges a chain into each key's newest version at the chain's time, leaving out deleted and expired keys. Overlaps do no harm:
  * every incremental reaches further than the backups before it, so it also holds any delete of what it repeats.
  */
 final class LiveKeys implements VersionSource {
@@ -48,7 +48,7 @@ final class LiveKeys implements VersionSource {
 
     /** The restores that run at the chain's time count for nothing. They are in key order, and do not overlap. */
     LiveKeys(DataFiles files, Chain chain, Span span, List<RunningRestore> restores, Fetching fetching) {
-        this(files, chain, span, restores, fetching, VersionView::isLive);
+        this(files, chain, span, restores, fetching, null);
     }
 
     /** The same merge, for a caller that says which newest versions it wants. Deletes need a chain of incrementals. */
@@ -58,9 +58,9 @@ final class LiveKeys implements VersionSource {
             Span span,
             List<RunningRestore> restores,
             Fetching fetching,
-            Predicate<VersionView> wanted) {
+            @Nullable Predicate<VersionView> wanted) {
         this.fetching = fetching;
-        this.wanted = wanted;
+        this.wanted = wanted == null ? this::isLive : wanted;
         this.files = files;
         this.chain = chain;
         this.parts = partsOf(span, chain.asOf(), restores).iterator();
@@ -107,7 +107,7 @@ final class LiveKeys implements VersionSource {
         VersionView changed = heads.isEmpty() ? null : heads.element().key();
         try {
             backup.offerTo(version -> (changed == null || version.compareKey(changed) < 0)
-                    && version.isLive()
+                    && isLive(version)
                     && version.timestamp() <= asOf
                     && taker.test(version));
             enqueue(backup);
@@ -115,6 +115,10 @@ final class LiveKeys implements VersionSource {
             failure = e;
             throw e;
         }
+    }
+
+    private boolean isLive(VersionView version) {
+        return version.isLiveAt(asOf);
     }
 
     private static List<Part> partsOf(Span span, long asOf, List<RunningRestore> restores) {

@@ -13,7 +13,8 @@ import java.util.function.Consumer;
  * @param last the position just after the last
  * @param logicalBytes the keys and values
  */
-public record Pack(ByteWriter encoded, Cursor first, Cursor last, int versions, int logicalBytes) {
+public record Pack(
+        ByteWriter encoded, Cursor first, Cursor last, int versions, int logicalBytes, boolean hasDeadlines) {
     /** Only a pack with a single version is larger. */
     public static final int SHARED_BYTES_MAX = 16 << 10;
 
@@ -23,7 +24,7 @@ public record Pack(ByteWriter encoded, Cursor first, Cursor last, int versions, 
     public static Pack of(Version version) {
         Cursor position = new Cursor(version.key(), version.timestamp());
         ByteWriter encoded = new ByteWriter(version.logicalBytes() + OVERHEAD_BYTES_MAX).writeVersion(version);
-        return new Pack(encoded, position, position, 1, version.logicalBytes());
+        return new Pack(encoded, position, position, 1, version.logicalBytes(), version.hasDeadline());
     }
 
     public void forEach(Consumer<Version> action) {

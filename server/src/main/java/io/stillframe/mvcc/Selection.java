@@ -2,7 +2,7 @@ package io.stillframe.mvcc;
 
 /**
  * Which versions a read returns: all those in {@code (from, to]} and, if {@code withBase}, each key's newest version
- * at or before {@code from} unless that is a delete. It needs a GC threshold at or below {@code from}.
+ * at or before {@code from} unless that is a delete or has expired by then. It needs a GC threshold at or below {@code from}.
  */
 public record Selection(long from, long to, boolean withBase) {
     public static final Selection EVERYTHING = history(0, Long.MAX_VALUE);

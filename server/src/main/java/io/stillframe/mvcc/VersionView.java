@@ -22,6 +22,7 @@ public final class VersionView {
     public int valueAt;
     public int valueLength = DELETE;
     private long timestamp;
+    private long expires;
     private byte[] own = {};
 
     /** Shows a delete of this key at timestamp 0, until the rest is set. */
@@ -29,12 +30,13 @@ public final class VersionView {
         data = array;
         keyAt = at;
         keyLength = length;
-        setRest(0, 0, DELETE);
+        setRest(0, 0, DELETE, Version.NEVER);
     }
 
     /** The value lies in the key's array. */
-    public void setRest(long newTimestamp, int at, int length) {
+    public void setRest(long newTimestamp, int at, int length, long newExpires) {
         timestamp = newTimestamp;
+        expires = newExpires;
         valueAt = at;
         valueLength = length;
     }
@@ -49,11 +51,20 @@ public final class VersionView {
         int valueBytes = Math.max(0, other.valueLength);
         holdKey(other, valueBytes);
         System.arraycopy(other.data, other.valueAt, data, keyLength, valueBytes);
-        setRest(other.timestamp, keyLength, other.valueLength);
+        setRest(other.timestamp, keyLength, other.valueLength, other.expires);
     }
 
     public long timestamp() {
         return timestamp;
+    }
+
+    /** See {@link Version#expires}. */
+    public long expires() {
+        return expires;
+    }
+
+    public boolean isLiveAt(long time) {
+        return isLive() && !Version.hasExpired(expires, time);
     }
 
     public boolean isLive() {
@@ -87,7 +98,7 @@ public final class VersionView {
 
     public Version toVersion() {
         return new Version(
-                key(), timestamp, isLive() ? Arrays.copyOfRange(data, valueAt, valueAt + valueLength) : null);
+                key(), timestamp, isLive() ? Arrays.copyOfRange(data, valueAt, valueAt + valueLength) : null, expires);
     }
 
     private void holdKey(VersionView other, int roomAfter) {

@@ -123,7 +123,7 @@ public final class BackupFuzzTarget {
         ByteWriter entries = new ByteWriter(64);
         new Block(0, packed.length, raw.length, Digests.crc32c(packed), FIRST).writeTo(entries);
         byte[] index = layer == 2 ? mangle.apply(entries.toBytes()) : entries.toBytes();
-        byte[] whole = new Footer(salt, index.length, key != null).appendTo(codec.pack(index, packed.length));
+        byte[] whole = new Footer(salt, index.length, key != null, false).appendTo(codec.pack(index, packed.length));
         byte[] tail = layer == 3 ? mangle.apply(whole) : whole;
         destination.put(FILE, List.of(packed, tail));
         int bytes = packed.length + tail.length;

@@ -56,6 +56,7 @@ class OpenFormatTest {
     void aReaderInAnotherLanguageSeesTheSameVersions(boolean encrypted, @TempDir Path folder) throws Exception {
         TestTools.require("zstd");
         History history = History.random(11, 200, 8_000);
+        history.add(new Version(Key.of("with a deadline"), 100, new byte[3], 150));
         BackupSpec spec = History.withHistory(50, 200);
         Archive archive = Archive.open(folder.toString(), encrypted ? KEY_FILE : null);
         archive.mark(spec.id());
@@ -79,8 +80,12 @@ class OpenFormatTest {
     }
 
     private static String dumpLine(Version version) {
-        return "{\"key\":%s,\"ts\":\"%d\",\"value\":%s}"
-                .formatted(base64(version.key().bytes()), version.timestamp(), base64(version.value()));
+        return "{\"key\":%s,\"ts\":\"%d\",\"value\":%s%s}"
+                .formatted(
+                        base64(version.key().bytes()),
+                        version.timestamp(),
+                        base64(version.value()),
+                        version.hasDeadline() ? ",\"expires\":\"" + version.expires() + '"' : "");
     }
 
     private static String base64(byte @Nullable [] bytes) {

@@ -9,6 +9,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
 import io.stillframe.range.ParcelPost.Waybill;
 import io.stillframe.storage.run.Parcel;
 import io.stillframe.storage.run.ParcelWriter;
@@ -39,7 +40,7 @@ class IngestTest {
         waybill = new Waybill(Parcel.newId(cluster.simulator.random()), JOB, KEY, generation);
         VersionView row = new VersionView();
         row.setKey((key + "x").getBytes(UTF_8), 0, 2);
-        row.setRest(0, 2, 1);
+        row.setRest(0, 2, 1, Version.NEVER);
         ParcelWriter writer = postOf(1).newWriter(waybill);
         writer.add(row);
         parcel = writer.finish();

@@ -3,6 +3,8 @@ package io.stillframe.storage;
 import static io.stillframe.storage.TestStore.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.mvcc.PageLimits;
+import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Version;
 import java.time.Duration;
 import java.util.HashMap;
@@ -38,6 +40,44 @@ class DeadlineRowTest {
             assertThat(subject.rows())
                     .isEqualTo(IntStream.range(0, KEYS).mapToObj(newest::get).toList());
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource(TestStore.Kind.class)
+    void aPageJudgesDeadlinesAtItsOwnTime(TestStore.Kind kind) {
+        try (TestStore subject = new TestStore(kind)) {
+            List<Version> lasting = versions(10, Version.NEVER);
+            List<Version> brief = versions(20, 30);
+            subject.put(lasting.subList(0, KEYS / 2));
+            subject.store.flush();
+            subject.put(brief);
+            subject.store.flush();
+
+            assertThat(subject.read(Selection.stateAt(29))).isEqualTo(brief);
+            assertThat(subject.read(Selection.stateAt(30))).isEmpty();
+            assertThat(subject.read(Selection.changes(10, 40))).isEqualTo(brief);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(TestStore.Kind.class)
+    void aScanOverExpiredKeysDoesNotHideThemFromAnEarlierTime(TestStore.Kind kind) {
+        try (TestStore subject = new TestStore(kind)) {
+            PageLimits foreground = new PageLimits(1 << 20, KEYS);
+            subject.put(versions(20, 30));
+            subject.store.flush();
+
+            assertThat(TestStore.versions(subject.pages(Selection.stateAt(40), foreground)))
+                    .isEmpty();
+            assertThat(TestStore.versions(subject.pages(Selection.stateAt(25), foreground)))
+                    .hasSize(KEYS);
+        }
+    }
+
+    private static List<Version> versions(long timestamp, long expires) {
+        return IntStream.range(0, KEYS)
+                .mapToObj(number -> new Version(key(number), timestamp, new byte[] {1}, expires))
+                .toList();
     }
 
     /** A value of 8 bytes without a deadline takes as much room as an empty one with. A large one has a block to itself. */

@@ -136,7 +136,7 @@ public final class TestStore implements AutoCloseable {
         VersionView view = new VersionView();
         view.setKey(bytes.array(), 0, row.key().length());
         if (row.isLive()) {
-            view.setRest(row.timestamp(), bytes.position(), row.value().length);
+            view.setRest(row.timestamp(), bytes.position(), row.value().length, row.expires());
             bytes.put(row.value());
         }
         return view;

@@ -3,9 +3,11 @@ package io.stillframe.archive.format;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.mvcc.VersionView;
 import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -171,7 +173,7 @@ final class SectionReader implements VersionSource {
     private void leaveBlock() {
         VersionView position = new VersionView();
         position.copyKey(decoded);
-        position.setRest(decoded.timestamp(), 0, VersionView.DELETE);
+        position.setRest(decoded.timestamp(), 0, VersionView.DELETE, Version.NEVER);
         decoded = position;
         unread = new ByteReader(NOTHING);
         raw = raw.length > Block.SHARED_BYTES_MAX ? NOTHING : raw;
@@ -225,14 +227,19 @@ final class SectionReader implements VersionSource {
             int keyLength = unread.readInt();
             int keyAt = unread.skip(keyLength);
             long timestamp = unread.readLong();
-            int valueLength = unread.readBoolean() ? unread.readInt() : VersionView.DELETE;
+            int kind = unread.readByte();
+            if (kind > ByteWriter.VALUE_AND_DEADLINE) {
+                throw ByteReader.malformed("unknown kind of version");
+            }
+            int valueLength = kind == ByteWriter.DELETE ? VersionView.DELETE : unread.readInt();
             int valueAt = unread.skip(Math.max(0, valueLength));
+            long expires = kind == ByteWriter.VALUE_AND_DEADLINE ? unread.readLong() : Version.NEVER;
             int order = decoded.compareKey(raw, keyAt, keyLength);
             if (order > 0 || (order == 0 && timestamp <= decoded.timestamp())) {
                 throw ArchiveException.damaged(name, "its versions are out of order");
             }
             decoded.setKey(raw, keyAt, keyLength);
-            decoded.setRest(timestamp, valueAt, valueLength);
+            decoded.setRest(timestamp, valueAt, valueLength, expires);
         } catch (StillframeException e) {
             throw ArchiveException.damaged(name, "a block is malformed");
         }

@@ -28,6 +28,7 @@ final class SectionWriter {
     private long end;
     private long logicalBytes;
     private long versions;
+    private boolean hasDeadlines;
 
     SectionWriter(String file, long offset, @Nullable EncryptionKey key, Consumer<byte[]> output) {
         this.file = file;
@@ -55,6 +56,7 @@ final class SectionWriter {
         position = pack.last();
         logicalBytes += pack.logicalBytes();
         versions += pack.versions();
+        hasDeadlines |= pack.hasDeadlines();
         if (block.size() > Block.SHARED_BYTES_MAX) {
             endBlock();
             block = new ByteWriter(Block.SHARED_BYTES_MAX);
@@ -70,7 +72,8 @@ final class SectionWriter {
     Section finish() {
         endBlock();
         check(index.size() <= Footer.INDEX_BYTES_MAX, "an index can be read back");
-        byte[] tail = new Footer(salt, index.size(), encrypted).appendTo(codec.pack(index.toBytes(), end));
+        byte[] tail =
+                new Footer(salt, index.size(), encrypted, hasDeadlines).appendTo(codec.pack(index.toBytes(), end));
         emit(tail);
         return new Section(
                 file, end, offset, end - offset, tail.length, Digests.sha256Hex(tail), versions, logicalBytes);

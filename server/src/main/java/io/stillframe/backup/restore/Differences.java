@@ -6,7 +6,6 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -51,7 +50,7 @@ final class Differences implements RestoreRows {
             Version target = changes.putIfAbsent(row.key(), Version.absent(row.key()));
             if (target == null) {
                 deleted++;
-            } else if (Arrays.equals(target.value(), row.value())) {
+            } else if (target.hasSameContent(row)) {
                 changes.remove(row.key());
             } else {
                 changed++;

@@ -93,7 +93,7 @@ public record Renaming(Key from, Key to) {
             System.arraycopy(version.data, version.keyAt + from.length(), row, to.length(), rest);
             System.arraycopy(version.data, version.valueAt, row, keyLength, valueBytes);
             renamed.setKey(row, 0, keyLength);
-            renamed.setRest(version.timestamp(), keyLength, valueLength);
+            renamed.setRest(version.timestamp(), keyLength, valueLength, version.expires());
             return renamed;
         }
     }

@@ -10,7 +10,6 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.Store;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,9 +28,9 @@ final class UndoScan {
             if (bytes >= limits.scannedBytes()) {
                 return new Response.Rows(rows, newest.key());
             }
-            Version old = snapshot.get(newest.key(), undoTo);
+            Version old = snapshot.get(newest.key(), undoTo).seenAt(undoTo);
             bytes += old.logicalBytes();
-            if (!Arrays.equals(old.value(), newest.value())) {
+            if (!old.hasSameContent(newest)) {
                 rows.add(old.value() == null ? Version.absent(old.key()) : old);
             }
         }

@@ -299,7 +299,7 @@ final class EntryApplier {
             return Fences.REFUSAL;
         }
         for (Version row : rows) {
-            put(new Version(row.key(), timestamp, row.value()));
+            put(new Version(row.key(), timestamp, row.value(), row.expires()));
         }
         return done();
     }

@@ -56,6 +56,7 @@ final class TaggedEntries {
     private static final int ROW = 1;
     private static final int ROW_KEY = 1;
     private static final int ROW_VALUE = 2;
+    private static final int ROW_EXPIRES = 3;
 
     // Of a split or a merge.
     private static final int RIGHT_ID = 1;
@@ -215,7 +216,9 @@ final class TaggedEntries {
     private static void writeRows(FieldWriter out, List<Version> rows) {
         for (Version row : rows) {
             int start = out.begin(ROW);
-            out.bytes(ROW_KEY, row.key().bytes()).nullableBytes(ROW_VALUE, row.value());
+            out.bytes(ROW_KEY, row.key().bytes())
+                    .nullableBytes(ROW_VALUE, row.value())
+                    .fixed(ROW_EXPIRES, row.expires());
             out.end(start);
         }
     }
@@ -235,14 +238,16 @@ final class TaggedEntries {
     private static Version readRow(FieldReader in) {
         Key key = Key.EMPTY;
         byte[] value = null;
+        long expires = Version.NEVER;
         while (in.next()) {
             switch (in.number()) {
                 case ROW_KEY -> key = in.key();
                 case ROW_VALUE -> value = in.bytes();
+                case ROW_EXPIRES -> expires = in.fixed();
                 default -> in.skip();
             }
         }
-        return new Version(key, 0, value);
+        return new Version(key, 0, value, expires);
     }
 
     private static LogCommand readSplit(FieldReader in) {

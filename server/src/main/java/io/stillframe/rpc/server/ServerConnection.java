@@ -40,6 +40,9 @@ final class ServerConnection implements Network.Receiver {
     private volatile Phase phase = Phase.GREETING;
     private boolean counted;
 
+    /** Set before the phase that lets requests in. */
+    private boolean knowsExpiry;
+
     ServerConnection(RpcServer server, Connection connection) {
         this.server = server;
         this.connection = connection;
@@ -119,6 +122,7 @@ final class ServerConnection implements Network.Receiver {
                 return;
             }
         }
+        knowsExpiry = caller.knowsExpiry();
         phase = caller.opensLink() ? Phase.PEER_FRAMES : Phase.REQUESTS;
         connection.send(own.toFrame());
     }
@@ -230,7 +234,7 @@ final class ServerConnection implements Network.Receiver {
     }
 
     private void respond(long id, Response response) {
-        byte[] frame = Frames.response(id, server.self.now(), response);
+        byte[] frame = Frames.response(id, server.self.now(), knowsExpiry ? response : response.withoutDeadlines());
         if (!connection.send(frame)) {
             boolean read = response instanceof Response.Values || response instanceof Response.Rows;
             respondOrClose(id, undelivered(frame, !read));

@@ -5,6 +5,7 @@ import io.stillframe.mvcc.Pack;
 import io.stillframe.mvcc.SpareBuffers;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Invariants;
 import io.stillframe.storage.row.Row;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ final class Packer {
     private @Nullable Cursor first;
     private int versionsInPack;
     private int logicalBytesInPack;
+    private boolean deadlinesInPack;
     private int versions;
 
     // The last key lies in the present writer.
@@ -36,7 +38,7 @@ final class Packer {
 
     /** The row must be whole. */
     void add(byte[] row, int at) {
-        Invariants.check(!Row.hasDeadline(Row.shape(row, at)), "a pack, which has no place for a deadline, loses none");
+
         int keyAt = at + Row.HEADER_BYTES;
         int keyLength = Row.keyLength(row, at);
         int valueLength = Row.valueLength(row, at);
@@ -52,9 +54,17 @@ final class Packer {
         lastKeyAt = out.writeVarint(keyLength).size();
         lastKeyLength = keyLength;
         lastTimestamp = timestamp;
-        out.writeRaw(row, keyAt, keyLength).writeLong(timestamp).writeBoolean(valueLength >= 0);
-        if (valueLength >= 0) {
+        out.writeRaw(row, keyAt, keyLength).writeLong(timestamp);
+        long expires = Row.expires(row, at);
+        if (valueLength < 0) {
+            out.writeByte(ByteWriter.DELETE);
+        } else {
+            out.writeByte(expires == Version.NEVER ? ByteWriter.VALUE : ByteWriter.VALUE_AND_DEADLINE);
             out.writeVarint(valueLength).writeRaw(row, keyAt + keyLength, valueLength);
+        }
+        if (expires != Version.NEVER) {
+            out.writeLong(expires);
+            deadlinesInPack = true;
         }
         versions++;
         versionsInPack++;
@@ -78,11 +88,12 @@ final class Packer {
         first = firstVersion;
         versionsInPack = 0;
         logicalBytesInPack = 0;
+        deadlinesInPack = false;
     }
 
     private void endPack() {
         if (first != null) {
-            packs.add(new Pack(out, first, last(), versionsInPack, logicalBytesInPack));
+            packs.add(new Pack(out, first, last(), versionsInPack, logicalBytesInPack, deadlinesInPack));
         }
     }
 }

@@ -47,6 +47,9 @@ public final class PageReader {
     private long scannedBytes;
     private int leadingDeadKeys;
 
+    /** The latest deadline of a key that was left out. Before then the key was not dead. */
+    private long lastExpiry;
+
     private PageReader(MergedRows rows, Selection selection, PageLimits limits) {
         this.rows = rows;
         this.selection = selection;
@@ -82,7 +85,8 @@ public final class PageReader {
             Key end = endOfDeadKeys(page, interval);
             boolean filledWithDead = page.packs().isEmpty() && page.resume() != null;
             if ((note != null || filledWithDead || scan.leadingDeadKeys >= DEAD_KEYS_MIN) && start.isBefore(end)) {
-                long asOf = Math.min(selection.to(), Math.max(layers.newest(), note == null ? 0 : note.asOf()));
+                long lastChange = Math.max(layers.newest(), scan.lastExpiry);
+                long asOf = Math.min(selection.to(), Math.max(lastChange, note == null ? 0 : note.asOf()));
                 deadSpans.add(new DeadSpans.Note(start, end, layers.arrivalUpTo(asOf), seen, asOf));
             }
             return page;
@@ -133,7 +137,7 @@ public final class PageReader {
         }
         long timestamp = Row.timestamp(data, at);
         boolean selected = timestamp <= selection.from()
-                ? selection.withBase() && Row.valueLength(data, at) >= 0
+                ? selection.withBase() && isLiveBase(data, at)
                 : timestamp <= selection.to();
         if (selected) {
             packer.add(data, at);
@@ -164,7 +168,7 @@ public final class PageReader {
         return null;
     }
 
-    /** Moves past the key's versions at or before the bound, and adds the newest of them unless it is a delete. */
+    /** Moves past the key's versions at or before the bound, and adds the newest of them if it is live. */
     private void addNewest(long bound) {
         candidate.truncate(0);
         while (isAt(bound)) {
@@ -175,9 +179,17 @@ public final class PageReader {
             candidate.append(row.data(), row.at(), row.rowBytes());
             step();
         }
-        if (candidate.size() > 0 && Row.valueLength(candidate.array(), 0) >= 0) {
+        if (candidate.size() > 0 && isLiveBase(candidate.array(), 0)) {
             packer.add(candidate.array(), 0);
         }
+    }
+
+    private boolean isLiveBase(byte[] data, int at) {
+        if (Row.isLiveAt(data, at, selection.from())) {
+            return true;
+        }
+        lastExpiry = Math.max(lastExpiry, Row.expires(data, at));
+        return false;
     }
 
     /** Moves past the key's versions at or before the bound. */

@@ -37,12 +37,17 @@ public final class Row {
         return HEADER_BYTES + version.key().length() + bytesAfterKey(shapeOf(version));
     }
 
+    public static int bytesOf(VersionView version) {
+        return HEADER_BYTES + version.keyLength + bytesAfterKey(shapeOf(version.valueLength, version.expires()));
+    }
+
     public static int shapeOf(Version version) {
         byte[] value = version.value();
-        if (value == null) {
-            return DELETE;
-        }
-        return version.expires() == Version.NEVER ? value.length : (value.length + Long.BYTES) | HAS_DEADLINE;
+        return value == null ? DELETE : shapeOf(value.length, version.expires());
+    }
+
+    private static int shapeOf(int valueLength, long expires) {
+        return expires == Version.NEVER || valueLength < 0 ? valueLength : (valueLength + Long.BYTES) | HAS_DEADLINE;
     }
 
     public static int bytesAfterKey(int shape) {
@@ -73,10 +78,14 @@ public final class Row {
 
     /** Writes the version at timestamp 0. */
     public static void writeUnstamped(byte[] data, int at, VersionView version) {
-        writeHeader(data, at, version.keyLength, version.valueLength, 0);
+        int shape = shapeOf(version.valueLength, version.expires());
+        writeHeader(data, at, version.keyLength, shape, 0);
         int valueAt = at + HEADER_BYTES + version.keyLength;
         System.arraycopy(version.data, version.keyAt, data, at + HEADER_BYTES, version.keyLength);
         System.arraycopy(version.data, version.valueAt, data, valueAt, Math.max(0, version.valueLength));
+        if (hasDeadline(shape)) {
+            Fields.putLong(data, valueAt + version.valueLength, version.expires());
+        }
     }
 
     public static void writeHeader(byte[] data, int at, int keyLength, int shape, long timestamp) {
@@ -106,6 +115,16 @@ public final class Row {
         return Fields.getLong(data, at + TIMESTAMP_OFFSET);
     }
 
+    /** See {@link Version#expires}. The row must be whole. */
+    public static long expires(byte[] data, int at) {
+        return hasDeadline(shape(data, at)) ? Fields.getLong(data, at + bytes(data, at) - Long.BYTES) : Version.NEVER;
+    }
+
+    /** Whether it has a value that has not expired by the time. The row must be whole. */
+    public static boolean isLiveAt(byte[] data, int at, long time) {
+        return shape(data, at) != DELETE && !Version.hasExpired(expires(data, at), time);
+    }
+
     public static int bytes(byte[] data, int at) {
         return HEADER_BYTES + keyLength(data, at) + bytesAfterKey(shape(data, at));
     }
@@ -122,7 +141,7 @@ public final class Row {
                 key,
                 timestamp(data, at),
                 length < 0 ? null : Arrays.copyOfRange(data, start, start + length),
-                hasDeadline(shape(data, at)) ? Fields.getLong(data, start + length) : Version.NEVER);
+                expires(data, at));
     }
 
     public static boolean hasKey(byte[] data, int at, Key key) {

@@ -96,7 +96,7 @@ public final class SegmentWriter {
     }
 
     void addUnstamped(VersionView version) {
-        makeRoom(Row.HEADER_BYTES + version.logicalBytes());
+        makeRoom(Row.bytesOf(version));
         Row.writeUnstamped(block.array(), lastRowAt, version);
         indexLastRow();
     }
