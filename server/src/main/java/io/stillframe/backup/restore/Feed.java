@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one span's rows behind a fence, in key order, a step at a time. It lives on the jobs' loop. */
-interface Feed {
+public interface Feed {
     /** Moves about this many bytes. The last step must have ended. */
     CompletableFuture<Step> next(int bytes);
 

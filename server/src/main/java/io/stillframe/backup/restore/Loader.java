@@ -112,8 +112,6 @@ public final class Loader {
     }
 
     public Worker start(Work.Load load, Assignment assignment) {
-        Fence fence = new Fence(sender, load.fence());
-        Courier courier = new Courier(cluster, post, random, load.fence());
         long ahead = readAheadFor(load);
         return fromCollection(
                 assignment,
@@ -123,12 +121,24 @@ public final class Loader {
                 (blocking, archive, chain, extent) -> {
                     Function<Span, VersionSource> rows = span -> Renaming.orNone(load.renaming())
                             .read(span, saved -> archive.liveKeysBesideOthers(chain, saved, ahead));
-                    return new BackupFeed(
-                            loop,
-                            extent,
-                            span -> new ParcelFeed(courier, blocking, rows, span),
-                            span -> new LogFeed(fence, new BackupRows(blocking, () -> rows.apply(span))));
+                    return feedOf(load.fence(), blocking, rows, extent);
                 });
+    }
+
+    /** Loads rows from any source behind the fence with this token. It may open them again at any key that has not been committed. */
+    public Feed feedOf(long token, Blocking blocking, Function<Span, VersionSource> rows, Span extent) {
+        Fence fence = new Fence(sender, token);
+        Courier courier = new Courier(cluster, post, random, token);
+        return new BackupFeed(
+                loop,
+                extent,
+                span -> new ParcelFeed(courier, blocking, rows, span),
+                span -> new LogFeed(fence, new BackupRows(blocking, () -> rows.apply(span))));
+    }
+
+    /** Imports share it. */
+    public Throttle throttle() {
+        return throttle;
     }
 
     /** A round changes a few rows in every range, which is what a log is good at. */

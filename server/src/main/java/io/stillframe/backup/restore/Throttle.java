@@ -4,7 +4,7 @@ import io.stillframe.governor.Flow;
 import java.time.Duration;
 
 /** The bytes that a node may load: at most the operator's rate and, if that is wanted, what the governor allows. */
-record Throttle(Flow flow) {
+public record Throttle(Flow flow) {
     /** A restore must end too. This is as fast as a backup is sure to be. */
     private static final long LEAST_BYTES_PER_SECOND = 31_000_000;
 
@@ -13,23 +13,23 @@ record Throttle(Flow flow) {
     }
 
     /** How long until the next step may start. */
-    Duration delay() {
+    public Duration delay() {
         return flow.delay();
     }
 
     /** Pays for a step of at most this size, and returns its size. */
-    int beginStep(int bytesMax) {
+    public int beginStep(int bytesMax) {
         int bytes = flow.stepBytes(bytesMax);
         flow.charge(bytes);
         return bytes;
     }
 
-    void endStep(int paidBytes, long movedBytes) {
+    public void endStep(int paidBytes, long movedBytes) {
         flow.charge(movedBytes - paidBytes);
     }
 
     /** For an operator. */
-    String describe() {
+    public String describe() {
         return flow.isGivingWay()
                 ? "the adaptive throttle, which gives way to requests (restore.throttle)"
                 : "the rate limit (restore.rate)";
