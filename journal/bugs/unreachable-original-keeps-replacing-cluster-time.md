@@ -36,7 +36,7 @@ Waiting a second after every binding was not built. It does nothing for the seco
 Now the other ranges' writes do too, for up to eleven minutes, as they did with two absent machines. A node whose peers are all down is no longer ready.
 
 **What cannot be known.** After ten minutes a timeline is outlived, on the word of a majority of its members that they have lost their clocks. A copy says so truly, while its original may
-still keep time for the far side of a partition. Never believing a disk in doubt would make the wait after a power cut endless, so this is an assumption in the guarantees.
+still keep time for the far side of a partition. Never believing a disk in doubt would make the wait after a power cut endless, so this was at first an assumption in the guarantees. It has [since been closed](a-copy-and-its-original-keep-two-times.md).
 
 **Three older faults** showed once the timing had moved.
 

@@ -26,6 +26,8 @@ public interface TimelinePort {
      * @param resumed whether it has kept its clock in the established timeline through a restart
      * @param fellows the members of its replicas' ranges; null from version 0.5.0 and before
      * @param partners null from version 0.6.0 and before
+     * @param sharedVoters the voters of those of its ranges in which it and other members of its timelines are a
+     *     majority, if it was told of silent nodes; null from version 0.6.0 and before
      */
     record Survey(
             Standing standing,
@@ -34,7 +36,8 @@ public interface TimelinePort {
             List<Span> covered,
             boolean resumed,
             @Nullable List<Integer> fellows,
-            @Nullable Partners partners) {}
+            @Nullable Partners partners,
+            @Nullable List<List<Integer>> sharedVoters) {}
 
     /** As of the last tick. */
     Standing standing();

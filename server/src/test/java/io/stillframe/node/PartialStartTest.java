@@ -35,7 +35,9 @@ class PartialStartTest {
         }
 
         early.forEach(TestNode::start);
-        cluster.runFor(Timelines.HOLDOVER.plusMinutes(1));
+        cluster.runFor(Duration.ofMinutes(1));
+        late.forEach(node -> cluster.send(early.getFirst(), new Admin.DeclareLost(node.id())));
+        cluster.runFor(Timelines.HOLDOVER);
         TestNode holder = early.stream()
                 .filter(node -> node.node.ranges().route(IDLE) != null)
                 .findFirst()

@@ -1,10 +1,12 @@
 package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import io.stillframe.range.clock.Standing;
+import io.stillframe.range.clock.Timelines;
 import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.SimNetwork;
 import java.time.Duration;
@@ -13,8 +15,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A copy of a disk runs beside its original, behind one name. The original leads "west", which is on nodes 1 and 2 too. */
+/** A copy of a disk runs beside its original, behind one name. The original leads "west", which is on the first two peers too. */
 class TwinsTest {
     private final TestCluster cluster = new TestCluster();
     private final SimNetwork network = cluster.simulator.network();
@@ -39,8 +43,9 @@ class TwinsTest {
         cluster.awaitServing();
         cluster.set("placement.balance", "off");
         cluster.call(new Admin.SplitRanges(List.of(Key.of("yonder"))));
-        cluster.place(Key.of("west"), List.of(1, 2, original.id()));
-        cluster.place(Key.of("yonder"), List.of(2, 3, peers.getLast().id()));
+        List<Integer> ids = peers.stream().map(TestNode::id).toList();
+        cluster.place(Key.of("west"), List.of(ids.get(0), ids.get(1), original.id()));
+        cluster.place(Key.of("yonder"), ids.subList(1, 4));
         cluster.runFor(Duration.ofSeconds(10));
     }
 
@@ -83,16 +88,7 @@ class TwinsTest {
 
     @Test
     void aCopyDoesNotStandInForAnOriginalThatWritesBeyondAPartition() {
-        TestNode companion = peers.getFirst();
-        List<TestNode> others = peers.subList(1, peers.size());
-        for (TestNode far : List.of(original, companion)) {
-            Stream.concat(others.stream(), Stream.of(copy)).forEach(near -> {
-                network.block(far.machine, near.machine);
-                network.block(near.machine, far.machine);
-            });
-        }
-        startCopyFor(others);
-        network.breakConnections(1);
+        partitionWithCopyBeside(peers.subList(1, peers.size()));
 
         assertOneTimelineFor(Duration.ofSeconds(30));
 
@@ -102,6 +98,33 @@ class TwinsTest {
         cluster.eventually(
                 "time to be settled",
                 () -> peers.stream().allMatch(peer -> standingOf(peer).isSettled()));
+    }
+
+    /** Each side has three of the five nodes that keep time, and a range to write to. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyAndItsOriginalNeverKeepTwoTimesHoweverLongThePartition(boolean originalLosesItsClock) {
+        partitionWithCopyBeside(peers.subList(2, peers.size()));
+        if (originalLosesItsClock) {
+            original.kill();
+            original.disk.forgetClock();
+            original.start();
+        }
+
+        cluster.runFor(Timelines.HOLDOVER.plusMinutes(2));
+
+        assertThat(cluster.timelinesOfWriters()).hasSize(originalLosesItsClock ? 0 : 1);
+        TestNode near = peers.getLast();
+        assertThatThrownBy(() -> cluster.result(cluster.send(near, new Admin.GetStatus())))
+                .hasMessageContaining("stillframe node lost");
+
+        original.kill();
+        for (TestNode far : peers.subList(0, 2)) {
+            far.kill();
+            cluster.result(cluster.send(near, new Admin.DeclareLost(far.id())));
+        }
+        assertThat(cluster.result(cluster.newClient(near).put(Key.of("yonder"), new byte[1])))
+                .isPositive();
     }
 
     /** The original hears of the new timeline only from its followers, and late. */
@@ -119,6 +142,19 @@ class TwinsTest {
 
             copy.kill();
         }
+    }
+
+    private void partitionWithCopyBeside(List<TestNode> others) {
+        for (TestNode far : cluster.nodes) {
+            if (far != copy && !others.contains(far)) {
+                Stream.concat(others.stream(), Stream.of(copy)).forEach(near -> {
+                    network.block(far.machine, near.machine);
+                    network.block(near.machine, far.machine);
+                });
+            }
+        }
+        startCopyFor(others);
+        network.breakConnections(1);
     }
 
     private void startCopyFor(List<TestNode> callers) {

@@ -199,6 +199,7 @@ class WriteOrderTest {
         cluster.runFor(Duration.ofMinutes(1));
         long before = write(yonder, YONDER);
         assertThat(clock(west).mayStampWrites()).isFalse();
+        mistakeYonderForLost();
 
         cluster.simulator.await(
                 "the majority to take writes",
@@ -226,6 +227,7 @@ class WriteOrderTest {
             node.start();
             cluster.runFor(Duration.ofSeconds(5));
         }
+        mistakeYonderForLost();
         cluster.runFor(Timelines.HOLDOVER.minusMinutes(1));
         for (TestNode from : majority) {
             majority.forEach(to -> cluster.simulator.network().setExtraDelay(from.machine, to.machine, 150_000_000));
@@ -315,6 +317,7 @@ class WriteOrderTest {
         cluster.withId(4).start();
         cluster.runFor(Duration.ofMinutes(5));
         long before = write(yonder, YONDER);
+        mistakeYonderForLost();
 
         cluster.simulator.await(
                 "the majority to keep time again",
@@ -345,6 +348,11 @@ class WriteOrderTest {
                 cluster.simulator.network().block(cluster.withId(outside).machine, cluster.withId(inside).machine);
             }
         }
+    }
+
+    /** The others cannot rule out that one of them is a copy, so they need this word. That it is wrong must do no harm. */
+    private void mistakeYonderForLost() {
+        Stream.of(5, 6, 7).forEach(id -> cluster.send(west, new Admin.DeclareLost(id)));
     }
 
     private void assertOrderBothWays() {

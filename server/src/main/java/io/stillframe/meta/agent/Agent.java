@@ -87,7 +87,7 @@ public final class Agent implements Cluster, AutoCloseable {
         answerPeers();
         answerLookups(new RouteFinder(this, ranges, roster, link));
         LeaderCalls.forward(this);
-        new WaitCalls(this, roster, link).register(config.host());
+        new WaitCalls(this, roster, link).register(config.host(), timekeeper);
         watchSettings(settings -> {
             config.store()
                     .setRetentionNanos(settings.get(Setting.HISTORY_RETENTION).toNanos());

@@ -5,6 +5,7 @@ import io.stillframe.meta.Cluster;
 import io.stillframe.meta.PeerWait;
 import io.stillframe.meta.Roster;
 import io.stillframe.meta.calls.Internal;
+import io.stillframe.meta.time.Timekeeper;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
@@ -32,7 +33,7 @@ final class WaitCalls {
         this.link = link;
     }
 
-    void register(AgentConfig.Host host) {
+    void register(AgentConfig.Host host, Timekeeper timekeeper) {
         cluster.reportWarnings(
                 () -> host.awaitedNodes().isEmpty() ? List.of() : List.of(PeerWait.warning(host.awaitedNodes())));
         cluster.handle(Admin.GetStatus.class, Role.READ, this::status);
@@ -43,6 +44,7 @@ final class WaitCalls {
                 _ -> CompletableFuture.completedFuture(new Internal.Awaited(cluster.nodeId(), host.awaitedNodes())));
         cluster.handle(Internal.NoteLost.class, Role.NODE, call -> {
             host.onDeclaredLost(call.node());
+            timekeeper.onDeclaredLost(call.node());
             return CompletableFuture.completedFuture(new Call.Ok());
         });
     }

@@ -187,7 +187,8 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, NavigableMap<Integer,
     boolean isStuck(Charter charter) {
         List<Integer> present =
                 charter.members().stream().filter(answers::containsKey).toList();
-        return present.size() >= charter.majority() && present.size() - lostClocks(charter) < charter.majority();
+        return present.size() >= charter.majority()
+                && present.size() - clockless(charter).size() < charter.majority();
     }
 
     /** Whether the silent nodes could take no write by themselves. The survey must have named them. */
@@ -198,15 +199,29 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, NavigableMap<Integer,
     }
 
     /** Whether a majority of the timeline's members say that they have lost their clocks, which is for good. */
-    boolean hasStopped(Charter charter) {
-        return lostClocks(charter) >= charter.majority();
+    boolean seemsStopped(Charter charter) {
+        return clockless(charter).size() >= charter.majority();
     }
 
-    private long lostClocks(Charter charter) {
-        return charter.members().stream()
-                .flatMap(member -> Stream.ofNullable(answers.get(member)))
-                .filter(answer -> !answer.survey().standing().memberOf().contains(charter.id()))
-                .count();
+    /** Whether that holds even if some of them are copies, whose originals keep time for the silent nodes. */
+    boolean hasSurelyStopped(Charter charter) {
+        Map<Integer, List<List<Integer>>> voters = new TreeMap<>();
+        clockless(charter)
+                .forEach((node, survey) ->
+                        voters.put(node, Objects.requireNonNullElse(survey.sharedVoters(), List.of())));
+        int mayBeElsewhere = charter.members().size() - voters.size() + PossibleCopies.mostAmong(voters);
+        return seemsStopped(charter) && mayBeElsewhere < charter.majority();
+    }
+
+    private Map<Integer, TimelinePort.Survey> clockless(Charter charter) {
+        Map<Integer, TimelinePort.Survey> members = new TreeMap<>();
+        for (int member : charter.members()) {
+            Surveyed answer = answers.get(member);
+            if (answer != null && !answer.survey().standing().memberOf().contains(charter.id())) {
+                members.put(member, answer.survey());
+            }
+        }
+        return members;
     }
 
     /** Nodes that died unnoticed can leave no majority. Then every clock that is left must agree. */

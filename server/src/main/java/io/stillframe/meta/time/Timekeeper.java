@@ -21,6 +21,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -75,6 +77,9 @@ public final class Timekeeper {
     /** When this node was asked to measure each recent timeline, which is the step before that binds. */
     private final Map<Long, Long> announcedNanos = new HashMap<>();
 
+    /** An operator's word holds until cluster time is sound again, so that it cannot weaken a later outage. */
+    private final Set<Integer> declaredLost = new TreeSet<>();
+
     private List<Charter> saved;
     private CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
     private long timeSavedNanos;
@@ -127,6 +132,11 @@ public final class Timekeeper {
         return doubt.seen();
     }
 
+    /** An operator says that the node is gone for good, and so serves no range. */
+    public void onDeclaredLost(int node) {
+        declaredLost.add(node);
+    }
+
     public void tick() {
         timelines.setClusterSize(roster.size());
         announcedNanos.values().removeIf(nanos -> cluster.loop().nanoTime() - nanos > RIVALRY_NANOS);
@@ -143,6 +153,10 @@ public final class Timekeeper {
         sure |= cluster.loop().nanoTime() - unmeasuredNanos > WallLead.PROBATION.toNanos();
         doubtIfWallClocksDiffer(standing);
         doubt.tick();
+        if (standing.isSettled()
+                && standing.answeringMembers() >= standing.binding().getFirst().majority()) {
+            declaredLost.clear();
+        }
         boolean need = seesNeed(standing);
         if (need && !hadNeed && isMyTurn()) {
             waitForTurn(0);
@@ -222,6 +236,7 @@ public final class Timekeeper {
                         cluster,
                         roster,
                         deadAtStart,
+                        List.copyOf(declaredLost),
                         random,
                         this::hasOutlivedHoldover,
                         this::hasRival,
@@ -241,7 +256,7 @@ public final class Timekeeper {
 
     private boolean hasOutlivedHoldover(TimeSurvey survey) {
         List<Charter> binding = survey.binding();
-        if (binding.isEmpty() || !binding.stream().allMatch(survey::hasStopped)) {
+        if (binding.isEmpty() || !binding.stream().allMatch(survey::seemsStopped)) {
             giveUpIfStuck(survey);
             return false;
         }

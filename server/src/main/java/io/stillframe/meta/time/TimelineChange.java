@@ -39,7 +39,8 @@ import org.slf4j.LoggerFactory;
  * left is that their bounds have grown too wide to write by. See journal/cluster-clock.md.
  *
  * <p>A call may reach a copy of a node's disk while the original holds the leases, or the other way round. So an answer
- * counts only if every peer that has promises with that node has them with the process that answered.
+ * counts only if every peer that has promises with that node has them with the process that answered. And a copy
+ * says truly that it has no clock while its original still has, so the wait ends only if no copies could matter.
  */
 final class TimelineChange {
     private static final Logger LOG = LoggerFactory.getLogger(TimelineChange.class);
@@ -61,12 +62,14 @@ final class TimelineChange {
     private final long dueJumpNanos;
     private final List<Integer> nodes;
     private final List<Integer> dead;
+    private final List<Integer> lost;
     private final int highestNodeId;
 
     /**
      * Prepares an attempt.
      *
      * @param dead see {@link TimeSurvey#dead}
+     * @param lost the nodes that an operator says are gone for good
      * @param outlivedHoldover whether every timeline in a survey has long stopped; asked when there is no other proof
      * @param hasRival whether this node has lately been asked to measure any timeline but the given one
      * @param dueJumpNanos how far this node has for long seen the wall clocks ahead, or 0
@@ -75,6 +78,7 @@ final class TimelineChange {
             Cluster cluster,
             Roster roster,
             List<Integer> dead,
+            List<Integer> lost,
             RandomGenerator random,
             Predicate<TimeSurvey> outlivedHoldover,
             LongPredicate hasRival,
@@ -87,6 +91,7 @@ final class TimelineChange {
         this.dueJumpNanos = dueJumpNanos;
         this.nodes = roster.nodes();
         this.dead = dead;
+        this.lost = lost;
         this.highestNodeId = roster.highestId();
     }
 
@@ -192,7 +197,7 @@ final class TimelineChange {
                     require(
                             again.coversKeyspace() || hasExpired(before, again, ownTimelines),
                             "nodes " + silent
-                                    + " do not answer, and may be serving some range by themselves. Start them, or empty nodes at the addresses of those that are gone for good");
+                                    + " do not answer, and may be serving some range by themselves. Start them, and run `stillframe node lost ID` for any that is gone for good");
                     return again;
                 });
     }
@@ -201,7 +206,8 @@ final class TimelineChange {
     private boolean hasExpired(TimeSurvey before, TimeSurvey again, int ownTimelines) {
         List<Charter> old = before.binding();
         return outlivedHoldover.test(before)
-                && old.stream().allMatch(again::hasStopped)
+                && old.stream().allMatch(again::seemsStopped)
+                && (old.stream().allMatch(again::hasSurelyStopped) || lost.containsAll(again.silent()))
                 && again.binding().size() <= old.size() + ownTimelines;
     }
 

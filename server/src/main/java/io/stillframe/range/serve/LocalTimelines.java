@@ -151,7 +151,20 @@ public final class LocalTimelines implements TimelinePort {
                 covered,
                 timelines.isResumed(),
                 List.copyOf(fellows),
-                timeExchange.partners());
+                timeExchange.partners(),
+                silent.isEmpty() ? List.of() : sharedVoters());
+    }
+
+    private List<List<Integer>> sharedVoters() {
+        List<Integer> members = timelines.standing().binding().stream()
+                .flatMap(charter -> charter.members().stream())
+                .toList();
+        return replicas.all().stream()
+                .map(replica -> replica.descriptor().voters())
+                .filter(voters -> voters.size() > 1 && voters.contains(node.id()) && !isMinority(members, voters))
+                .map(voters -> voters.stream().sorted().toList())
+                .distinct()
+                .toList();
     }
 
     /**
@@ -166,7 +179,7 @@ public final class LocalTimelines implements TimelinePort {
                 && isMinority(silent, replica.descriptor().voters());
     }
 
-    private static boolean isMinority(List<Integer> silent, List<Integer> voters) {
-        return voters.stream().filter(silent::contains).count() <= voters.size() / 2;
+    private static boolean isMinority(List<Integer> nodes, List<Integer> voters) {
+        return voters.stream().filter(nodes::contains).count() <= voters.size() / 2;
     }
 }
