@@ -18,6 +18,7 @@ import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Parallel;
+import io.stillframe.archive.format.RestoreNote;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.log.Entry;
 import java.security.MessageDigest;
@@ -320,7 +321,7 @@ final class Manifests {
     List<RunningRestore> restoresAt(Manifest backup, long timestamp) {
         return backup.restoresAt(timestamp)
                 .map(restore -> restore.open(backup.id(), keys.keyOf(backup)))
-                .sorted(Comparator.comparing(RunningRestore::prefix))
+                .sorted(Comparator.comparing(restore -> restore.span().start()))
                 .toList();
     }
 
@@ -347,13 +348,11 @@ final class Manifests {
             throw new DamagedRecord(name, "a field has no value");
         }
         for (JsonNode restore : tree.path("restores_running")) {
-            if (!(restore instanceof ObjectNode fields)) {
+            if (!restore.isObject()) {
                 throw new DamagedRecord(name, "its JSON is malformed");
             }
-            // Earlier releases wrote one or neither.
-            fields.putIfAbsent("prefix", fields.nullNode());
-            fields.putIfAbsent("replaced", fields.nullNode());
         }
+        RestoreNote.completeAllIn(tree);
         ((ObjectNode) tree).putIfAbsent("configuration", NullNode.getInstance());
         return CheckedJson.bind(name, tree, Manifest.class);
     }

@@ -12,7 +12,6 @@ import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Parallel;
 import io.stillframe.archive.format.Piece;
-import io.stillframe.archive.format.RestoreNote;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.protocol.Span;
 import java.util.List;
@@ -166,8 +165,7 @@ public final class Merge {
         Manifest last = chain.backups().getLast();
         List<RunningRestore> restores = last.restoresRunning().stream()
                 .filter(note -> note.first() == 0 || (note.first() <= asOf() && asOf() <= note.last()))
-                .map(note ->
-                        new RestoreNote(note.first(), Math.min(note.last(), asOf()), note.prefix(), note.replaced()))
+                .map(note -> note.upTo(asOf()))
                 .map(note -> note.open(last.id(), keys.keyOf(last)))
                 .toList();
         Configuration configuration = requireNonNull(archive.configurationOf(chain))

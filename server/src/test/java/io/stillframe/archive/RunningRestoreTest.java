@@ -8,6 +8,7 @@ import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.format.RestoreNote;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.Window;
 import io.stillframe.protocol.Key;
@@ -53,12 +54,23 @@ class RunningRestoreTest {
     @Test
     void anIncrementalMayReachBackOnlyForTheRestoredKeys() {
         Archive archive = backUp(new Archive(destination, null));
-        History.backUpExactly(archive, spec("wrong", Kind.INCREMENTAL, 20, 50), List.of(BEFORE));
+        History.backUpExactly(archive, spec("wrong", Kind.INCREMENTAL, 20, 50, Span.ofPrefix(PREFIX)), List.of(BEFORE));
 
         assertThat(archive.verify("wrong", Runnable::run).problems())
                 .singleElement()
                 .asString()
                 .contains("does not belong");
+    }
+
+    @Test
+    void anImportsSpanCountsLikeAPrefixAndIsHiddenToo() {
+        Span span = new Span(EARLY_ROW.key(), LATE_ROW.key().next());
+        Archive archive = backUp(new Archive(destination, History.KEY), span);
+
+        assertNoneOrAll(new Archive(destination, History.KEY));
+        RestoreNote note = archive.manifest("full").restoresRunning().getFirst();
+        assertThat(note.span().toString()).doesNotContain("secret");
+        assertThat(note.prefix()).as("which version 0.6.0 would go by").isNull();
     }
 
     private static void assertNoneOrAll(Archive archive) {
@@ -71,13 +83,18 @@ class RunningRestoreTest {
     }
 
     private static Archive backUp(Archive archive) {
-        History.backUpExactly(archive, spec("full", Kind.FULL, 0, 20), List.of(BEFORE));
-        History.backUpExactly(archive, spec("next", Kind.INCREMENTAL, 20, 40), List.of(EARLY_ROW, LATE_ROW, AFTER));
+        return backUp(archive, Span.ofPrefix(PREFIX));
+    }
+
+    private static Archive backUp(Archive archive, Span span) {
+        History.backUpExactly(archive, spec("full", Kind.FULL, 0, 20, span), List.of(BEFORE));
+        History.backUpExactly(
+                archive, spec("next", Kind.INCREMENTAL, 20, 40, span), List.of(EARLY_ROW, LATE_ROW, AFTER));
         return archive;
     }
 
-    private static BackupSpec spec(String id, Kind kind, long from, long asOf) {
-        RunningRestore restore = new RunningRestore(new Window(11, Math.min(asOf, 29)), PREFIX);
+    private static BackupSpec spec(String id, Kind kind, long from, long asOf, Span span) {
+        RunningRestore restore = new RunningRestore(new Window(11, Math.min(asOf, 29)), span, false);
         return new BackupSpec(id, History.CLUSTER, kind, from, asOf, List.of(restore));
     }
 

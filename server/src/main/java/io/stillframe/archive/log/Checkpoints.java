@@ -165,9 +165,7 @@ final class Checkpoints {
     }
 
     private Part store(long number, List<BackupSummary> backups, String requiredFolder) {
-        byte[] raw = new ByteWriter(128 * backups.size())
-                .writeList(backups, Checkpoints::encode)
-                .toBytes();
+        byte[] raw = encode(backups);
         byte[] stored = Zstd.compress(raw, 1);
         Part part = new Part(
                 number,
@@ -216,6 +214,18 @@ final class Checkpoints {
         return String.format(Locale.ROOT, "%s/%010d", Layout.CHECKPOINTS, number);
     }
 
+    /** The notes' spans come last, where version 0.6.0 does not look. */
+    private static byte[] encode(List<BackupSummary> backups) {
+        ByteWriter out = new ByteWriter(128 * backups.size()).writeList(backups, Checkpoints::encode);
+        List<RestoreNote> notes = backups.stream()
+                .flatMap(backup -> backup.restoresRunning().stream())
+                .toList();
+        if (notes.stream().anyMatch(note -> note.span() != null)) {
+            notes.forEach(note -> out.writeNullableBytes(bytesOf(note.span())));
+        }
+        return out.toBytes();
+    }
+
     private static void encode(ByteWriter out, BackupSummary backup) {
         out.writeString(backup.id()).writeString(backup.clusterId());
         out.writeString(Objects.requireNonNullElse(backup.keyId(), ""));
@@ -242,13 +252,16 @@ final class Checkpoints {
         Map<String, String> names = new HashMap<>();
         UnaryOperator<String> shared = name -> names.computeIfAbsent(name, _ -> name);
         try {
-            return new ByteReader(Zstd.decompress(stored, part.bytes())).readList(in -> decode(in, shared));
+            byte[] raw = Zstd.decompress(stored, part.bytes());
+            ByteReader rest = new ByteReader(raw);
+            List<BackupSummary> withoutSpans = rest.readList(in -> decode(in, shared, null));
+            return rest.hasMore() ? new ByteReader(raw).readList(in -> decode(in, shared, rest)) : withoutSpans;
         } catch (ZstdException | StillframeException malformed) {
             return null;
         }
     }
 
-    private static BackupSummary decode(ByteReader in, UnaryOperator<String> shared) {
+    private static BackupSummary decode(ByteReader in, UnaryOperator<String> shared, @Nullable ByteReader spans) {
         String id = in.readString();
         String clusterId = shared.apply(in.readString());
         String keyId = shared.apply(in.readString());
@@ -258,7 +271,7 @@ final class Checkpoints {
                 in.readEnum(KINDS),
                 in.readLong(),
                 in.readLong(),
-                in.readList(Checkpoints::decodeRestore),
+                in.readList(_ -> decodeRestore(in, spans)),
                 in.readVarint(),
                 in.readVarint(),
                 keyId.isEmpty() ? null : keyId,
@@ -267,9 +280,13 @@ final class Checkpoints {
                 in.readBoolean());
     }
 
-    private static RestoreNote decodeRestore(ByteReader in) {
+    private static RestoreNote decodeRestore(ByteReader in, @Nullable ByteReader spans) {
         return new RestoreNote(
-                in.readLong(), in.readLong(), keyOf(in.readNullableBytes()), keyOf(in.readNullableBytes()));
+                in.readLong(),
+                in.readLong(),
+                keyOf(in.readNullableBytes()),
+                keyOf(in.readNullableBytes()),
+                spans == null ? null : keyOf(spans.readNullableBytes()));
     }
 
     private static byte @Nullable [] bytesOf(@Nullable Key key) {

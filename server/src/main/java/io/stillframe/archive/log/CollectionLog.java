@@ -13,6 +13,7 @@ import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Identities;
 import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.Keyring;
+import io.stillframe.archive.format.RestoreNote;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -220,6 +221,7 @@ public final class CollectionLog implements Keyring.EarlierKeys {
                 return null;
             }
             CheckedJson.requireFormat(name, tree, Entry.FORMAT);
+            RestoreNote.completeAllIn(tree);
             return CheckedJson.bind(name, tree, Entry.class);
         } catch (DamagedRecord damage) {
             return null;

@@ -63,6 +63,12 @@ class CheckpointsTest {
         assertThat(log.faults()).isEmpty();
     }
 
+    private static RestoreNote noteOf(String id) {
+        return id.hashCode() % 3 == 0
+                ? new RestoreNote(1, 2, null, null, Key.of(id))
+                : new RestoreNote(1, 2, Key.of("p"), null);
+    }
+
     private static BackupSummary backup(String id, Random random) {
         return new BackupSummary(
                 id,
@@ -70,7 +76,7 @@ class CheckpointsTest {
                 Kind.values()[random.nextInt(3)],
                 random.nextInt(TIMES),
                 random.nextInt(TIMES),
-                random.nextInt(9) > 0 ? List.of() : List.of(new RestoreNote(1, 2, Key.of("p"), null)),
+                random.nextInt(9) > 0 ? List.of() : List.of(noteOf(id)),
                 random.nextInt(1000),
                 random.nextInt(1000),
                 random.nextBoolean() ? null : "key",
