@@ -37,6 +37,11 @@ abstract class Action extends Helpful implements Callable<Integer> {
     /** Returns normally when done, and throws when it has failed. */
     abstract void run() throws IOException, InterruptedException;
 
+    /** Whether another command reads this one's JSON, and tells the user of a failure. */
+    boolean isRelayed() {
+        return false;
+    }
+
     /** Releases what {@link #run} opened. */
     void cleanUp() {}
 
@@ -94,7 +99,9 @@ abstract class Action extends Helpful implements Callable<Integer> {
         if (json && !answered) {
             out().println(toJson(Map.of("error", message)));
         }
-        note("stillframe: " + message);
+        if (!isRelayed()) {
+            note("stillframe: " + message);
+        }
         return ExitCode.SOFTWARE;
     }
 

@@ -29,7 +29,7 @@ final class JobText {
                 .field("As of", job.asOf() == 0 ? null : Timestamps.format(job.asOf()))
                 .field("Behind by", job.lagSeconds() == null ? null : Text.seconds(job.lagSeconds()))
                 .field("Fingerprint", job.fingerprint())
-                .field("Versions", Text.count(job.versions()))
+                .field(job.kind() == JobKind.IMPORT ? "Keys" : "Versions", Text.count(job.versions()))
                 .field("Data", sizes(job));
         KeyChanges changes = job.changes();
         if (changes != null) {
@@ -77,6 +77,9 @@ final class JobText {
 
     private static String sizes(JobInfo job) {
         String sizes = Text.bytes(job.doneBytes());
+        if (job.kind() == JobKind.IMPORT) {
+            return sizes;
+        }
         if (job.kind() != JobKind.FINGERPRINT) {
             sizes += ", " + Text.bytes(job.bytes()) + " in the collection";
         }

@@ -29,11 +29,17 @@ final class JobWatch {
     }
 
     static JobInfo await(Remote cluster, JobInfo started, PrintWriter err) throws InterruptedException {
+        return await(cluster, started, err, () -> {});
+    }
+
+    /** The chore runs after each look at a job that has not ended. */
+    static JobInfo await(Remote cluster, JobInfo started, PrintWriter err, Runnable chore) throws InterruptedException {
         JobInfo job = started;
         Polling polling = new Polling();
         try (ProgressBar bar = new ProgressBar(err)) {
             while (!job.state().isFinal()) {
                 bar.show(job.progress(), "job " + job.job() + ", " + JobText.brief(job));
+                chore.run();
                 polling.pause();
                 job = refresh(cluster, job, bar);
             }

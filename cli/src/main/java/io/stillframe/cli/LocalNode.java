@@ -107,13 +107,12 @@ final class LocalNode {
 
     private List<String> command(@Nullable Path certs) {
         List<String> command = new ArrayList<>();
-        command.add(System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup");
+        command.add(Processes.detacher());
         if (!plan.cores().isEmpty()) {
             command.addAll(List.of(
                     "taskset", "-c", plan.cores().get(index % plan.cores().size())));
         }
-        command.add(Path.of(System.getProperty("stillframe.home"), "bin", "stillframe")
-                .toString());
+        command.add(Processes.launcher());
         command.addAll(identifyingArguments());
         command.addAll(List.of("--listen", address(), "--memory", plan.memoryBytes() + "B"));
         command.addAll(plan.nodes() == 1 ? List.of("--single-node") : List.of("--join", joinList()));

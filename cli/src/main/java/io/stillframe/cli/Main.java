@@ -71,6 +71,7 @@ public final class Main {
         commands.put("config", () -> new ConfigCommands());
         commands.put("backup", () -> new BackupCommands());
         commands.put("restore", () -> new RestoreCommand());
+        commands.put("import", () -> new ImportCommand());
         commands.put("job", () -> new JobCommands());
         commands.put("schedule", () -> new ScheduleCommands());
         commands.put("fingerprint", () -> new FingerprintCommand());

@@ -5,9 +5,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Questions about processes that are not this one's children. */
+/** Starts processes that outlive this one, and asks about them. */
 final class Processes {
     private Processes() {}
+
+    /** The program that runs another apart from this one's terminal. */
+    static String detacher() {
+        return System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup";
+    }
+
+    /** This installation's {@code stillframe}. */
+    static String launcher() {
+        return Path.of(System.getProperty("stillframe.home"), "bin", "stillframe")
+                .toString();
+    }
 
     /**
      * Whether the process has let go of its files and ports. It loses its command line well before that, and where

@@ -95,6 +95,11 @@ final class Remote implements AutoCloseable {
                 () -> lookUp().thenCompose(all -> caller.callAny(all, call, CALL_TIMEOUT))));
     }
 
+    /** One attempt at one node, which ends if that falls silent. Any thread may make it. */
+    <R> R callNode(String address, Call<R> call) {
+        return Futures.await(caller.askAny(List.of(address), call, CALL_TIMEOUT));
+    }
+
     CompletableFuture<Admin.Description> describe(String address) {
         return caller.call(address, new Admin.Describe(), DESCRIBE_TIMEOUT);
     }
@@ -113,7 +118,7 @@ final class Remote implements AutoCloseable {
     }
 
     /** Asks all nodes at once, so that a dead or frozen one costs no time. The last that failed is the last choice. */
-    private String servingNode() {
+    String servingNode() {
         if (chosen == null) {
             CompletableFuture<String> first = new CompletableFuture<>();
             List<CompletableFuture<String>> probes =

@@ -3,6 +3,7 @@ package io.stillframe.backup;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.backup.admission.Admission;
 import io.stillframe.backup.admission.ExportLimits;
+import io.stillframe.backup.api.ImportCalls;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.RecoveryCalls;
@@ -12,6 +13,7 @@ import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.export.Exporter;
 import io.stillframe.backup.export.SecondOpinions;
 import io.stillframe.backup.export.SecondReadings;
+import io.stillframe.backup.imports.Batches;
 import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.Succession;
 import io.stillframe.backup.jobs.Term;
@@ -102,6 +104,12 @@ public final class BackupService implements AutoCloseable {
                 environment.memory().budget(Share.UNDOING),
                 governor.newFlow(Urgency.RESTORE));
         loader.acceptParcels(diskIsFull);
+        Batches.serve(
+                cluster,
+                loader,
+                transfers.threads(),
+                environment.memory().budget(Share.RESTORES),
+                environment::newRandom);
         tasks = new TaskHost(
                 cluster, transfers, governor, environment.memory().budget(Share.RESTORES), environment.newRandom());
         work = new WorkHost(cluster, this::newWorker);
@@ -178,6 +186,8 @@ public final class BackupService implements AutoCloseable {
         cluster.forwardToLeader(JobCalls.ReplaceKeys.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.DryRunReplace.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.RestoreInto.class, Role.ADMIN);
+        cluster.forwardToLeader(ImportCalls.StartImport.class, Role.ADMIN);
+        cluster.forwardToLeader(ImportCalls.ListMissingRows.class, Role.ADMIN);
         cluster.forwardToLeader(FindOrigin.class, Role.READ);
         cluster.forwardToLeader(RecoveryCalls.ListSavedUnsettled.class, Role.ADMIN);
         cluster.forwardToLeader(RecoveryCalls.DeclareSuccessor.class, Role.ADMIN);

@@ -3,6 +3,8 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.backup.api.ImportCalls;
+import io.stillframe.backup.api.ImportedFile;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
@@ -12,6 +14,7 @@ import io.stillframe.node.NodeDisk.Item;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Write;
@@ -58,6 +61,15 @@ class UpgradeGateTest {
         assertThatThrownBy(() -> cluster.call(new ScheduleCalls.CreateMergingSchedule(
                         new ScheduleCalls.CreateSchedule(1, "/backups", null, "@daily", "@hourly", 0))))
                 .hasMessageContaining("once every node runs version 0.7.0");
+    }
+
+    @Test
+    void noImportStartsWhileAnEarlierReleaseCouldLeadIt() {
+        found(Release.PREVIOUS);
+
+        assertThatThrownBy(() -> cluster.call(new ImportCalls.StartImport(
+                        1, Span.ofPrefix(Key.of("a")), new ImportedFile(1, 1, 1, 1, List.of()))))
+                .hasMessageContaining("Finish the upgrade first");
     }
 
     /** Version 0.6.0 reads formats 1 and 2. */

@@ -8,7 +8,13 @@ public enum JobKind {
     FULL,
     INCREMENTAL,
     RESTORE,
-    FINGERPRINT;
+    FINGERPRINT,
+    IMPORT;
+
+    /** Whether it writes keys behind a fence. To backups, reads and feeds, an import is a restore. */
+    public boolean loadsKeys() {
+        return this == RESTORE || this == IMPORT;
+    }
 
     public boolean isBackup() {
         return this == FULL || this == INCREMENTAL;

@@ -49,7 +49,8 @@ public final class Coordinator {
     private final Summariser summariser;
     private final Inheritance inheritance;
     private final Procedure backups;
-    private final Procedure restores;
+    private final RestoreProcedure restores;
+    private final Procedure imports;
     private final Procedure fingerprints;
     private final Map<Long, PhaseRun> runs = new TreeMap<>();
     private BiConsumer<Job, Changes> endListener = (_, _) -> {};
@@ -65,6 +66,7 @@ public final class Coordinator {
         this.inheritance = new Inheritance(term, schedules);
         this.backups = new BackupProcedure(term, store, times, inheritance, schedules);
         this.restores = new RestoreProcedure(term, store, times, provenance, inheritance);
+        this.imports = new ImportProcedure(term, store, times, restores);
         this.fingerprints = new FingerprintProcedure(term, store, times);
     }
 
@@ -124,12 +126,13 @@ public final class Coordinator {
                     ErrorCode.ERR, others.size() + " jobs are unfinished already. Wait for one, or cancel it");
         }
         for (Job other : others) {
-            if (order.kind() == JobKind.RESTORE
-                    && other.kind() == JobKind.RESTORE
+            if (order.kind().loadsKeys()
+                    && other.kind().loadsKeys()
                     && other.order().span().overlaps(order.span())) {
                 throw new StillframeException(
                         ErrorCode.ERR,
-                        "job " + other.id() + " is restoring some of those keys. Wait for it, or cancel it");
+                        "job " + other.id() + (other.kind() == JobKind.IMPORT ? " is importing" : " is restoring")
+                                + " some of those keys. Wait for it, or cancel it");
             }
         }
         Job job = store.newJob(order, changes);
@@ -315,6 +318,7 @@ public final class Coordinator {
         return switch (job.kind()) {
             case FULL, INCREMENTAL -> backups;
             case RESTORE -> restores;
+            case IMPORT -> imports;
             case FINGERPRINT -> fingerprints;
         };
     }

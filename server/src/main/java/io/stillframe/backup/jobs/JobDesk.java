@@ -2,6 +2,7 @@ package io.stillframe.backup.jobs;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.stillframe.backup.api.ImportCalls;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobKind;
@@ -55,6 +56,7 @@ final class JobDesk {
         leader.handle(JobCalls.ReplaceKeys.class, call -> start(orderFor(call.restore(), RestoreMode.REPLACE)));
         leader.handle(JobCalls.DryRunReplace.class, call -> start(orderFor(call.restore(), RestoreMode.DRY_RUN)));
         leader.handle(JobCalls.RestoreInto.class, call -> start(orderFor(call)));
+        leader.handle(ImportCalls.StartImport.class, call -> start(ImportProcedure.orderFor(call, term, store)));
         leader.handle(JobCalls.PromoteJob.class, call -> promote(find(call.job()), call.atOnce()));
         leader.handle(JobCalls.RestoreCluster.class, this::restoreCluster);
         leader.handle(JobCalls.StartFingerprint.class, call -> start(orderFor(call)));
@@ -130,7 +132,8 @@ final class JobDesk {
                 Order.BY_OPERATOR,
                 mode,
                 call.acceptIncomplete(),
-                renaming);
+                renaming,
+                null);
     }
 
     private static Order orderFor(JobCalls.StartFingerprint call) {
@@ -163,7 +166,7 @@ final class JobDesk {
     }
 
     private Job create(Order order) {
-        if (order.kind() != JobKind.RESTORE && order.asOf() != JobCalls.NEWEST) {
+        if (!order.kind().loadsKeys() && order.asOf() != JobCalls.NEWEST) {
             protections.requireRetained(order.asOf());
         }
         return coordinator.create(order, term.leader().changes());

@@ -98,7 +98,7 @@ final class JobProgress {
     }
 
     private void weigh() {
-        if (job.kind() == JobKind.RESTORE) {
+        if (job.kind().loadsKeys()) {
             totalBytes = job.plan() instanceof RestorePlan plan ? plan.expectedBytes() : 0;
             return;
         }

@@ -133,7 +133,7 @@ record JobRow(
         return switch (order.kind()) {
             case FINGERPRINT -> new FingerprintPlan(plan.asOf());
             case FULL, INCREMENTAL -> toBackupPlan();
-            case RESTORE ->
+            case RESTORE, IMPORT ->
                 new RestorePlan(
                         new RestorePlan.Source(plan.chain(), plan.source(), plan.collectionId(), plan.mayLackKeys()),
                         plan.asOf(),

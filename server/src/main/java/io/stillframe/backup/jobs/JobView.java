@@ -1,7 +1,9 @@
 package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.format.Fingerprint;
+import io.stillframe.backup.api.ImportedFile;
 import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.work.Location;
@@ -34,7 +36,7 @@ final class JobView {
                 job.state(),
                 location == null ? null : location.uri(),
                 job.plan() instanceof BackupPlan backup ? backup.shownFrom() : 0,
-                job.plan() instanceof Plan.Settled settled ? settled.asOf() : 0,
+                job.kind() != JobKind.IMPORT && job.plan() instanceof Plan.Settled settled ? settled.asOf() : 0,
                 job.startedAt(),
                 TimeUnit.NANOSECONDS.toMillis(Math.max(0, until - job.startedAt())) / 1e3,
                 totals.logicalBytes(),
@@ -49,13 +51,18 @@ final class JobView {
                 job.kind().isBackup() ? totals.storedBytes() : totals.logicalBytes(),
                 totals.scannedBytes(),
                 fingerprint == null ? null : fingerprint.hex(),
-                fingerprint == null ? null : (Long) fingerprint.keys(),
+                fingerprint == null ? keysToImport(job) : (Long) fingerprint.keys(),
                 schedule == Order.BY_OPERATOR ? null : (Long) schedule,
                 lagSeconds(job),
                 job.phase() == Phase.FOLLOWING && job.following().needsKey(),
                 mayLackKeys(job.plan()),
                 job.order().mode().compares() && (outcome == null || job.succeeds()) ? totals.changes() : null,
                 job.order().mode() == RestoreMode.DRY_RUN);
+    }
+
+    private static @Nullable Long keysToImport(Job job) {
+        ImportedFile file = job.order().file();
+        return file != null && (job.outcome() == null || job.succeeds()) ? (Long) file.keys() : null;
     }
 
     private static boolean mayLackKeys(Plan plan) {

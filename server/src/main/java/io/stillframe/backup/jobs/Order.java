@@ -1,6 +1,7 @@
 package io.stillframe.backup.jobs;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.stillframe.backup.api.ImportedFile;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.RestoreMode;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param mode matters only for a restore
  * @param acceptsIncomplete whether a restore may read backups that may lack keys
  * @param renaming for a restore under another prefix. The span is then that of the new one
+ * @param file for an import
  */
 public record Order(
         long requestId,
@@ -32,7 +34,8 @@ public record Order(
         long schedule,
         RestoreMode mode,
         boolean acceptsIncomplete,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Renaming renaming) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Renaming renaming,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ImportedFile file) {
     public static final long BY_OPERATOR = 0;
 
     /** The rows of version 0.3.0 have no mode. */
@@ -48,7 +51,22 @@ public record Order(
             boolean withHistory,
             Span span,
             long schedule) {
-        this(requestId, kind, location, asOf, withHistory, span, schedule, RestoreMode.FILL, false, null);
+        this(requestId, kind, location, asOf, withHistory, span, schedule, RestoreMode.FILL, false, null, null);
+    }
+
+    static Order importing(long requestId, Span span, ImportedFile file) {
+        return new Order(
+                requestId,
+                JobKind.IMPORT,
+                null,
+                JobCalls.NEWEST,
+                false,
+                span,
+                BY_OPERATOR,
+                RestoreMode.FILL,
+                false,
+                null,
+                file);
     }
 
     public static Order scheduled(long schedule, JobKind kind, Location location) {
@@ -76,7 +94,8 @@ public record Order(
                 schedule,
                 mode,
                 acceptsIncomplete,
-                renaming);
+                renaming,
+                file);
     }
 
     public boolean restoresAllKeys() {

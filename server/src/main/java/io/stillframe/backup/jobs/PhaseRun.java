@@ -115,6 +115,12 @@ final class PhaseRun {
         activity = what;
     }
 
+    /** Says that the step has got past any setback, and what it waits for now, if anything. */
+    void proceed(@Nullable String waitingFor) {
+        setback = null;
+        activity = waitingFor;
+    }
+
     /** Says why the step has to be tried again. */
     void setBack(String reason) {
         setback = reason;

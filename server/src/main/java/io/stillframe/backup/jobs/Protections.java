@@ -53,7 +53,7 @@ public final class Protections {
     /** The oldest timestamp that the job needs. */
     OptionalLong neededBy(Job job) {
         Order order = job.order();
-        if (job.kind() == JobKind.RESTORE) {
+        if (job.kind().loadsKeys()) {
             return mayGoBack(job) ? OptionalLong.of(job.restore().baselineAt()) : OptionalLong.empty();
         }
         if (job.hasEnded() && !(job.succeeds() && job.kind().isBackup())) {

@@ -3,10 +3,9 @@ package io.stillframe.backup.jobs;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.Window;
 import io.stillframe.backup.api.JobCalls;
-import io.stillframe.backup.api.JobKind;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.ErrorCode;
-import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
 import java.util.ArrayList;
@@ -100,10 +99,9 @@ public final class ReadTimes {
             if (window != null
                     && window.first() <= to
                     && (window.last() >= from || provenance.isEarlierRecovery(job))) {
-                Key prefix =
-                        job.holdsUpBackups() ? Key.EMPTY : job.order().span().start();
+                Span span = job.holdsUpBackups() ? Span.ALL : job.order().span();
                 restores.add(new RunningRestore(
-                        new Window(window.first(), Math.min(window.last(), to)), prefix, job.replacesBesideBackups()));
+                        new Window(window.first(), Math.min(window.last(), to)), span, job.replacesBesideBackups()));
             }
         }
         return restores;
@@ -126,7 +124,7 @@ public final class ReadTimes {
     /** The highest timestamp that a job reads at, or has read at. A restore may neither begin nor end below it. */
     long highestInUse() {
         return store.all().stream()
-                .filter(job -> job.kind() != JobKind.RESTORE && job.plan() instanceof Plan.Settled)
+                .filter(job -> !job.kind().loadsKeys() && job.plan() instanceof Plan.Settled)
                 .mapToLong(Job::asOf)
                 .reduce(store.roundTime(), Math::max);
     }

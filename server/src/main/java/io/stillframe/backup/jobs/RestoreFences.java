@@ -2,12 +2,14 @@ package io.stillframe.backup.jobs;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.restore.Fence;
 import io.stillframe.backup.restore.SpanWalk;
 import io.stillframe.backup.work.Extent;
 import io.stillframe.backup.work.Work;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.state.FenceToken;
@@ -55,9 +57,17 @@ record RestoreFences(Term term, ReadTimes times, Job job, PhaseRun run) {
         Fence fence = current();
         return term.cluster()
                 .now()
-                .thenCompose(now -> walk(span -> fence.requireEmpty(span, now))
+                .thenCompose(now -> walk(span -> fence.requireEmpty(span, now, this::inUse))
                         .exceptionallyCompose(RestoreFences::retryIfTooOld)
                         .thenApply(_ -> now));
+    }
+
+    private String inUse(Key key) {
+        return job.kind() == JobKind.IMPORT
+                ? "there are live keys between the file's least and greatest, such as '" + key
+                        + "'. Delete them, or divide the file into parts that have none in between"
+                : "the keys to restore are in use, such as '" + key
+                        + "'. Restore into an empty cluster or an unused prefix, or roll a prefix back with --replace";
     }
 
     /** Call it once the fence stands, and commit it in the same turn of the loop. */

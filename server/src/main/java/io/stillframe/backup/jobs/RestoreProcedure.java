@@ -14,6 +14,7 @@ import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Setting;
 import io.stillframe.runtime.Invariants;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +68,8 @@ final class RestoreProcedure implements Procedure {
         RestoreFences fences = new RestoreFences(term, times, job, run);
         return switch (job.phase()) {
             case PREPARING -> prepare(job, run, fences);
-            case FENCING -> isDryRun(job) ? beginDryRun(job) : splitAndFence(job, run, fences);
+            case FENCING ->
+                isDryRun(job) ? beginDryRun(job) : splitAndFence(job, run, fences, nodes -> divide(job, nodes));
             case WORKING ->
                 isDryRun(job)
                         ? run.work(workOf(job, fences.current()))
@@ -144,11 +146,16 @@ final class RestoreProcedure implements Procedure {
         return order.restoresAllKeys() ? new Closure.HoldingUpBackups(checkedAt) : new Closure.Unfenced(checkedAt);
     }
 
-    private CompletableFuture<Job> splitAndFence(Job job, PhaseRun run, RestoreFences fences) {
+    CompletableFuture<Job> splitAndFence(
+            Job job,
+            PhaseRun run,
+            RestoreFences fences,
+            IntFunction<CompletableFuture<RestoreRanges.Division>> divideAmongNodes) {
         boolean replaces = job.order().mode() == RestoreMode.REPLACE;
         run.waitFor("the ranges to be split and fenced");
         int nodes = liveNodes();
-        return divide(job, nodes)
+        return divideAmongNodes
+                .apply(nodes)
                 .thenCompose(division -> (replaces
                                 ? CompletableFuture.allOf()
                                 : ranges.begin(job, run, division, nodes))
@@ -233,7 +240,7 @@ final class RestoreProcedure implements Procedure {
      * Every range must lift its fence with the same timestamp, so that is committed first. A backup that has chosen its
      * time counts the restore as still running.
      */
-    private CompletableFuture<Job> afterLastWrite(Job job, Phase next) {
+    CompletableFuture<Job> afterLastWrite(Job job, Phase next) {
         return term.cluster()
                 .now()
                 .thenApply(now -> Math.max(now, times.highestInUse() + 1))

@@ -53,12 +53,14 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration, boolean
         long spanBytes = span.equals(Span.ALL)
                 ? chain.logicalBytes()
                 : RestoreSlice.bytesOf(archive.slices(chain, span, bytesMax));
-        long sliceBytes =
-                Math.min(Math.max(spanBytes / RestoreRanges.LOADED_PER_NODE / nodes, SLICE_BYTES_MIN), bytesMax);
         return new RestoreRanges.Division(
-                        archive.slices(chain, span, sliceBytes),
+                        archive.slices(chain, span, sliceBytes(spanBytes, nodes, bytesMax)),
                         archive.rangesOf(chain).within(span))
                 .renamed(renaming, job.order().span());
+    }
+
+    static long sliceBytes(long spanBytes, int nodes, long bytesMax) {
+        return Math.min(Math.max(spanBytes / RestoreRanges.LOADED_PER_NODE / nodes, SLICE_BYTES_MIN), bytesMax);
     }
 
     private static void requireSomeKey(Archive archive, Chain chain, Span span) {

@@ -52,12 +52,23 @@ record RestoreSpace(List<NodeStatus> nodes, int replicas, boolean majoritiesSuff
         long needed = holds(withOverwritten) || chain.backups().getLast().kind() == Kind.FULL
                 ? withOverwritten
                 : Math.round(withOverwritten * liveShare(archive, chain, slices));
+        require(needed, "restore", "a narrower --prefix");
+    }
+
+    /** The last two arguments go into the refusal: the kind of job, and what it could take that is smaller. */
+    void require(long needed, String kind, String less) {
         if (!holds(needed)) {
             throw new StillframeException(
                     ErrorCode.ERR,
-                    ("the restore cannot fit: its %d replicas need at least %,d MiB of disk, and the nodes have room"
-                                    + " for %,d MiB of them. Start any node that is down, add nodes or disk space, or restore a narrower --prefix")
-                            .formatted(replicas, Math.ceilDiv(needed * replicas, MIB), roomFor(needed) / MIB));
+                    ("the %s cannot fit: its %d replicas need at least %,d MiB of disk, and the nodes have room"
+                                    + " for %,d MiB of them. Start any node that is down, add nodes or disk space, or %s %s")
+                            .formatted(
+                                    kind,
+                                    replicas,
+                                    Math.ceilDiv(needed * replicas, MIB),
+                                    roomFor(needed) / MIB,
+                                    kind,
+                                    less));
         }
     }
 

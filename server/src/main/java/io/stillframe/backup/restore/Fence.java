@@ -44,15 +44,12 @@ public record Fence(Function<Request, CompletableFuture<Response>> sender, long 
                 .thenApply(done -> rest(span, done));
     }
 
-    /** Fails if it finds a live key. */
-    public CompletableFuture<Optional<Key>> requireEmpty(Span span, long asOf) {
+    /** Fails if it finds a live key, with the refusal that is given for that key. */
+    public CompletableFuture<Optional<Key>> requireEmpty(Span span, long asOf, Function<Key, String> refusal) {
         return scan(span, asOf, 1).thenApply(page -> {
             if (!page.versions().isEmpty()) {
                 throw new StillframeException(
-                        ErrorCode.ERR,
-                        "the keys to restore are in use, such as '"
-                                + page.versions().getFirst().key()
-                                + "'. Restore into an empty cluster or an unused prefix, or roll a prefix back with --replace");
+                        ErrorCode.ERR, refusal.apply(page.versions().getFirst().key()));
             }
             return Optional.ofNullable(page.resume());
         });

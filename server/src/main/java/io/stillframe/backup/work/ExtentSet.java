@@ -36,14 +36,18 @@ public final class ExtentSet {
         byStart.put(joined.start(), joined);
     }
 
-    public void remove(Extent extent) {
+    public boolean contains(Extent extent) {
         Map.Entry<Cursor, Extent> entry = byStart.floorEntry(extent.start());
-        if (entry == null
-                || !entry.getValue().endsAfter(extent.start())
-                || entry.getValue().endsBefore(extent)) {
+        return entry != null
+                && entry.getValue().endsAfter(extent.start())
+                && !entry.getValue().endsBefore(extent);
+    }
+
+    public void remove(Extent extent) {
+        if (!contains(extent)) {
             throw Invariants.broken("no work is finished twice: " + extent);
         }
-        Extent around = entry.getValue();
+        Extent around = byStart.floorEntry(extent.start()).getValue();
         byStart.remove(around.start());
         if (!around.start().equals(extent.start())) {
             byStart.put(around.start(), around.withEnd(extent.start()));

@@ -1,0 +1,171 @@
+package io.stillframe.importer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Typed;
+import io.stillframe.protocol.Version;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.CodingErrorAction;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the columns {@code key} and {@code value} of a CSV file, as UTF-8 text. */
+final class CsvRows extends AbstractBaseCsvCallbackHandler<CsvRows.Fields> {
+    /** Stands for bytes that are not UTF-8. Unlike the usual replacement, no text has it. */
+    private static final char UNREADABLE = '\uFFFF';
+
+    /** The largest value, if it is all quotes. */
+    private static final int FIELD_CHARS_MAX = 2 * Limits.VALUE_BYTES_MAX + (64 << 10);
+
+    /** A row. A field is null if the row ends before it. */
+    record Fields(@Nullable String key, @Nullable String value, boolean blank) {}
+
+    private final CsvHeader header;
+    private final Spaces spaces;
+    private final Sorter sorter;
+    private final int keyColumn;
+    private final int valueColumn;
+    private RowBuffer rows;
+    private @Nullable String key;
+    private @Nullable String value;
+    private boolean blank;
+
+    CsvRows(CsvHeader header, Spaces spaces, Sorter sorter) {
+        this.header = header;
+        this.spaces = spaces;
+        this.sorter = sorter;
+        this.keyColumn = header.columnOf("key");
+        this.valueColumn = header.columnOf("value");
+        this.rows = new RowBuffer(sorter.chunkBytes());
+    }
+
+    void read(InputStream in) throws IOException {
+        Reader text = new InputStreamReader(
+                in,
+                UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith(String.valueOf(UNREADABLE)));
+        try (CsvReader<Fields> reader = CsvReader.builder()
+                .fieldSeparator(header.separator())
+                .trimWhitespacesAroundQuotes(header.padded() || spaces == Spaces.TRIM)
+                .allowUnclosedQuote(false)
+                .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .maxBufferSize(FIELD_CHARS_MAX)
+                .build(this, text)) {
+            reader.skipLines(header.linesAbove() + 1);
+            reader.forEach(this::add);
+        } catch (CsvParseException e) {
+            throw explain(e);
+        }
+        handOver();
+    }
+
+    @Override
+    protected void handleBegin(long line) {
+        key = null;
+        value = null;
+        blank = true;
+    }
+
+    @Override
+    protected void handleField(int column, char[] buffer, int offset, int length, boolean quoted) {
+        String field = new String(buffer, offset, length);
+        blank &= quoted ? field.isEmpty() : field.isBlank();
+        if (column == keyColumn) {
+            key = quoted ? field : requireNoStraySpace(unpadded(field, column));
+        } else if (column == valueColumn) {
+            value = quoted ? field : unpadded(field, column);
+        } else if (column >= header.names().size() && !field.isBlank()) {
+            throw bad("it has more fields than the header. Put quotes around a field that contains '"
+                    + header.separator() + "'");
+        }
+    }
+
+    @Override
+    protected Fields buildRecord() {
+        return new Fields(key, value, blank);
+    }
+
+    private String unpadded(String field, int column) {
+        if (spaces == Spaces.TRIM) {
+            return strip(field);
+        }
+        return header.padded() && column > 0 && field.startsWith(" ") ? field.substring(1) : field;
+    }
+
+    private String requireNoStraySpace(String field) {
+        if (spaces != Spaces.CHECK) {
+            return field;
+        }
+        String stripped = strip(field);
+        if (!stripped.isEmpty() && stripped.length() < field.length()) {
+            throw bad("the key '" + Key.of(field)
+                    + "' has a space at one end. Pass --spaces trim to drop such spaces, or --spaces keep");
+        }
+        return stripped;
+    }
+
+    /** Most fields need no regular expression. */
+    private static String strip(String field) {
+        return field.isEmpty() || (isVisibleAscii(field.charAt(0)) && isVisibleAscii(field.charAt(field.length() - 1)))
+                ? field
+                : Typed.strip(field);
+    }
+
+    private static boolean isVisibleAscii(char letter) {
+        return letter > ' ' && letter <= '~';
+    }
+
+    private void add(Fields row) {
+        if (row.blank()) {
+            return;
+        }
+        if (row.key() == null || row.value() == null) {
+            throw bad("it has no field for the column '" + (row.key() == null ? "key" : "value") + "'");
+        }
+        if (row.key().equalsIgnoreCase("key") && row.value().equalsIgnoreCase("value")) {
+            throw bad("it repeats the header. Take it out");
+        }
+        byte[] keyBytes = bytesOf(row.key());
+        byte[] valueBytes = bytesOf(row.value());
+        if (!rows.hasRoomFor(keyBytes, valueBytes)) {
+            handOver();
+            rows = new RowBuffer(sorter.chunkBytes());
+        }
+        rows.add(getStartingLineNumber(), keyBytes, valueBytes, Version.NEVER);
+    }
+
+    private byte[] bytesOf(String field) {
+        if (field.indexOf(UNREADABLE) >= 0) {
+            throw bad("it is not UTF-8. Save the file as UTF-8, or use JSON lines for binary data");
+        }
+        return field.getBytes(UTF_8);
+    }
+
+    private void handOver() {
+        RowBuffer full = rows;
+        sorter.add(() -> full);
+    }
+
+    private StillframeException explain(Throwable failure) {
+        if (failure.getCause() != null) {
+            return explain(failure.getCause());
+        }
+        return failure instanceof StillframeException refusal
+                ? refusal
+                : bad(
+                        "a quote is not closed, text follows a closing quote, or a field is far too long. Inside quotes, write each quote twice");
+    }
+
+    private StillframeException bad(String problem) {
+        return BadInput.at(getStartingLineNumber(), problem);
+    }
+}

@@ -1,0 +1,91 @@
+package io.stillframe.importer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedInputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.regex.Pattern;
+
+/** Reads a file of either format, which its first lines show. It reads only once, so a pipe will do. */
+public final class ImportFile {
+    private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
+    private static final int START_BYTES = 64 << 10;
+
+    /** Not a key's {@code {tag}}, with which the rows of a CSV file without a header may begin. */
+    private static final Pattern JSON_START = Pattern.compile("^\\s*(\\[|\\{\\s*([\"']|$))");
+
+    /** Hears how the reading goes, on the thread that reads. */
+    public interface Listener {
+        void onRead(long bytes);
+
+        /** How much of the search for repeated keys is done. */
+        void onChecked(double fraction);
+
+        /** Some part of the file is left out. */
+        void onNote(String note);
+    }
+
+    private ImportFile() {}
+
+    /** Throws {@link StillframeException} for the first bad line, or else for the least key that is repeated. */
+    public static SortedRows sort(InputStream source, Spaces spaces, SortLimits limits, Listener listener)
+            throws IOException {
+        InputStream in = new BufferedInputStream(new Counted(source, listener), START_BYTES);
+        if (Arrays.equals(peek(in, BYTE_ORDER_MARK.length), BYTE_ORDER_MARK)) {
+            in.skipNBytes(BYTE_ORDER_MARK.length);
+        }
+        String start = new String(peek(in, START_BYTES), UTF_8);
+        CsvHeader header = CsvHeader.findIn(start);
+        try (Sorter sorter = new Sorter(limits)) {
+            if (header != null) {
+                header.notes().forEach(listener::onNote);
+                new CsvRows(header, spaces, sorter).read(in);
+            } else {
+                requireJson(start);
+                JsonLines.read(in, sorter);
+            }
+            return sorter.finish(listener::onChecked);
+        }
+    }
+
+    private static void requireJson(String start) {
+        if (start.lines().limit(1).anyMatch(line -> line.indexOf(0) >= 0)) {
+            throw BadInput.at(
+                    1, "it is not UTF-8 text. Unpack the file if it is compressed, or save it as CSV in UTF-8");
+        }
+        if (!start.isBlank() && start.lines().noneMatch(JSON_START.asPredicate())) {
+            throw BadInput.at(1, "it is neither a JSON object nor a CSV header with the columns 'key' and 'value'");
+        }
+    }
+
+    private static byte[] peek(InputStream in, int bytes) throws IOException {
+        in.mark(bytes);
+        byte[] start = in.readNBytes(bytes);
+        in.reset();
+        return start;
+    }
+
+    private static final class Counted extends FilterInputStream {
+        /** The JDK copies each read through native memory of its size. */
+        private static final int READ_BYTES_MAX = 64 << 10;
+
+        private final Listener listener;
+        private long bytes;
+
+        Counted(InputStream source, Listener listener) {
+            super(source);
+            this.listener = listener;
+        }
+
+        @Override
+        public int read(byte[] into, int at, int length) throws IOException {
+            int read = in.read(into, at, Math.min(length, READ_BYTES_MAX));
+            bytes += Math.max(0, read);
+            listener.onRead(bytes);
+            return read;
+        }
+    }
+}

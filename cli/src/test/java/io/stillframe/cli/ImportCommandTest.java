@@ -1,0 +1,141 @@
+package io.stillframe.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.stillframe.client.StillframeClient;
+import io.stillframe.protocol.Json;
+import io.stillframe.protocol.Key;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real commands and nodes. Each test has a prefix of its own. */
+class ImportCommandTest {
+    private static final int KEYS = 3000;
+
+    @TempDir
+    static Path dir;
+
+    private static ProcessCluster cluster;
+    private static Launcher cli;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = ProcessCluster.start(dir, 3);
+        cli = cluster.cli();
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void itResumesAfterItsCommandIsKilledAndOutlastsANode() throws Exception {
+        Path file = writeShuffled("killed/");
+        cli.json("config", "set", "restore.rate", "32KiB");
+        Launcher.Running first = cli.start("import", file);
+        Launcher.eventually(
+                "some rows are loaded", () -> runningJob().path("done_bytes").asLong() > 0);
+        first.process().destroyForcibly().waitFor();
+        JsonNode job = runningJob();
+        assertThat(cli.run("get", "killed/00000").err()).contains("being restored");
+
+        JsonNode resumed = cli.json("import", file, "--detach");
+        Files.delete(file);
+        cluster.kill(leaderOfTheRange());
+        cli.json("config", "set", "restore.rate", "unlimited");
+
+        assertThat(resumed.get("job")).isEqualTo(job.get("job"));
+        assertThat(resumed.get("done_bytes").asLong())
+                .isGreaterThanOrEqualTo(job.get("done_bytes").asLong());
+        assertThat(cli.json("job", "wait", job.get("job")).get("keys").asInt()).isEqualTo(KEYS);
+        cluster.startStopped();
+        try (StillframeClient client = connect()) {
+            assertThat(client.multiGet(IntStream.range(0, KEYS)
+                            .mapToObj(n -> Key.of(keyOf("killed/", n)))
+                            .toList()))
+                    .map(row -> new String(row.value(), UTF_8))
+                    .isEqualTo(IntStream.range(0, KEYS)
+                            .mapToObj(ImportCommandTest::valueOf)
+                            .toList());
+        }
+    }
+
+    @Test
+    void aDumpComesBackWithItsDeadlines() throws IOException {
+        String line = "{\"key\":\"ZHVtcA==\",\"ts\":\"5\",\"value\":\"AP8=\",\"expires\":\"4000000000000000000\"}";
+        Path file = Files.writeString(dir.resolve("dump"), line);
+
+        assertThat(cli.json("import", file).get("keys").asInt()).isEqualTo(1);
+
+        String id = cli.json("backup", "create", "backups").get("id").asText();
+        assertThat(cli.run("backup", "dump", "backups", "--id", id).output().replaceAll("\"ts\":\"\\d+", "\"ts\":\"5"))
+                .contains(line);
+        assertThat(cli.run("import", file).err()).contains("there are live keys");
+    }
+
+    @Test
+    void aBadLineIsNamedAndNoJobStarts() throws IOException {
+        Path file = writeShuffled("bad/");
+        Files.writeString(file, "bad/00007,again\n", StandardOpenOption.APPEND);
+        int jobs = cli.json("job", "list").get("jobs").size();
+
+        for (Launcher.Outcome outcome : List.of(cli.run("import", file), cli.run("import", file, "--detach"))) {
+            assertThat(outcome.status()).isEqualTo(1);
+            assertThat(outcome.err()).containsOnlyOnce(file + ": line 3002: the key 'bad/00007' is repeated");
+        }
+        assertThat(cli.json("job", "list").get("jobs")).hasSize(jobs);
+    }
+
+    private static StillframeClient connect() {
+        return StillframeClient.connect(cluster.address(0));
+    }
+
+    private static JsonNode runningJob() {
+        return cli.json("job", "list")
+                .get("jobs")
+                .valueStream()
+                .filter(job -> job.get("state").asText().equals("running"))
+                .findFirst()
+                .orElse(Json.MAPPER.missingNode());
+    }
+
+    private static int leaderOfTheRange() {
+        int id = cli.json("range", "list").at("/ranges/0/leader").asInt();
+        return IntStream.range(0, 3)
+                .filter(node -> cluster.id(node) == id)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static Path writeShuffled(String prefix) throws IOException {
+        List<String> lines = IntStream.range(0, KEYS)
+                .mapToObj(n -> keyOf(prefix, n) + "," + valueOf(n))
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(lines, new Random(1));
+        lines.addFirst("key,value");
+        return Files.write(Files.createTempFile(dir, "rows", ".csv"), lines);
+    }
+
+    private static String keyOf(String prefix, int number) {
+        return "%s%05d".formatted(prefix, number);
+    }
+
+    private static String valueOf(int number) {
+        return "%05d".formatted(number).repeat(200);
+    }
+}
