@@ -317,9 +317,9 @@ final class BackupCommands extends Helpful {
         void run(Archive archive) {
             Set<String> named = ids.stream().map(String::strip).collect(Collectors.toCollection(TreeSet::new));
             if (!withoutManifest) {
-                archive.delete(named, Moment.nanosOf(Instant.now()), ReadThreads.POOL);
-            } else if (archive.unfinished().containsAll(named)) {
-                named.forEach(archive::deleteUnfinished);
+                archive.deletions().delete(named, Moment.nanosOf(Instant.now()), ReadThreads.POOL);
+            } else if (archive.deletions().unfinished().containsAll(named)) {
+                named.forEach(archive.deletions()::deleteUnfinished);
             } else {
                 throw new Failure(
                         "not all of those ids have data without a manifest. 'backup verify' lists the ones that do.");

@@ -78,7 +78,7 @@ final class Rehearsal {
         try (Archive archive = Archive.open(collection.toString(), keyFile)) {
             Random random = new Random();
             archive.ownership().claim("rehearsal", false, random);
-            archive.mark("full");
+            archive.marks().mark("full");
             DataFileWriter file = archive.newFile("full", random);
             file.add(new Version(Key.of("a"), 1, new byte[1]));
             file.endPiece(Positions.EDGE, Positions.EDGE);

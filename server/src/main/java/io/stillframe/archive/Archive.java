@@ -1,12 +1,9 @@
 package io.stillframe.archive;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Destinations;
 import io.stillframe.archive.destination.Layout;
-import io.stillframe.archive.destination.UploadLimits;
 import io.stillframe.archive.format.BackupReader;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
@@ -20,15 +17,11 @@ import io.stillframe.archive.format.Holds;
 import io.stillframe.archive.format.Identities;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
-import io.stillframe.archive.format.MergeId;
 import io.stillframe.archive.format.Parallel;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.PieceIndex;
 import io.stillframe.archive.format.PieceLists;
 import io.stillframe.archive.format.RangeStarts;
-import io.stillframe.archive.format.RecordedFingerprints;
-import io.stillframe.archive.format.RoundId;
-import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.Section;
 import io.stillframe.archive.format.SectionsAhead;
 import io.stillframe.archive.format.VersionSource;
@@ -37,22 +30,15 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,8 +48,6 @@ import org.jspecify.annotations.Nullable;
  * it fails, open another.
  */
 public final class Archive implements AutoCloseable {
-    /** How far a schedule looks back beyond its retained history or its last fold, for gaps and for rounds. */
-    private static final long RECENT_NANOS = Duration.ofDays(2).toNanos();
 
     private final Destination destination;
     private final Keyring keys;
@@ -74,10 +58,8 @@ public final class Archive implements AutoCloseable {
     private final Chooser chooser;
     private final Eraser eraser;
     private final Ownership ownership;
+    private final Deletions deletions;
     private final SharedReads sharedReads = new SharedReads();
-
-    /** The time up to which the last complete pass has folded, or 0. */
-    private volatile long foldedBy;
 
     /** With a key, new backups are encrypted. Listing needs none. */
     public Archive(Destination destination, @Nullable EncryptionKey key) {
@@ -99,6 +81,7 @@ public final class Archive implements AutoCloseable {
         chooser = new Chooser(inventory, manifests, keys, new CatalogNames(destination));
         eraser = new Eraser(destination, inventory, manifests, files);
         ownership = new Ownership(identities, keys, inventory, eraser, upgraded);
+        deletions = new Deletions(this, destination, keys, inventory, files, holds, eraser);
     }
 
     public static Archive open(String uri, @Nullable Path keyFile) {
@@ -118,6 +101,22 @@ public final class Archive implements AutoCloseable {
 
     public Merges merges() {
         return new Merges(this, destination, keys, inventory);
+    }
+
+    public Marks marks() {
+        return new Marks(this, destination, keys);
+    }
+
+    public Coverage coverage() {
+        return new Coverage(this, keys, inventory, manifests);
+    }
+
+    public Follower follower() {
+        return new Follower(this, keys, inventory, chooser, files, sharedReads);
+    }
+
+    public Deletions deletions() {
+        return deletions;
     }
 
     /** False where no backup or schedule has ever been started, as under the mount point of a share that is not mounted. */
@@ -140,84 +139,6 @@ public final class Archive implements AutoCloseable {
     /** Refuses a store that can take no backups, also where it has a copy of a collection that needs no claiming. */
     public void requireFitStore() {
         destination.requireConditionalWrites();
-    }
-
-    /** Leaves a mark by which other nodes can prove that they see the same destination and hold the same key. */
-    public void mark(String backupId) {
-        requireFitStore();
-        destination.put(Layout.markOf(backupId), List.of(mark()));
-    }
-
-    /** Claims and marks for a writer that must not start the collection again, since that may be under a bare mount point. */
-    public void markInExisting(String clusterId, String backupId, RandomGenerator random) {
-        ownership().claimExisting(clusterId, random, this::requireMounted);
-        String name = Layout.markOf(backupId);
-        if (!destination.putIfAbsent(name, mark(), Layout.IDENTITY)) {
-            destination.putInExistingFolder(name, List.of(mark()), UploadLimits.patient(0));
-        }
-    }
-
-    /** Why deleting backups frees no space here, and the remedy; null if it does. Ask after reading something. */
-    public @Nullable String whyDeletesFreeNothing() {
-        return destination.whyDeletesFreeNothing();
-    }
-
-    /**
-     * What the store's own rules do to backups that are needed, and the remedy; null if nothing.
-     *
-     * @param keepNanos for how long backups are kept. If that is 0 they pile up, and only the newest chain counts
-     */
-    public @Nullable String whyFilesMayBeLost(Contents contents, long keepNanos, long now) {
-        List<Long> fulls = contents.backups().stream()
-                .filter(BackupSummary::startsChain)
-                .map(BackupSummary::asOf)
-                .toList();
-        long oldestNeeded = fulls.isEmpty() ? now : keepNanos > 0 ? fulls.getFirst() : fulls.getLast();
-        return destination.whyFilesMayBeLost(Duration.ofNanos(Math.max(keepNanos, now - oldestNeeded)));
-    }
-
-    /** Whether this destination has the mark. One that was made with another key is refused. */
-    public boolean isMarked(String backupId) {
-        byte[] found = destination.read(Layout.markOf(backupId), 0, 1024);
-        if (found != null && !Arrays.equals(found, mark())) {
-            throw ArchiveException.refused("the key file differs from the one that backup " + backupId
-                    + " started with. Give every node the same key");
-        }
-        return found != null;
-    }
-
-    /** Whether the job of this name writes here, whatever its key and its name for the collection. */
-    public boolean hasStarted(String backupId) {
-        return destination.read(Layout.markOf(backupId), 0, 1) != null;
-    }
-
-    /** The backup that an incremental made by hand follows: the cluster's one with the highest {@code asOf}. */
-    public BackupSummary parentForIncremental(String clusterId) {
-        View view = freshView(chainsFrom(clusterId, Long.MAX_VALUE));
-        List<BackupSummary> own = new RestorableTimes(view.contents().backups()).backupsOf(clusterId);
-        if (!own.isEmpty() && own.stream().map(BackupSummary::id).allMatch(view.leaving()::contains)) {
-            throw ArchiveException.refused("the cluster's backups in this collection are being deleted, so take a full"
-                    + " backup first. If `backup delete` was interrupted, repeat it to finish");
-        }
-        return new Parents(view.dependable(), keys, 0).newest(clusterId);
-    }
-
-    /**
-     * Where a schedule's incremental starts, so as to leave no gap that the retained history can fill.
-     *
-     * @param heldFrom where the schedule believes its backups to end, or 0. It counts while a manifest is unreadable
-     */
-    public long startForSchedule(String clusterId, long oldestRetained, long heldFrom) {
-        return parents(clusterId, oldestRetained, heldFrom).startOfFirstGap(clusterId, oldestRetained);
-    }
-
-    public Cover cover(String clusterId, long oldestRetained) {
-        return cover(clusterId, oldestRetained, 0);
-    }
-
-    /** What is left for the cluster's schedule to save with this key. The times are as in {@link #startForSchedule}. */
-    public Cover cover(String clusterId, long oldestRetained, long heldFrom) {
-        return parents(clusterId, oldestRetained, heldFrom).cover(clusterId, oldestRetained);
     }
 
     public DataFileWriter newFile(String backupId, RandomGenerator random) {
@@ -257,11 +178,6 @@ public final class Archive implements AutoCloseable {
         return freshView(Scope.ALL).contents();
     }
 
-    /** The same for at least the last days before the time, at a cost that does not grow with the collection. */
-    public Contents recentContents(String clusterId, long time) {
-        return freshView(chainsFrom(clusterId, time - RECENT_NANOS)).contents();
-    }
-
     /** The complete backups, without those that are known to be damaged, by rising {@code asOf}. */
     public List<BackupSummary> list() {
         return contents().backups();
@@ -283,32 +199,12 @@ public final class Archive implements AutoCloseable {
 
     /** Reads all of one backup and those it builds on or, given no id, all of every backup. */
     public Verification verify(@Nullable String id, Executor executor) {
-        if (id != null) {
-            return verifier(executor).verifyOne(listed(id));
-        }
-        Set<String> plain = plainBeforeKey();
-        Verification rest = verifier(executor).verifyAll(backup -> !plain.contains(backup.id()), this::unfinished);
-        if (plain.isEmpty()) {
-            return rest;
-        }
-        return new Archive(destination, null)
-                .verifier(executor)
-                .verifyAll(backup -> plain.contains(backup.id()), List::of)
-                .followedBy(rest);
+        return checks().verify(id, executor);
     }
 
     /** Keeps the cluster's fingerprint with its backups of that time, for {@link #verify} to compare them with. */
     public void recordFingerprint(String clusterId, long asOf, Fingerprint fingerprint) {
-        List<BackupSummary> backups = new RestorableTimes(
-                        freshView(Scope.since(asOf)).contents().backups())
-                .backupsOf(clusterId).stream()
-                        .filter(backup -> backup.asOf() == asOf)
-                        .toList();
-        if (backups.isEmpty()) {
-            requireMounted();
-            throw ArchiveException.refused("the backup was deleted before its fingerprint could be recorded");
-        }
-        backups.forEach(backup -> new RecordedFingerprints(destination, keys).put(manifests.open(backup), fingerprint));
+        checks().recordFingerprint(clusterId, asOf, fingerprint);
     }
 
     public Chain chain(@Nullable Long asOf) {
@@ -343,82 +239,9 @@ public final class Archive implements AutoCloseable {
         return new State(chain, incomplete.firstIn(chain).isPresent());
     }
 
-    /**
-     * What a follower of the cluster needs to know that has its state at a time. It may ask every second, since only new
-     * manifests are read.
-     *
-     * @param doubt see {@link Contents#doubtAboutNewest}
-     */
-    public record Latest(Contents contents, Optional<String> doubt) {}
-
-    /** If quick, it lists no backup's files, and so may miss a damaged one whose job was overtaken before there was a log. */
-    public Latest latest(String clusterId, long reached, boolean quick) {
-        View view = inventory.view(chainsFrom(clusterId, reached));
-        return new Latest(
-                view.contents(), view.contents().doubtAboutNewest(clusterId, reached, chooser.mayBeLater(view, quick)));
-    }
-
-    /** The cluster's newest state, with as much care as {@link #latest} takes. */
-    public Chain newestChain(String clusterId, boolean quick) {
-        return chooser.at(chainsFrom(clusterId, Long.MAX_VALUE), null, clusterId, quick)
-                .chain();
-    }
-
-    /**
-     * The incrementals that lead on from a time, of those that this key opens: the first few, and as many more as it takes
-     * to reach another time. The first may start before it. Null if none does.
-     */
-    public @Nullable Chain following(String clusterId, long reached, int count, long leastAsOf) {
-        Chooser.Chosen chosen = chooser.choose(Scope.since(reached), view -> {
-            Route all = new RestorableTimes(view.contents().backups())
-                    .only(keys::opens)
-                    .following(clusterId, reached);
-            return all == null ? null : all.start(count, leastAsOf);
-        });
-        return chosen == null ? null : chosen.chain();
-    }
-
     /** Opens a chain that was chosen earlier, whatever has been added to the collection since. */
     public Chain chain(List<String> ids, long asOf) {
         return chooser.reopen(ids, backups -> new RestorableTimes(backups).at(asOf, keys));
-    }
-
-    /** Opens incrementals that {@link #following} chose earlier. */
-    public Chain incrementals(List<String> ids) {
-        RoundId last = RoundId.parse(ids.getLast());
-        // Not the time of the newest of them, which may have replaced a round and reach further.
-        Chain chain = chooser.reopen(
-                ids, backups -> new Route(backups, last == null ? timeOf(ids.getLast(), backups) : last.asOf()));
-        // Unlike the round that it replaced, a wider backup has the half-loaded keys of a restore at the round's end.
-        if (chain.backups().stream()
-                .anyMatch(backup -> backup.asOf() > chain.asOf()
-                        && backup.restoresAt(chain.asOf()).findAny().isPresent())) {
-            throw ArchiveException.refused("backup " + ids.getLast() + " has been folded into a wider one");
-        }
-        return chain;
-    }
-
-    /**
-     * What takes the span from its state at one backup's time to that at the end of the incrementals which follow: the
-     * newest version of each key that changed, be it a delete. The rows of a restore that was running at the first time
-     * count from its end, so they are changes however old their timestamps.
-     */
-    public VersionSource changes(Chain incrementals, long after, Span span) {
-        List<Span> restored = incrementals.backups().stream()
-                .flatMap(backup -> manifests.restoresAt(backup, after).stream())
-                .map(RunningRestore::span)
-                .toList();
-        return new LiveKeys(
-                files.through((section, stored) -> sharedReads.open(incrementals, section, stored)),
-                incrementals,
-                span,
-                List.of(),
-                // Shared reads mostly come from memory, and are not worth a thread.
-                new LiveKeys.Fetching(
-                        ReadAheadShares.bytesLeast(incrementals.backups().size()),
-                        SharedReads.holdsAll(incrementals) ? Runnable::run : files.fetcher()),
-                version -> version.timestamp() > after
-                        || restored.stream().anyMatch(keys -> keys.contains(version.key())));
     }
 
     /** The newest that the chain has saved, if any. */
@@ -515,125 +338,12 @@ public final class Archive implements AutoCloseable {
         holds.release(reader);
     }
 
-    /** Deletes the cluster's backups that nothing needs, and returns their ids. The newest state always stays. */
-    public List<String> prune(Retention retention, Evidence evidence) {
-        return new Pruner(holds, eraser, merges().proofs()).prune(retention, evidence);
-    }
-
-    /** Deletes backups, unless another needs one of them or a reader holds one. It finishes an attempt that was interrupted. */
-    public void delete(Set<String> ids, long now, Executor executor) {
-        manifests.forget();
-        Snapshot before = inventory.snapshot(Scope.ALL);
-        Set<String> known = before.ids();
-        known.addAll(before.entry().erasing());
-        ids.stream().filter(id -> !known.contains(id)).sorted().findFirst().ifPresent(id -> {
-            throw Manifests.noSuchBackup(id);
-        });
-        before.requireLog();
-        eraser.eraseIfBarred(ids);
-        NamedDeletion deletion = new NamedDeletion(holds, eraser, ids, now);
-        readingBackHere(executor, evidence -> {
-            deletion.run(evidence);
-            return ids;
-        });
-    }
-
     /**
      * Makes the log anew from the manifests, or gives the collection its first. Afterwards no earlier release reads or
      * writes it.
      */
     public void reindex() {
         inventory.reindex();
-    }
-
-    /** Tries a deletion until it has all the evidence that it wants, which this process reads. */
-    public <T> T readingBackHere(Executor executor, Function<Evidence, T> deletion) {
-        Set<String> read = new HashSet<>();
-        while (true) {
-            Evidence evidence = new Evidence(read);
-            T deleted = deletion.apply(evidence);
-            if (evidence.wanted().isEmpty()) {
-                return deleted;
-            }
-            for (String id : evidence.wanted()) {
-                ReadBack reading = readBack(id);
-                ReadBack.require(id, () -> reading.checkAll(executor));
-                if (!merges().proofs().isTrusted(id)) {
-                    ReadBack.require(id, () -> merges().requireEqualToInputs(id, executor));
-                }
-            }
-            read.addAll(evidence.wanted());
-        }
-    }
-
-    public ReadBack readBack(String id) {
-        Manifest backup = manifests.get(id);
-        Route alone = new Route(List.of(manifests.summaryOf(backup)), backup.asOf());
-        return new ReadBack(files.forChecking(backup), new Chain(alone, List.of(backup)));
-    }
-
-    /**
-     * Deletes the rounds of continuous backup that wider backups, which end by the time, have replaced. Once that has been
-     * done for the whole collection, asking again costs only what is recent.
-     */
-    public List<String> deleteFoldedRounds(String clusterId, long endedBy, Evidence evidence) {
-        boolean mayDelete = Ownership.mayDelete(inventory.head(), clusterId);
-        List<String> folded = !mayDelete
-                ? List.of()
-                : new FoldedRounds(destination, keys, holds, eraser)
-                        .delete(clusterId, Math.max(0, foldedBy - RECENT_NANOS), endedBy, evidence);
-        if (mayDelete && evidence.wanted().isEmpty()) {
-            foldedBy = endedBy;
-        }
-        return folded;
-    }
-
-    /** Whether the cluster has a chain to the time that this key can extend. It reads its newest manifests anew. */
-    public boolean covers(String clusterId, long timestamp) {
-        Supplier<@Nullable Route> search = () -> new RestorableTimes(inventory
-                        .view(chainsFrom(clusterId, timestamp))
-                        .contents()
-                        .backups())
-                .chainTo(clusterId, keys.encrypts(), timestamp);
-        Route remembered = search.get();
-        if (remembered == null) {
-            return false;
-        }
-        manifests.forget(remembered.ids());
-        return search.get() != null;
-    }
-
-    /** Checks the manifests of a few backups that are later than the time or, if there are none, of the oldest. */
-    public ManifestScrub scrub(String clusterId, long after) {
-        return ManifestScrub.step(inventory, chainsFrom(clusterId, Long.MAX_VALUE), clusterId, after);
-    }
-
-    /** Deletes the files of backups whose deletion was cut short. */
-    public void finishDeleting() {
-        eraser.finishDeleting();
-    }
-
-    /** Deletes a complete backup's files that its manifest does not name, and counts them. */
-    public int removeLeftovers(String backupId) {
-        return eraser.removeLeftovers(backupId);
-    }
-
-    /** Deletes the files of a job that has failed or was cancelled, and counts them. */
-    public int discard(String backupId) {
-        return eraser.discard(backupId);
-    }
-
-    /** Deletes data without a manifest on an operator's word. If its job still runs, that job fails. */
-    public void deleteUnfinished(String backupId) {
-        eraser.eraseUnfinished(backupId);
-        if (MergeId.isMerged(backupId)) {
-            merges().forget(backupId);
-        }
-    }
-
-    /** Ids with files that are not listed: running and failed jobs, of any cluster, and backups half pruned. */
-    public List<String> unfinished() {
-        return eraser.unfinished();
     }
 
     @Override
@@ -655,15 +365,7 @@ public final class Archive implements AutoCloseable {
         return results;
     }
 
-    private static long timeOf(String id, List<BackupSummary> backups) {
-        return backups.stream()
-                .filter(backup -> backup.id().equals(id))
-                .findFirst()
-                .orElseThrow()
-                .asOf();
-    }
-
-    private void requireMounted() {
+    void requireMounted() {
         requireMounted(destination);
     }
 
@@ -673,58 +375,16 @@ public final class Archive implements AutoCloseable {
         }
     }
 
-    private Verifier verifier(Executor executor) {
-        // Not this archive's own files, whose remembered indexes would hide later damage.
-        return new Verifier(
-                inventory,
-                new DataFiles(destination, keys),
-                executor,
-                backups -> new Prover(
-                        new RecordedFingerprints(destination, keys),
-                        chain -> fingerprint(chain, Span.ALL, executor),
-                        backups,
-                        keys));
-    }
-
-    /** The plain backups from before encryption began. A later one may stand in for an encrypted one, and is left out. */
-    private Set<String> plainBeforeKey() {
-        List<BackupSummary> backups = keys.given() == null
-                ? List.of()
-                : inventory.wholeView().contents().backups();
-        if (backups.stream().noneMatch(keys::opens)) {
-            return Set.of();
-        }
-        List<BackupSummary> encrypted =
-                backups.stream().filter(BackupSummary::encrypted).toList();
-        // A merged full's id tells its moment, and not when it was made.
-        List<BackupSummary> exported = encrypted.stream()
-                .filter(backup -> !MergeId.isMerged(backup.id()))
-                .toList();
-        List<BackupSummary> witnesses = exported.isEmpty() ? encrypted : exported;
-        // An encrypted backup may have been taken as of an earlier time than plain ones that were made before it.
-        return backups.subList(0, backups.indexOf(encrypted.getLast())).stream()
-                .filter(backup -> !backup.encrypted())
-                .filter(plain -> plain.asOf() <= witnesses.getFirst().asOf()
-                        || witnesses.stream().noneMatch(other -> Layout.startedBefore(other.id(), plain.id())))
-                .map(BackupSummary::id)
-                .collect(Collectors.toSet());
-    }
-
-    private Parents parents(String clusterId, long oldestRetained, long heldFrom) {
-        View view = freshView(chainsFrom(clusterId, oldestRetained - RECENT_NANOS));
-        return new Parents(view.dependable(), keys, view.contents().mayHeal() ? heldFrom : 0);
-    }
-
-    private Scope chainsFrom(String clusterId, long asOf) {
+    Scope chainsFrom(String clusterId, long asOf) {
         return Scope.chainsFrom(clusterId, keys.encrypts(), asOf);
     }
 
-    private View freshView(Scope scope) {
+    View freshView(Scope scope) {
         manifests.forget();
         return inventory.view(scope);
     }
 
-    private BackupSummary listed(String id) {
+    BackupSummary listed(String id) {
         Manifest backup = manifests.get(id);
         if (!inventory.snapshot(Scope.since(backup.asOf())).lists(id)) {
             throw Manifests.noSuchBackup(id);
@@ -732,11 +392,11 @@ public final class Archive implements AutoCloseable {
         return manifests.summaryOf(backup);
     }
 
-    Publisher publisher(BackupSpec spec, boolean inChain) {
-        return new Publisher(destination, inventory, manifests, files, keys, ownership, eraser, spec, inChain, null);
+    Checks checks() {
+        return new Checks(this, destination, keys, inventory);
     }
 
-    private byte[] mark() {
-        return ("key " + Objects.requireNonNullElse(keys.givenId(), "none") + "\n").getBytes(UTF_8);
+    Publisher publisher(BackupSpec spec, boolean inChain) {
+        return new Publisher(destination, inventory, manifests, files, keys, ownership, eraser, spec, inChain, null);
     }
 }

@@ -246,7 +246,7 @@ public final class Merges {
             destination.requireRightToDelete();
             // First, so that a merger who adds a file after the listing below learns that it must delete that itself.
             destination.delete(List.of(Layout.markOf(id)));
-            archive.discard(id);
+            archive.deletions().discard(id);
             return true;
         } catch (SetupException forbidden) {
             return false;

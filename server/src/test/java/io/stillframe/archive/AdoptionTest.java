@@ -68,10 +68,10 @@ class AdoptionTest {
         assertThat(History.restore(upgraded, null)).isEqualTo(history.stateAt(200));
         assertThat(upgraded.verify(null, Runnable::run).problems()).isEmpty();
         assertThat(History.prune(upgraded, CLUSTER, 200)).isEmpty();
-        upgraded.finishDeleting();
+        upgraded.deletions().finishDeleting();
         assertThatThrownBy(() -> upgraded.ownership().claim("another", false, random))
                 .hasMessageContaining("--take-over");
-        assertThatThrownBy(() -> upgraded.delete(Set.of("full-50"), 1, Runnable::run))
+        assertThatThrownBy(() -> upgraded.deletions().delete(Set.of("full-50"), 1, Runnable::run))
                 .hasMessageContaining("backup reindex");
     }
 
@@ -112,7 +112,7 @@ class AdoptionTest {
                 },
                 archive -> {
                     assertThat(History.restore(archive, null)).isEqualTo(history.stateAt(200));
-                    archive.markInExisting(CLUSTER, NEXT.id(), random);
+                    archive.marks().markInExisting(CLUSTER, NEXT.id(), random);
                     publish(archive, NEXT);
                     assertHasLogWithNext(archive);
                 });
@@ -120,13 +120,13 @@ class AdoptionTest {
 
     @Test
     void aFormerOwnerOfAnEarlierReleaseFindsItsManifestsNameTaken() {
-        earlier.mark(NEXT.id());
+        earlier.marks().mark(NEXT.id());
 
         upgraded.ownership().claim("successor", true, random);
 
         assertThat(textOf(Layout.manifestOf(NEXT.id()))).isEqualTo("shut out by a take-over\n");
         assertThat(upgraded.contents().damaged()).isEmpty();
-        assertThat(upgraded.unfinished()).containsExactly(NEXT.id());
+        assertThat(upgraded.deletions().unfinished()).containsExactly(NEXT.id());
     }
 
     @Test
@@ -137,7 +137,7 @@ class AdoptionTest {
         upgraded.ownership().claim(CLUSTER, false, random);
 
         assertThatThrownBy(() -> publish(upgraded, NEXT)).isInstanceOf(ChainBroken.class);
-        assertThat(upgraded.parentForIncremental(CLUSTER).id()).isEqualTo("full-100");
+        assertThat(upgraded.coverage().parentForIncremental(CLUSTER).id()).isEqualTo("full-100");
         assertThat(ids(upgraded)).contains("inc-100-200");
     }
 
@@ -161,7 +161,7 @@ class AdoptionTest {
         destination.files().remove(Layout.manifestOf("full-50"));
         upgraded.ownership().claim(CLUSTER, false, random);
 
-        upgraded.finishDeleting();
+        upgraded.deletions().finishDeleting();
 
         assertThat(destination.list(Layout.DATA)).containsExactly("full-100", "inc-100-200");
     }
@@ -172,7 +172,7 @@ class AdoptionTest {
         byte[] sound = destination.files().put(name, new byte[1]);
         upgraded.ownership().claim(CLUSTER, false, random);
         assertThatThrownBy(() -> upgraded.chain(null)).hasMessageContaining(name);
-        assertThat(upgraded.unfinished()).isEmpty();
+        assertThat(upgraded.deletions().unfinished()).isEmpty();
 
         destination.files().put(name, sound);
 
@@ -182,7 +182,7 @@ class AdoptionTest {
 
     private void assertHasLogWithNext(Archive archive) {
         assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
-        archive.delete(Set.of("full-50"), 1, Runnable::run);
+        archive.deletions().delete(Set.of("full-50"), 1, Runnable::run);
         assertThat(ids(archive)).containsExactly("full-100", "inc-100-200", NEXT.id());
     }
 

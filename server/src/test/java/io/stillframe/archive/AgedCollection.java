@@ -31,7 +31,7 @@ record AgedCollection(Destination destination, int count) {
         CollectionLog log = new CollectionLog(destination);
         log.begin(Entry.index(2, log.identity(), 1, old, List.of(), List.of(), List.of()), Layout.LOG);
         IntStream.range(onPaper, count).mapToObj(this::spec).forEach(spec -> {
-            archive.mark(spec.id());
+            archive.marks().mark(spec.id());
             History.backUpExactly(archive, spec, List.of());
         });
     }
@@ -39,21 +39,21 @@ record AgedCollection(Destination destination, int count) {
     /** What the coordinator of an incremental by hand does, each step in a collection that it has just opened. */
     void takeIncremental() {
         Archive archive = open();
-        archive.cover(CLUSTER, END - HOUR);
-        long from = archive.parentForIncremental(CLUSTER).asOf();
+        archive.coverage().cover(CLUSTER, END - HOUR);
+        long from = archive.coverage().parentForIncremental(CLUSTER).asOf();
         String id = Layout.idAt(from + 1) + CLUSTER + "-" + from;
         archive.ownership().claim(CLUSTER, false, new Random(1));
-        archive.mark(id);
+        archive.marks().mark(id);
         publish(open(), id, from);
-        open().removeLeftovers(id);
+        open().deletions().removeLeftovers(id);
     }
 
     /** What a new continuous schedule does until it has saved a round. */
     void takeFirstRound() {
-        long from = open().cover(CLUSTER, END - HOUR).newest();
+        long from = open().coverage().cover(CLUSTER, END - HOUR).newest();
         String id = new RoundId(CLUSTER, 0, from, from + 1).toString();
         Archive archive = open();
-        archive.markInExisting(CLUSTER, id, new Random(1));
+        archive.marks().markInExisting(CLUSTER, id, new Random(1));
         publish(archive, id, from);
     }
 

@@ -56,7 +56,7 @@ class BucketRulesTest {
         Set<String> files = Set.copyOf(store.objects.keySet());
 
         for (Runnable deletion : List.<Runnable>of(
-                () -> archive.delete(Set.of("full-50"), 0, Runnable::run),
+                () -> archive.deletions().delete(Set.of("full-50"), 0, Runnable::run),
                 () -> History.prune(archive, History.CLUSTER, 300),
                 () -> History.fold(archive, 300))) {
             assertThatThrownBy(deletion::run).hasMessageContaining("s3:DeleteObject");
@@ -81,7 +81,7 @@ class BucketRulesTest {
         };
 
         assertThat(History.fold(archive, 300)).containsExactly(ROUND.id());
-        assertThatThrownBy(() -> archive.delete(Set.of("full-100", "inc-100-170"), 0, Runnable::run))
+        assertThatThrownBy(() -> archive.deletions().delete(Set.of("full-100", "inc-100-170"), 0, Runnable::run))
                 .hasMessageContaining("inc-100-170 is locked");
         assertThat(History.prune(archive, History.CLUSTER, 300)).containsExactly("full-50");
         assertThat(History.restore(archive, 120L)).isEqualTo(history.stateAt(120));
@@ -102,9 +102,9 @@ class BucketRulesTest {
         assertThat(History.fold(archive, 300)).containsExactly(ROUND.id());
         assertThat(History.fold(archive, 300)).isEmpty();
         History.prune(archive, History.CLUSTER, 300);
-        archive.mark("running");
+        archive.marks().mark("running");
 
-        assertThat(archive.unfinished()).containsExactly("running");
+        assertThat(archive.deletions().unfinished()).containsExactly("running");
     }
 
     @Test
@@ -114,7 +114,9 @@ class BucketRulesTest {
                 <Transition><Days>9</Days><StorageClass>GLACIER</StorageClass></Transition></Rule></LifecycleConfiguration>""");
         long now = Duration.ofDays(9).toNanos() + 150;
 
-        assertThat(archive.whyFilesMayBeLost(archive.contents(), 0, now)).isNull();
-        assertThat(archive.whyFilesMayBeLost(archive.contents(), 1, now)).contains("GLACIER");
+        assertThat(archive.deletions().whyFilesMayBeLost(archive.contents(), 0, now))
+                .isNull();
+        assertThat(archive.deletions().whyFilesMayBeLost(archive.contents(), 1, now))
+                .contains("GLACIER");
     }
 }

@@ -52,7 +52,7 @@ class CollectionLogTest {
     void aDeleterThatSleepsThroughTrimmingErasesNothingThatIsNeeded() {
         Set<Boolean> outcomes = new HashSet<>();
         atEachCall(
-                stale -> stale.delete(Set.of("full-100"), 1, Runnable::run),
+                stale -> stale.deletions().delete(Set.of("full-100"), 1, Runnable::run),
                 other -> {
                     tryTo(() -> publish(other, incremental(100, 200)));
                     addFulls(other, 1, 70);
@@ -130,10 +130,10 @@ class CollectionLogTest {
             }
         });
 
-        archive.delete(Set.of("full-1"), 1, Runnable::run);
+        archive.deletions().delete(Set.of("full-1"), 1, Runnable::run);
 
         assertThat(ids(archive)).containsExactly("full-2", "full-3");
-        assertThat(archive.unfinished()).isEmpty();
+        assertThat(archive.deletions().unfinished()).isEmpty();
     }
 
     @ParameterizedTest
@@ -207,11 +207,11 @@ class CollectionLogTest {
 
         assertThatThrownBy(() -> archive.chain(null)).hasMessageContainingAll("inc-100-200", "--as-of");
         assertThat(History.restore(archive, 100L)).isEqualTo(history.stateAt(100));
-        assertThat(archive.parentForIncremental(CLUSTER).id()).isEqualTo("full-100");
+        assertThat(archive.coverage().parentForIncremental(CLUSTER).id()).isEqualTo("full-100");
         archive.reindex();
         assertThat(archive.contents().damaged()).containsOnlyKeys("inc-100-200");
 
-        archive.delete(Set.of("inc-100-200"), 1, Runnable::run);
+        archive.deletions().delete(Set.of("inc-100-200"), 1, Runnable::run);
         assertThat(History.restore(archive, null)).isEqualTo(history.stateAt(100));
     }
 
@@ -273,7 +273,7 @@ class CollectionLogTest {
         archive.ownership().changeKey(CLUSTER, NEXT_KEY, null, random);
         Archive next = new Archive(destination, NEXT_KEY);
         publish(next, incremental(100, 200));
-        next.delete(Set.of("full-61"), 1, Runnable::run);
+        next.deletions().delete(Set.of("full-61"), 1, Runnable::run);
         next.ownership().claim("successor", true, random);
     }
 

@@ -44,7 +44,8 @@ class CollectionRepairTest {
         history.backUp(archive, incremental(100, 200));
         filesIn(Layout.LOG).stream().filter(name -> !copiedFirst.contains(name)).forEach(destination.files()::remove);
 
-        assertThatThrownBy(() -> archive.deleteUnfinished("inc-100-200")).hasMessageContaining("reindex");
+        assertThatThrownBy(() -> archive.deletions().deleteUnfinished("inc-100-200"))
+                .hasMessageContaining("reindex");
         archive.reindex();
 
         assertThat(History.restore(archive, null)).isEqualTo(history.stateAt(200));
@@ -55,7 +56,7 @@ class CollectionRepairTest {
         history.export(archive, "too-large", history.heldBy(full(300)));
         leaveRoomFor(0);
 
-        archive.discard("too-large");
+        archive.deletions().discard("too-large");
 
         assertThat(filesIn(Layout.DATA)).isEmpty();
     }
@@ -67,10 +68,10 @@ class CollectionRepairTest {
         archive.reindex();
         leaveRoomFor(room);
 
-        archive.delete(Set.of("full-1"), 1, Runnable::run);
+        archive.deletions().delete(Set.of("full-1"), 1, Runnable::run);
 
         assertThat(ids(archive)).containsExactly("full-2", "full-3");
-        assertThat(archive.unfinished()).isEmpty();
+        assertThat(archive.deletions().unfinished()).isEmpty();
     }
 
     @Test
@@ -80,7 +81,7 @@ class CollectionRepairTest {
         destination.files().put(filesIn(Layout.LOG).getFirst(), new byte[1]);
         leaveRoomFor(0);
 
-        assertThatThrownBy(() -> archive.delete(Set.of("full-1"), 1, Runnable::run))
+        assertThatThrownBy(() -> archive.deletions().delete(Set.of("full-1"), 1, Runnable::run))
                 .hasMessageContaining("no space");
 
         assertThat(archive.contents().damagedLog()).isNull();

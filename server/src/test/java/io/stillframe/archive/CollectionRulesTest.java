@@ -94,7 +94,8 @@ class CollectionRulesTest {
 
         assertThatThrownBy(() -> archive.chain(null))
                 .hasMessageMatching(".*cannot restore 300 .*covers 100 .* to 200 .*");
-        assertThatThrownBy(() -> archive.parentForIncremental(History.CLUSTER)).hasMessageContaining("gap");
+        assertThatThrownBy(() -> archive.coverage().parentForIncremental(History.CLUSTER))
+                .hasMessageContaining("gap");
         assertThat(archive.verify("inc-201-300", Runnable::run).problems())
                 .singleElement()
                 .asString()
@@ -104,14 +105,15 @@ class CollectionRulesTest {
 
     @Test
     void anEmptyCollectionAdvisesAFullOnlyForAnIncremental() {
-        assertThatThrownBy(() -> archive.parentForIncremental(History.CLUSTER)).hasMessageContaining("take a full");
+        assertThatThrownBy(() -> archive.coverage().parentForIncremental(History.CLUSTER))
+                .hasMessageContaining("take a full");
         assertThatThrownBy(() -> archive.chain(null)).hasMessageEndingWith("no complete backup. Check its location");
     }
 
     @Test
     void backupsOfTwoClustersNeverCombine() {
         history.backUp(archive, History.full(100));
-        assertThatThrownBy(() -> archive.parentForIncremental("b")).hasMessageContaining("another cluster");
+        assertThatThrownBy(() -> archive.coverage().parentForIncremental("b")).hasMessageContaining("another cluster");
 
         history.backUp(archive, new BackupSpec("b1", "b", Kind.INCREMENTAL, 100, 200, List.of()));
         assertThatThrownBy(() -> archive.chain(200L)).hasMessageContaining("same cluster's");
@@ -164,15 +166,15 @@ class CollectionRulesTest {
         history.backUp(archive, History.full(100));
         history.export(archive, "running", history.stateAt(50));
         Set<String> needed = Set.copyOf(destination.files().keySet());
-        archive.mark("full-100");
+        archive.marks().mark("full-100");
         history.export(archive, "full-100", history.stateAt(100));
         history.export(archive, "failed", history.stateAt(50));
         destination.files().put("manifests/failed.manifest.0123.tmp", new byte[3]);
 
         assertThat(archive.list()).extracting(BackupSummary::id).containsExactly("full-100");
-        assertThat(archive.unfinished()).containsExactly("failed", "running");
-        archive.discard("failed");
-        archive.removeLeftovers("full-100");
+        assertThat(archive.deletions().unfinished()).containsExactly("failed", "running");
+        archive.deletions().discard("failed");
+        archive.deletions().removeLeftovers("full-100");
 
         assertThat(destination.files().keySet())
                 .containsAll(needed)
@@ -181,11 +183,12 @@ class CollectionRulesTest {
 
     @Test
     void aMarkProvesTheSameDestinationAndKey() {
-        archive.mark("job");
+        archive.marks().mark("job");
 
-        assertThat(new Archive(destination, null).isMarked("job")).isTrue();
-        assertThat(new Archive(new MemoryDestination(), null).isMarked("job")).isFalse();
-        assertThatThrownBy(() -> new Archive(destination, History.KEY).isMarked("job"))
+        assertThat(new Archive(destination, null).marks().isMarked("job")).isTrue();
+        assertThat(new Archive(new MemoryDestination(), null).marks().isMarked("job"))
+                .isFalse();
+        assertThatThrownBy(() -> new Archive(destination, History.KEY).marks().isMarked("job"))
                 .hasMessageContaining("same key");
     }
 
@@ -193,7 +196,7 @@ class CollectionRulesTest {
     void anEmptyCollectionOrABadIdIsRefused() {
         assertThatThrownBy(() -> archive.verify(null, Runnable::run)).hasMessageContaining("no complete backup");
         assertThatThrownBy(() -> archive.dump("absent")).hasMessageContaining("no complete backup absent");
-        assertThatThrownBy(() -> archive.removeLeftovers("..")).hasMessageContaining("not a backup id");
+        assertThatThrownBy(() -> archive.deletions().removeLeftovers("..")).hasMessageContaining("not a backup id");
     }
 
     @Test

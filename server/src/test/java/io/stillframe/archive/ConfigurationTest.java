@@ -77,7 +77,7 @@ class ConfigurationTest {
     private Manifest publish(BackupSpec spec) {
         SplittableRandom random = new SplittableRandom(spec.asOf());
         archive.ownership().claim(spec.clusterId(), false, random);
-        archive.mark(spec.id());
+        archive.marks().mark(spec.id());
         return archive.publish(spec, List.of(new Piece(Positions.EDGE, Positions.EDGE, null)), random);
     }
 }

@@ -78,7 +78,7 @@ class DeletionRaceTest {
         delete(archive, "full-150");
 
         assertThatThrownBy(() -> publishNext(archive)).isInstanceOf(ChainBroken.class);
-        archive.discard(NEXT.id());
+        archive.deletions().discard(NEXT.id());
         assertThat(destination.files().keySet()).allMatch(name -> name.startsWith(Layout.LOG));
     }
 
@@ -96,7 +96,7 @@ class DeletionRaceTest {
                     Archive copy = copyOf(destination);
                     delete(copy, "full-100", "inc-100-150", NEXT.id());
                     assertThat(copy.list()).isEmpty();
-                    assertThat(copy.unfinished()).isEmpty();
+                    assertThat(copy.deletions().unfinished()).isEmpty();
                 }
             });
 
@@ -112,7 +112,7 @@ class DeletionRaceTest {
 
         assertThatThrownBy(() -> delete(archive, "typo")).hasMessageContaining("no complete backup typo");
         assertThatThrownBy(() -> delete(archive, "full-100", "typo")).hasMessageContaining("no complete backup typo");
-        archive.mark("running");
+        archive.marks().mark("running");
         assertThatThrownBy(() -> delete(archive, "full-100", "running"))
                 .hasMessageContaining("no complete backup running");
         assertThat(archive.list()).hasSize(1);
@@ -174,6 +174,6 @@ class DeletionRaceTest {
     }
 
     private static void delete(Archive archive, String... ids) {
-        archive.delete(Set.of(ids), 1, Runnable::run);
+        archive.deletions().delete(Set.of(ids), 1, Runnable::run);
     }
 }

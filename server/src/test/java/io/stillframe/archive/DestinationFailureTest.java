@@ -42,7 +42,7 @@ class DestinationFailureTest {
         failEachCall(afterEffect, archive -> History.prune(archive, History.CLUSTER, 200), archive -> {
             assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
             History.prune(archive, History.CLUSTER, 200);
-            archive.finishDeleting();
+            archive.deletions().finishDeleting();
             assertThat(destination.list("data")).containsExactly("full-200", "inc-150-250");
         });
     }
@@ -53,7 +53,7 @@ class DestinationFailureTest {
             archive.verify(null, Runnable::run);
             archive.fingerprint(archive.chain(150L), Span.ALL, Runnable::run);
             History.drain(archive.dump("inc-150-250"));
-            archive.removeLeftovers("full-200");
+            archive.deletions().removeLeftovers("full-200");
         };
         failEachCall(
                 false,

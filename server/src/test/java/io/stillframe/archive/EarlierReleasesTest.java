@@ -67,7 +67,7 @@ class EarlierReleasesTest {
     void nothingNewIsBuiltOnAFullOf03() {
         add(archive, 10, Kind.FULL, 0, 10, OF_0_3);
 
-        assertThat(archive.cover(CLUSTER, 0).restsOnDoubtfulFull()).isTrue();
+        assertThat(archive.coverage().cover(CLUSTER, 0).restsOnDoubtfulFull()).isTrue();
     }
 
     @Test

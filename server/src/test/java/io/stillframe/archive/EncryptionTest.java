@@ -71,9 +71,10 @@ class EncryptionTest {
                     .contains(problem);
             assertThatThrownBy(() -> archive.chain(null)).hasMessageContaining(problem);
             assertThatThrownBy(() -> archive.dump("full-20")).hasMessageContaining(problem);
-            assertThatThrownBy(() -> archive.parentForIncremental(History.CLUSTER))
+            assertThatThrownBy(() -> archive.coverage().parentForIncremental(History.CLUSTER))
                     .hasMessageContaining(problem);
-            assertThatThrownBy(() -> archive.removeLeftovers("full-20")).hasMessageContaining(problem);
+            assertThatThrownBy(() -> archive.deletions().removeLeftovers("full-20"))
+                    .hasMessageContaining(problem);
         }
     }
 
@@ -83,7 +84,8 @@ class EncryptionTest {
 
         assertThatThrownBy(() -> new Archive(destination, History.KEY).chain(null))
                 .hasMessageContaining("not encrypted");
-        assertThatThrownBy(() -> new Archive(destination, History.KEY).parentForIncremental(History.CLUSTER))
+        assertThatThrownBy(
+                        () -> new Archive(destination, History.KEY).coverage().parentForIncremental(History.CLUSTER))
                 .hasMessageContaining("To start encrypting, take a full backup");
     }
 

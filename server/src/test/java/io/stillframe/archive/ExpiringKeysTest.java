@@ -66,7 +66,7 @@ class ExpiringKeysTest {
     }
 
     private void backUp(BackupSpec backup, List<Version> versions) {
-        archive.mark(backup.id());
+        archive.marks().mark(backup.id());
         History.backUpExactly(archive, backup, versions);
     }
 

@@ -172,11 +172,12 @@ class FoldedRoundsTest {
     @Test
     void aFollowerThatLosesItsRoundsGetsTheSameChanges() {
         List<String> ids = List.of(round(0, 150, 200).id());
-        List<Version> changes = History.drain(archive.changes(archive.incrementals(ids), 150, Span.ALL));
+        List<Version> changes =
+                History.drain(archive.follower().changes(archive.follower().incrementals(ids), 150, Span.ALL));
         history.backUp(archive, History.incremental(100, 170), History.incremental(170, 250));
         History.fold(archive, 250);
 
-        assertThat(History.drain(archive.changes(archive.incrementals(ids), 150, Span.ALL)))
+        assertThat(History.drain(archive.follower().changes(archive.follower().incrementals(ids), 150, Span.ALL)))
                 .isNotEmpty()
                 .isEqualTo(changes);
     }
@@ -186,11 +187,12 @@ class FoldedRoundsTest {
         history.backUp(archive, History.incremental(200, 230));
         List<String> ids =
                 List.of(round(0, 150, 200).id(), History.incremental(200, 230).id());
-        List<Version> changes = History.drain(archive.changes(archive.incrementals(ids), 150, Span.ALL));
+        List<Version> changes =
+                History.drain(archive.follower().changes(archive.follower().incrementals(ids), 150, Span.ALL));
         history.backUp(archive, History.incremental(100, 300));
         History.fold(archive, 300);
 
-        assertThat(History.drain(archive.changes(archive.incrementals(ids), 150, Span.ALL)))
+        assertThat(History.drain(archive.follower().changes(archive.follower().incrementals(ids), 150, Span.ALL)))
                 .isEqualTo(changes);
     }
 
@@ -205,7 +207,8 @@ class FoldedRoundsTest {
                 new BackupSpec("wider", History.CLUSTER, Kind.INCREMENTAL, 250, 400, replacement),
                 List.of(replaced, later));
 
-        assertThat(History.drain(archive.changes(archive.incrementals(List.of(lost)), 270, Span.ALL)))
+        assertThat(History.drain(
+                        archive.follower().changes(archive.follower().incrementals(List.of(lost)), 270, Span.ALL)))
                 .containsExactly(replaced);
     }
 

@@ -131,12 +131,14 @@ public final class History {
     }
 
     public static List<String> prune(Archive archive, Retention retention) {
-        return archive.readingBackHere(Runnable::run, evidence -> archive.prune(retention, evidence));
+        return archive.deletions()
+                .readingBackHere(Runnable::run, evidence -> archive.deletions().prune(retention, evidence));
     }
 
     static List<String> fold(Archive archive, long endedBy) {
-        return archive.readingBackHere(
-                Runnable::run, evidence -> archive.deleteFoldedRounds(CLUSTER, endedBy, evidence));
+        return archive.deletions()
+                .readingBackHere(
+                        Runnable::run, evidence -> archive.deletions().deleteFoldedRounds(CLUSTER, endedBy, evidence));
     }
 
     static List<Version> drain(Iterator<Version> versions) {

@@ -115,7 +115,7 @@ class LargeCollectionTest {
     @Test
     void aChainOf200IncrementalsWithHugeValuesRestoresInASmallHeap(@TempDir Path folder) throws Exception {
         Archive stored = Archive.open(folder.toString(), null);
-        stored.mark(History.full(1).id());
+        stored.marks().mark(History.full(1).id());
         History.backUpExactly(stored, History.full(1), List.of());
         for (int time = 2; time < 2 + INCREMENTALS; time++) {
             List<Version> versions =
@@ -124,7 +124,7 @@ class LargeCollectionTest {
                 versions.add(version(index, time, 1_000));
             }
             BackupSpec incremental = History.incremental(time - 1, time);
-            stored.mark(incremental.id());
+            stored.marks().mark(incremental.id());
             History.backUpExactly(stored, incremental, versions);
         }
 

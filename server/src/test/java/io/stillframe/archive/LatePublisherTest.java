@@ -36,7 +36,8 @@ class LatePublisherTest {
     @Test
     void dataThatIsDeletedWhileItsJobCompletes() {
         for (BackupSpec spec : List.of(History.full(150), History.incremental(100, 150))) {
-            BiConsumer<Archive, List<Piece>> delete = (archive, _) -> archive.deleteUnfinished(spec.id());
+            BiConsumer<Archive, List<Piece>> delete =
+                    (archive, _) -> archive.deletions().deleteUnfinished(spec.id());
             race(spec, publishing(spec), delete);
             race(spec, delete, publishing(spec));
         }
@@ -51,8 +52,8 @@ class LatePublisherTest {
                 new BackupSpec(round, History.CLUSTER, Kind.INCREMENTAL, 100, 150, List.of()))) {
             race(spec, publishing(spec), (archive, pieces) -> {
                 archive.publishInChain(spec, List.of(), pieces, new Random(2));
-                archive.removeLeftovers(spec.id());
-                archive.delete(Set.of(spec.id()), 1, Runnable::run);
+                archive.deletions().removeLeftovers(spec.id());
+                archive.deletions().delete(Set.of(spec.id()), 1, Runnable::run);
             });
         }
     }
@@ -64,7 +65,7 @@ class LatePublisherTest {
         BackupSpec spec = History.full(100);
         publishing(spec).accept(archive, history.export(archive, spec.id(), history.heldBy(spec)));
 
-        archive.delete(Set.of(spec.id()), 1, Runnable::run);
+        archive.deletions().delete(Set.of(spec.id()), 1, Runnable::run);
 
         assertThat(destination.files().keySet()).allMatch(name -> name.startsWith(Layout.LOG));
     }
@@ -72,7 +73,8 @@ class LatePublisherTest {
     @Test
     void aBackupThatIsDiscardedWhileItsJobCompletes() {
         BackupSpec spec = History.full(150);
-        BiConsumer<Archive, List<Piece>> discard = (archive, _) -> archive.discard(spec.id());
+        BiConsumer<Archive, List<Piece>> discard =
+                (archive, _) -> archive.deletions().discard(spec.id());
         race(spec, publishing(spec), discard);
         race(spec, discard, publishing(spec));
     }
@@ -82,9 +84,9 @@ class LatePublisherTest {
         Archive archive = new Archive(new MemoryDestination(), null);
         archive.ownership().claim(History.CLUSTER, false, new Random(1));
         BackupSpec spec = History.full(100);
-        archive.mark(spec.id());
-        archive.deleteUnfinished(spec.id());
-        archive.mark(spec.id());
+        archive.marks().mark(spec.id());
+        archive.deletions().deleteUnfinished(spec.id());
+        archive.marks().mark(spec.id());
 
         publishing(spec).accept(archive, history.export(archive, spec.id(), history.heldBy(spec)));
 

@@ -233,7 +233,7 @@ class MergeTest {
         atEveryCall(() -> archive.ownership().changeKey(History.CLUSTER, NEXT_KEY, null, random), () -> {
             Archive next = new Archive(destination, NEXT_KEY);
             assertThat(History.drain(next.dump(merge(next, 250L)))).isEqualTo(history.stateAt(250));
-            assertThat(next.unfinished()).isEmpty();
+            assertThat(next.deletions().unfinished()).isEmpty();
             assertThatThrownBy(() -> merge(merger, 260L)).hasMessageContaining("--key-file");
         });
     }
@@ -244,10 +244,10 @@ class MergeTest {
         history.backUp(archive, full(400));
 
         assertThat(History.prune(archive, History.CLUSTER, 400)).isEmpty();
-        assertThatThrownBy(() -> archive.delete(Set.of("inc-200-300"), 0, Runnable::run))
+        assertThatThrownBy(() -> archive.deletions().delete(Set.of("inc-200-300"), 0, Runnable::run))
                 .hasMessageContaining("--without-manifest --id " + id);
         archive.merges().sweep(DAY - 1);
-        assertThat(archive.unfinished()).containsExactly(id);
+        assertThat(archive.deletions().unfinished()).containsExactly(id);
 
         archive.merges().sweep(DAY);
         assertSoundAndTidy();
@@ -255,9 +255,9 @@ class MergeTest {
 
     @Test
     void deletingAnUnfinishedMergeFreesItsInputs() {
-        archive.deleteUnfinished(merge(merger, 250L, new MergeRun.Part(1, 2)));
+        archive.deletions().deleteUnfinished(merge(merger, 250L, new MergeRun.Part(1, 2)));
 
-        archive.delete(Set.of("inc-200-300"), 0, Runnable::run);
+        archive.deletions().delete(Set.of("inc-200-300"), 0, Runnable::run);
         assertSoundAndTidy();
     }
 
@@ -267,7 +267,7 @@ class MergeTest {
         assertThat(History.prune(archive, History.CLUSTER, 300)).isEmpty();
 
         archive.merges().proofs().record(id);
-        archive.removeLeftovers(id);
+        archive.deletions().removeLeftovers(id);
 
         assertThat(History.prune(archive, History.CLUSTER, 300)).containsExactly("inc-100-200", "full-100");
     }
@@ -315,11 +315,12 @@ class MergeTest {
                 .singleElement()
                 .asString()
                 .contains(id);
-        assertThatThrownBy(() -> archive.delete(inputs, 0, Runnable::run)).hasMessageContaining("nothing was deleted");
+        assertThatThrownBy(() -> archive.deletions().delete(inputs, 0, Runnable::run))
+                .hasMessageContaining("nothing was deleted");
 
-        archive.delete(Set.of(id), 0, Runnable::run);
+        archive.deletions().delete(Set.of(id), 0, Runnable::run);
         merge(merger, 250L);
-        archive.delete(inputs, 0, Runnable::run);
+        archive.deletions().delete(inputs, 0, Runnable::run);
         assertThat(History.restore(archive, 300L)).isEqualTo(history.stateAt(300));
     }
 
@@ -409,7 +410,7 @@ class MergeTest {
             assertThat(filesOf(full.id()))
                     .hasSize((int) archive.manifest(full.id()).files() + 1);
         }
-        assertThat(archive.unfinished()).isEmpty();
+        assertThat(archive.deletions().unfinished()).isEmpty();
         assertThat(destination.files().keySet())
                 .noneMatch(name -> name.startsWith("merges/") || name.startsWith("holds/"));
     }

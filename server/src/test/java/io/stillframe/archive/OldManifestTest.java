@@ -34,9 +34,10 @@ class OldManifestTest {
         long end = extend(2);
         spoil("inc-1-2", missing);
 
-        assertThatThrownBy(() -> open().parentForIncremental(CLUSTER)).hasMessageContaining("follows a gap");
-        assertThat(open().cover(CLUSTER, end).followable()).isFalse();
-        assertThat(archive.covers(CLUSTER, end)).isFalse();
+        assertThatThrownBy(() -> open().coverage().parentForIncremental(CLUSTER))
+                .hasMessageContaining("follows a gap");
+        assertThat(open().coverage().cover(CLUSTER, end).followable()).isFalse();
+        assertThat(archive.coverage().covers(CLUSTER, end)).isFalse();
         assertThat(open().contents().restorable()).containsExactly(new Period(1, 1, CLUSTER));
         BackupSpec next = incremental(end, end + 1);
         assertThatThrownBy(() -> open().publishInChain(
@@ -50,9 +51,9 @@ class OldManifestTest {
         long end = extend(3);
 
         spoil("inc-1-3", true);
-        assertThat(open().cover(CLUSTER, end).followable()).isTrue();
+        assertThat(open().coverage().cover(CLUSTER, end).followable()).isTrue();
         spoil("inc-2-3", true);
-        assertThat(open().cover(CLUSTER, end).followable()).isFalse();
+        assertThat(open().coverage().cover(CLUSTER, end).followable()).isFalse();
     }
 
     @Test
@@ -72,7 +73,7 @@ class OldManifestTest {
         extend(9);
         spoil("inc-1-4", false);
 
-        assertThatThrownBy(() -> open().delete(Set.of("inc-1-3"), 1, Runnable::run))
+        assertThatThrownBy(() -> open().deletions().delete(Set.of("inc-1-3"), 1, Runnable::run))
                 .hasMessageContaining("inc-3-6 could no longer be restored");
         assertThat(History.restore(open(), 6L)).isEqualTo(history.stateAt(6));
     }
@@ -83,7 +84,7 @@ class OldManifestTest {
         long end = extend(2);
         spoil("inc-1-2", true);
 
-        open().scrub(CLUSTER, 100);
+        open().coverage().scrub(CLUSTER, 100);
         history.backUp(archive, full(end + 1));
 
         assertThat(open().contents().restorable())
@@ -101,17 +102,17 @@ class OldManifestTest {
         List<String> read = new ArrayList<>();
         destination.beforeEachCall((_, name) -> read.add(name));
 
-        ManifestScrub first = open().scrub(CLUSTER, count);
+        ManifestScrub first = open().coverage().scrub(CLUSTER, count);
         assertThat(first.damage()).isEmpty();
         assertThat(read).hasSizeLessThan(ManifestScrub.STEP + 10);
-        ManifestScrub second = open().scrub(CLUSTER, first.reached());
+        ManifestScrub second = open().coverage().scrub(CLUSTER, first.reached());
         assertThat(second.damage()).singleElement().asString().contains("full-300");
-        assertThat(open().scrub(CLUSTER, second.reached()).damage()).isEqualTo(second.damage());
+        assertThat(open().coverage().scrub(CLUSTER, second.reached()).damage()).isEqualTo(second.damage());
         assertThat(open().contents().damaged()).containsOnlyKeys("full-300");
 
         destination.files().put(Layout.manifestOf("full-300"), sound);
         assertThat(open().contents().damaged()).isEmpty();
-        assertThat(open().scrub(CLUSTER, 0).damage()).isEmpty();
+        assertThat(open().coverage().scrub(CLUSTER, 0).damage()).isEmpty();
         read.clear();
         open().contents();
         assertThat(read).doesNotContain(Layout.manifestOf("full-300"));

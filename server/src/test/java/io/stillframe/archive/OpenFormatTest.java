@@ -59,7 +59,7 @@ class OpenFormatTest {
         history.add(new Version(Key.of("with a deadline"), 100, new byte[3], 150));
         BackupSpec spec = History.withHistory(50, 200);
         Archive archive = Archive.open(folder.toString(), encrypted ? KEY_FILE : null);
-        archive.mark(spec.id());
+        archive.marks().mark(spec.id());
         history.backUp(archive, spec);
         List<String> command = new ArrayList<>(List.of(
                 TestTools.require("node").toString(),

@@ -44,8 +44,9 @@ class PlainAndEncryptedTest {
         history.backUp(encrypted, incremental(200, 300));
 
         assertThat(plain.contents().restorable()).containsExactly(new Period(100, 200, CLUSTER));
-        assertThatThrownBy(() -> encrypted.startForSchedule(CLUSTER, 0, 0)).hasMessageContaining("take a full backup");
-        assertThat(encrypted.cover(CLUSTER, 0)).isEqualTo(new Cover(200, false, 200, true, null));
+        assertThatThrownBy(() -> encrypted.coverage().startForSchedule(CLUSTER, 0, 0))
+                .hasMessageContaining("take a full backup");
+        assertThat(encrypted.coverage().cover(CLUSTER, 0)).isEqualTo(new Cover(200, false, 200, true, null));
     }
 
     @Test
@@ -57,7 +58,7 @@ class PlainAndEncryptedTest {
         assertThat(History.restore(plain, 180L)).isEqualTo(history.stateAt(180));
         assertThat(History.restore(plain, 150L)).isEqualTo(History.restore(encrypted, 150L));
         assertThat(encrypted.verify(null, Runnable::run).problems()).isEmpty();
-        assertThat(encrypted.cover(CLUSTER, 0)).isEqualTo(new Cover(300, true, 300, true, null));
+        assertThat(encrypted.coverage().cover(CLUSTER, 0)).isEqualTo(new Cover(300, true, 300, true, null));
         assertThat(History.prune(encrypted, CLUSTER, 300)).containsExactly("inc-100-200", "full-150", "full-100");
     }
 
@@ -65,7 +66,7 @@ class PlainAndEncryptedTest {
     void thePlainFullStaysWhileAPlainIncrementalNeedsIt() {
         history.backUp(encrypted, withHistory(200, 300));
 
-        assertThatThrownBy(() -> encrypted.delete(Set.of("full-100"), 0, Runnable::run))
+        assertThatThrownBy(() -> encrypted.deletions().delete(Set.of("full-100"), 0, Runnable::run))
                 .hasMessageContaining("inc-100-200 could no longer be restored");
     }
 
@@ -83,8 +84,8 @@ class PlainAndEncryptedTest {
     void aLaterEncryptedFullLeavesTheTimeBeforeItToBeSaved() {
         history.backUp(encrypted, full(300));
 
-        assertThat(encrypted.cover(CLUSTER, 150)).isEqualTo(new Cover(200, false, 300, true, null));
-        assertThat(encrypted.cover(CLUSTER, 250))
+        assertThat(encrypted.coverage().cover(CLUSTER, 150)).isEqualTo(new Cover(200, false, 300, true, null));
+        assertThat(encrypted.coverage().cover(CLUSTER, 250))
                 .isEqualTo(new Cover(300, true, 300, true, new Period(200, 300, CLUSTER)));
     }
 

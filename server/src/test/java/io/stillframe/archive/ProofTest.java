@@ -42,7 +42,7 @@ class ProofTest {
         backUpWithoutTheWriteAt(200, History.incremental(100, 200));
         archive.recordFingerprint(History.CLUSTER, 100, hashAt(100));
         archive.recordFingerprint(History.CLUSTER, 200, hashAt(200));
-        archive.removeLeftovers("full-100");
+        archive.deletions().removeLeftovers("full-100");
 
         Verification verification = archive.verify("inc-100-200", Runnable::run);
 

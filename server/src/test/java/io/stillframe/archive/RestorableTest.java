@@ -56,8 +56,8 @@ class RestorableTest {
         history.backUp(archive, History.full(100));
         byte[] manifest = destination.files().remove("manifests/full-100.manifest");
 
-        archive.removeLeftovers("full-100");
-        archive.finishDeleting();
+        archive.deletions().removeLeftovers("full-100");
+        archive.deletions().finishDeleting();
 
         destination.files().put("manifests/full-100.manifest", manifest);
         assertThat(History.restore(archive, null)).isEqualTo(history.stateAt(100));
@@ -116,7 +116,7 @@ class RestorableTest {
         assertThatThrownBy(() -> archive.chain(null)).hasMessageContainingAll("--as-of", "19690103");
         assertThat(History.restore(archive, 200L)).isEqualTo(history.stateAt(200));
         archive.ownership().claim(History.CLUSTER, false, new Random(1));
-        archive.delete(archive.contents().damaged().keySet(), 0, Runnable::run);
+        archive.deletions().delete(archive.contents().damaged().keySet(), 0, Runnable::run);
         assertThat(destination.list("data")).containsExactly("19690102-000000-a-1");
     }
 
@@ -130,7 +130,8 @@ class RestorableTest {
         destination.files().put("manifests/19700102-000000-a-1.manifest", new byte[0]);
 
         assertThatThrownBy(() -> archive.chain(null)).hasMessageContainingAll("--as-of", "19700102");
-        assertThat(archive.latest(History.CLUSTER, 200, false).doubt()).isPresent();
+        assertThat(archive.follower().latest(History.CLUSTER, 200, false).doubt())
+                .isPresent();
     }
 
     @ParameterizedTest
@@ -143,7 +144,8 @@ class RestorableTest {
         destination.files().put("manifests/19690102-000000-a-1.manifest", new byte[0]);
 
         assertThatThrownBy(() -> archive.chain(null)).hasMessageContainingAll("--as-of", "19690102");
-        assertThat(archive.latest(History.CLUSTER, 200, false).doubt()).isPresent();
+        assertThat(archive.follower().latest(History.CLUSTER, 200, false).doubt())
+                .isPresent();
         assertThat(History.restore(archive, 200L)).isEqualTo(history.stateAt(200));
     }
 
@@ -157,7 +159,8 @@ class RestorableTest {
             }
         });
 
-        assertThat(archive.latest(History.CLUSTER, 200, false).doubt()).isPresent();
+        assertThat(archive.follower().latest(History.CLUSTER, 200, false).doubt())
+                .isPresent();
         assertThatThrownBy(() -> archive.chain(null)).hasMessageContainingAll("--as-of", "19690102");
         assertThat(History.restore(archive, 200L)).isEqualTo(history.stateAt(200));
     }
@@ -195,7 +198,8 @@ class RestorableTest {
         }
 
         assertThatThrownBy(() -> archive.chain(null)).hasMessageContainingAll("--as-of, such as 200", "19690102");
-        assertThat(archive.latest(History.CLUSTER, 200, false).doubt()).isPresent();
+        assertThat(archive.follower().latest(History.CLUSTER, 200, false).doubt())
+                .isPresent();
         assertThat(History.restore(archive, 200L)).isEqualTo(history.stateAt(200));
     }
 
@@ -211,14 +215,14 @@ class RestorableTest {
     @Test
     void aBackupIsDeletedOnlyIfNoOtherNeedsIt() {
         history.backUp(archive, History.full(100), History.incremental(100, 200), History.incremental(200, 300));
-        assertThatThrownBy(() -> archive.delete(Set.of("inc-100-200"), 0, Runnable::run))
+        assertThatThrownBy(() -> archive.deletions().delete(Set.of("inc-100-200"), 0, Runnable::run))
                 .hasMessageContaining("inc-200-300 could no longer");
         history.backUp(archive, History.full(250));
         damage("inc-100-200", _ -> new byte[0]);
-        assertThatThrownBy(() -> archive.delete(Set.of("full-250"), 0, Runnable::run))
+        assertThatThrownBy(() -> archive.deletions().delete(Set.of("full-250"), 0, Runnable::run))
                 .hasMessageContaining("inc-100-200 cannot be restored");
 
-        archive.delete(Set.of("full-100", "inc-100-200"), 0, Runnable::run);
+        archive.deletions().delete(Set.of("full-100", "inc-100-200"), 0, Runnable::run);
 
         assertThat(destination.list("data")).containsExactly("full-250", "inc-200-300");
         assertThat(History.restore(archive, null)).isEqualTo(history.stateAt(300));
@@ -231,7 +235,7 @@ class RestorableTest {
 
         assertThat(History.prune(archive, new Retention(History.CLUSTER, 400, Set.of(), 999)))
                 .isEmpty();
-        assertThatThrownBy(() -> archive.delete(Set.of("inc-100-200"), 999, Runnable::run))
+        assertThatThrownBy(() -> archive.deletions().delete(Set.of("inc-100-200"), 999, Runnable::run))
                 .hasMessageContaining("standby");
         assertThat(History.prune(archive, new Retention(History.CLUSTER, 400, Set.of(), 1000)))
                 .hasSize(2);

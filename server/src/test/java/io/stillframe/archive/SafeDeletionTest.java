@@ -33,10 +33,10 @@ class SafeDeletionTest {
         history.backUp(archive, full(100), incremental(100, 200), incremental(200, 300), full(250));
         flipABitOf("full-250");
 
-        assertThatThrownBy(() -> archive.delete(Set.of(ids.split(",")), 0, Runnable::run))
+        assertThatThrownBy(() -> archive.deletions().delete(Set.of(ids.split(",")), 0, Runnable::run))
                 .hasMessageContaining("nothing was deleted, because backup full-250");
 
-        archive.delete(Set.of("full-250"), 0, Runnable::run);
+        archive.deletions().delete(Set.of("full-250"), 0, Runnable::run);
         assertThat(History.restore(archive, null)).isEqualTo(history.stateAt(300));
     }
 
@@ -52,28 +52,28 @@ class SafeDeletionTest {
     @Test
     void aFullThatMayLackKeysReplacesNothing() {
         history.backUp(archive, full(100), fullWith(200, Configuration.NONE));
-        assertThat(archive.cover(CLUSTER, 0).restsOnDoubtfulFull()).isTrue();
+        assertThat(archive.coverage().cover(CLUSTER, 0).restsOnDoubtfulFull()).isTrue();
         assertThat(History.prune(archive, CLUSTER, 400)).isEmpty();
 
         history.backUp(archive, fullWith(300, Configuration.NONE.withRanges(RangeStarts.NONE)));
 
-        assertThat(archive.cover(CLUSTER, 0).restsOnDoubtfulFull()).isFalse();
+        assertThat(archive.coverage().cover(CLUSTER, 0).restsOnDoubtfulFull()).isFalse();
         assertThat(History.prune(archive, CLUSTER, 400)).containsExactly("full-200", "full-100");
     }
 
     @Test
     void nothingIsDeletedByNameInFavourOfAFullThatMayLackKeysAlone() {
         history.backUp(archive, full(100), fullWith(200, Configuration.NONE));
-        assertThatThrownBy(() -> archive.delete(Set.of("full-100"), 1, Runnable::run))
+        assertThatThrownBy(() -> archive.deletions().delete(Set.of("full-100"), 1, Runnable::run))
                 .hasMessageContaining("full-200")
                 .hasMessageContaining("may lack keys");
         history.backUp(archive, full(300));
         flipABitOf("full-300");
-        assertThatThrownBy(() -> archive.delete(Set.of("full-100"), 1, Runnable::run))
+        assertThatThrownBy(() -> archive.deletions().delete(Set.of("full-100"), 1, Runnable::run))
                 .hasMessageContaining("full-300");
         flipABitOf("full-300");
 
-        archive.delete(Set.of("full-100"), 1, Runnable::run);
+        archive.deletions().delete(Set.of("full-100"), 1, Runnable::run);
 
         assertThat(archive.list()).hasSize(2);
     }
@@ -82,7 +82,7 @@ class SafeDeletionTest {
     void noIncrementalIsMovedOntoAFullThatMayLackKeys() {
         history.backUp(archive, fullWith(100, Configuration.NONE), full(200), incremental(100, 250), full(300));
 
-        assertThatThrownBy(() -> archive.delete(Set.of("full-200"), 1, Runnable::run))
+        assertThatThrownBy(() -> archive.deletions().delete(Set.of("full-200"), 1, Runnable::run))
                 .hasMessageContaining("full-100")
                 .hasMessageContaining("may lack keys");
     }
@@ -111,11 +111,11 @@ class SafeDeletionTest {
     @Test
     void aManifestThatWasReadBeforeIsStillSeenToBeDamaged() {
         history.backUp(archive, full(100), incremental(100, 200));
-        assertThat(archive.covers(CLUSTER, 200)).isTrue();
+        assertThat(archive.coverage().covers(CLUSTER, 200)).isTrue();
 
         destination.files().get(Layout.manifestOf("full-100"))[40] ^= 1;
 
-        assertThat(archive.covers(CLUSTER, 200)).isFalse();
+        assertThat(archive.coverage().covers(CLUSTER, 200)).isFalse();
     }
 
     private void flipABitOf(String id) {

@@ -60,7 +60,7 @@ class SavedCollectionTest {
         assertThat(archive.ownership().claim(History.CLUSTER, false, random)).isEqualTo(COLLECTION_ID);
 
         BackupSpec next = History.incremental(40, 60);
-        archive.mark(next.id());
+        archive.marks().mark(next.id());
         history.backUp(archive, next);
 
         assertThat(History.restore(archive, null)).isEqualTo(history.stateAt(60));

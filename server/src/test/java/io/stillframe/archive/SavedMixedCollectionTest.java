@@ -60,9 +60,9 @@ class SavedMixedCollectionTest {
     void itsOwnerGoesOnWithTheKeyAndLeavesNoGap() {
         assertThatThrownBy(() -> plain.ownership().claim(OWNER, false, random)).hasMessageContaining("is encrypted");
         encrypted.ownership().claim(OWNER, false, random);
-        long from = encrypted.startForSchedule(OWNER, LAST_ROUND, 0);
+        long from = encrypted.coverage().startForSchedule(OWNER, LAST_ROUND, 0);
         BackupSpec next = new BackupSpec("next", OWNER, Kind.INCREMENTAL, from, LAST_ROUND + 9, List.of());
-        encrypted.mark(next.id());
+        encrypted.marks().mark(next.id());
         List<Piece> pieces =
                 new History(1).export(encrypted, next.id(), List.of(new Version(Key.of("a"), LAST_ROUND + 1, null)));
 

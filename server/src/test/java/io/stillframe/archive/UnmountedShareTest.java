@@ -49,7 +49,7 @@ class UnmountedShareTest {
         mountPoint = folder.resolve("mnt");
         destination = Destinations.open(mountPoint.toString());
         archive = new Archive(destination, null);
-        archive.mark("full-1");
+        archive.marks().mark("full-1");
         file = archive.newFile("full-1", new Random(1));
         file.add(VERSION);
         file.endPiece(Positions.EDGE, Positions.EDGE);
@@ -68,10 +68,10 @@ class UnmountedShareTest {
 
     @Test
     void aRoundDoesNotStartTheCollectionAgain() throws IOException {
-        assertWaitsWhileUnmounted(() -> archive.markInExisting(History.CLUSTER, "round", new Random(2)));
-        archive.markInExisting(History.CLUSTER, "round", new Random(2));
+        assertWaitsWhileUnmounted(() -> archive.marks().markInExisting(History.CLUSTER, "round", new Random(2)));
+        archive.marks().markInExisting(History.CLUSTER, "round", new Random(2));
 
-        assertThat(archive.isMarked("round")).isTrue();
+        assertThat(archive.marks().isMarked("round")).isTrue();
     }
 
     @Test
@@ -124,7 +124,7 @@ class UnmountedShareTest {
 
             var _ = catchThrowableOfType(
                     ArchiveException.class,
-                    () -> new Archive(share, null).markInExisting(History.CLUSTER, "round", new Random(2)));
+                    () -> new Archive(share, null).marks().markInExisting(History.CLUSTER, "round", new Random(2)));
 
             share.files().putAll(away);
             Archive after = new Archive(share.withoutFaults(), null);

@@ -41,7 +41,7 @@ class UnreadableManifestTest {
         failReadsOf(OLD, Integer.MAX_VALUE);
 
         assertThat(archive.contents().damaged()).containsOnlyKeys(OLD.id());
-        assertThat(archive.startForSchedule(History.CLUSTER, 0, 0)).isEqualTo(NEWEST.asOf());
+        assertThat(archive.coverage().startForSchedule(History.CLUSTER, 0, 0)).isEqualTo(NEWEST.asOf());
         BackupSpec next = backup(4, Kind.INCREMENTAL, 250, 300);
         archive.publishInChain(
                 next, List.of(), history.export(archive, next.id(), history.heldBy(next)), new Random(1));
@@ -182,7 +182,7 @@ class UnreadableManifestTest {
 
     private void delete(BackupSpec... backups) {
         Set<String> ids = Stream.of(backups).map(BackupSpec::id).collect(Collectors.toSet());
-        new Archive(destination, null).delete(ids, 300, Runnable::run);
+        new Archive(destination, null).deletions().delete(ids, 300, Runnable::run);
     }
 
     private void flipABitOf(BackupSpec backup) {

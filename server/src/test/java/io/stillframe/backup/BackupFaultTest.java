@@ -54,7 +54,7 @@ class BackupFaultTest extends ClusterFixture {
         pass(40);
 
         assertExact(full);
-        assertThat(archive.removeLeftovers(full.id())).isZero();
+        assertThat(archive.deletions().removeLeftovers(full.id())).isZero();
     }
 
     @ParameterizedTest

@@ -80,7 +80,9 @@ public final class CollectionScenario {
                 .pick(List.of(backups.getFirst(), backups.getLast(), simulator.pick(backups)))
                 .id();
         try {
-            model.withPresentKey().delete(Set.of(id), users.getFirst().now(), Runnable::run);
+            model.withPresentKey()
+                    .deletions()
+                    .delete(Set.of(id), users.getFirst().now(), Runnable::run);
             simulator.log(() -> "OPERATOR deleted " + id);
             simulator.count("deletions: done");
             model.onDeletion();

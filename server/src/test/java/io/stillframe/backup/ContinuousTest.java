@@ -108,7 +108,7 @@ class ContinuousTest extends ClusterFixture {
                 .hasSizeLessThan(20)
                 .allMatch(
                         round -> round.from() > now() - Duration.ofSeconds(100).toNanos());
-        assertThat(archive.unfinished()).hasSizeLessThan(3);
+        assertThat(archive.deletions().unfinished()).hasSizeLessThan(3);
         assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
         assertThat(cluster.status().warnings()).isEmpty();
         LongStream.iterate(first, moment -> moment < now() - PROMISE_NANOS, moment -> moment + 1_700_000_000L)
@@ -213,12 +213,13 @@ class ContinuousTest extends ClusterFixture {
         begin(null);
         cluster.call(new ScheduleCalls.PauseSchedule(1));
         pass(3);
-        archive.delete(archive.list().stream().map(BackupSummary::id).collect(Collectors.toSet()), 0, Runnable::run);
+        archive.deletions()
+                .delete(archive.list().stream().map(BackupSummary::id).collect(Collectors.toSet()), 0, Runnable::run);
         cluster.call(new ScheduleCalls.ResumeSchedule(1, false));
 
         for (int second = 0; second < 20; second++) {
             pass(1);
-            assertThat(archive.list()).allMatch(backup -> archive.covers(backup.clusterId(), backup.asOf()));
+            assertThat(archive.list()).allMatch(backup -> archive.coverage().covers(backup.clusterId(), backup.asOf()));
         }
         assertRestorable(now() - PROMISE_NANOS);
     }
@@ -249,7 +250,7 @@ class ContinuousTest extends ClusterFixture {
                 .map(BackupSummary::id)
                 .filter(RoundId::isRound)
                 .collect(Collectors.toSet());
-        archive.delete(rounds, 0, Runnable::run);
+        archive.deletions().delete(rounds, 0, Runnable::run);
     }
 
     @Test

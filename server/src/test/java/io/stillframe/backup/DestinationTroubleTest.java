@@ -85,7 +85,7 @@ class DestinationTroubleTest extends ClusterFixture {
         endOutage();
         pass(60);
         assertThat(cluster.show(job).error()).contains("manifest");
-        assertThat(archive.unfinished()).hasSize(1);
+        assertThat(archive.deletions().unfinished()).hasSize(1);
     }
 
     @Test

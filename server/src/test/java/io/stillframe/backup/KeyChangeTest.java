@@ -165,7 +165,7 @@ class KeyChangeTest {
         Files.delete(Path.of(oldKey));
         pass(30);
 
-        assertThat(listing.unfinished()).isEmpty();
+        assertThat(listing.deletions().unfinished()).isEmpty();
     }
 
     @Test

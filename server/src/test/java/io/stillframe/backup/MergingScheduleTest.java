@@ -212,8 +212,8 @@ class MergingScheduleTest extends ClusterFixture {
         pass(100);
         writeUntil(() -> merging().progress() == null);
         int before = merged().size();
-        writeUntil(() -> outside.unfinished().stream().anyMatch(MergeId::isMerged));
-        String id = outside.unfinished().stream()
+        writeUntil(() -> outside.deletions().unfinished().stream().anyMatch(MergeId::isMerged));
+        String id = outside.deletions().unfinished().stream()
                 .filter(MergeId::isMerged)
                 .findFirst()
                 .orElseThrow();

@@ -39,7 +39,7 @@ final class Omissions {
                             backup.asOf(),
                             List.of()),
                     versions);
-            archive.delete(Set.of(backup.id()), Long.MAX_VALUE, Runnable::run);
+            archive.deletions().delete(Set.of(backup.id()), Long.MAX_VALUE, Runnable::run);
         }
         return true;
     }

@@ -85,7 +85,7 @@ class OwnershipTest extends ClusterFixture {
         assertThat(cluster.ended(slow).error()).contains("took the collection over");
         destination.files().put(newIdentity, hidden);
         assertThat(archive.list()).extracting(BackupSummary::id).containsExactly(taken.id());
-        assertThat(archive.unfinished()).hasSize(1);
+        assertThat(archive.deletions().unfinished()).hasSize(1);
         assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
     }
 
@@ -118,7 +118,7 @@ class OwnershipTest extends ClusterFixture {
         cluster.set("export.rate", "1KiB");
         JobInfo slow = cluster.untilWaitingFor(cluster.startIncremental(), "export.rate");
 
-        archive.delete(Set.of(parent.id()), 0, Runnable::run);
+        archive.deletions().delete(Set.of(parent.id()), 0, Runnable::run);
         cluster.set("export.rate", "unlimited");
 
         assertThat(cluster.ended(slow).error()).contains("Take a full backup");
@@ -164,7 +164,7 @@ class OwnershipTest extends ClusterFixture {
         pass(30);
         other.call(new JobCalls.ResumeJob(restore.job()));
 
-        assertThatThrownBy(() -> archive.delete(Set.of(read.id()), 0, Runnable::run))
+        assertThatThrownBy(() -> archive.deletions().delete(Set.of(read.id()), 0, Runnable::run))
                 .hasMessageContaining("is held");
         other.hurry(restore);
         assertThat(other.contents()).isEqualTo(cluster.contents());
@@ -187,7 +187,7 @@ class OwnershipTest extends ClusterFixture {
         assertThat(archive.list())
                 .filteredOn(backup -> backup.kind() == Kind.FULL)
                 .hasSize(1);
-        assertThat(archive.unfinished()).noneMatch(id -> id.startsWith("key-check"));
+        assertThat(archive.deletions().unfinished()).noneMatch(id -> id.startsWith("key-check"));
         Files.delete(old);
         TestCluster target = anotherCluster("b", 1);
         target.completed(target.call(new JobCalls.StartRestore(1, URI, next.toString(), NEWEST, Key.EMPTY)));

@@ -92,7 +92,7 @@ class RacesTest extends ClusterFixture {
 
         long now = cluster.await(cluster.client::now);
         endOutage();
-        archive.delete(Set.of(archive.list().getFirst().id()), now, Runnable::run);
+        archive.deletions().delete(Set.of(archive.list().getFirst().id()), now, Runnable::run);
         pass(20);
 
         JobInfo ended = cluster.call(new JobCalls.ShowJob(job.job()));

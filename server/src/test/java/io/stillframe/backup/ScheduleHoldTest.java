@@ -132,7 +132,8 @@ class ScheduleHoldTest extends ClusterFixture {
     void aBackupByHandWaitsForItsShareThoughAnotherStartsUnderTheMountPoint() {
         cluster.set("export.rate", "1KiB");
         JobInfo job = cluster.until(cluster.startFull(), shown -> shown.doneBytes() > 0);
-        Map<String, byte[]> share = unmountBeside(archive.unfinished().getFirst());
+        Map<String, byte[]> share =
+                unmountBeside(archive.deletions().unfinished().getFirst());
 
         pass(40);
         mount(share);
@@ -169,14 +170,15 @@ class ScheduleHoldTest extends ClusterFixture {
     void theFilesOfABackupThatWasCancelledDuringAnUnmountGoOnceItsShareIsBack() {
         cluster.set("export.rate", "1KiB");
         JobInfo job = cluster.until(cluster.startFull(), shown -> shown.doneBytes() > 0);
-        Map<String, byte[]> share = unmountBeside(archive.unfinished().getFirst());
+        Map<String, byte[]> share =
+                unmountBeside(archive.deletions().unfinished().getFirst());
 
         cluster.call(new JobCalls.CancelJob(job.job()));
         pass(40);
         mount(share);
         pass(70);
 
-        assertThat(archive.unfinished()).isEmpty();
+        assertThat(archive.deletions().unfinished()).isEmpty();
     }
 
     @Test
@@ -383,7 +385,7 @@ class ScheduleHoldTest extends ClusterFixture {
     void aBackupWhoseFolderWasDeletedFails() {
         cluster.set("export.rate", "1KiB");
         JobInfo job = cluster.until(cluster.startFull(), shown -> shown.doneBytes() > 0);
-        String id = archive.unfinished().getFirst();
+        String id = archive.deletions().unfinished().getFirst();
 
         // As in a directory, where no upload makes the folder again.
         destination.beforeEachCall((operation, name) -> {
@@ -391,7 +393,7 @@ class ScheduleHoldTest extends ClusterFixture {
                 throw MemoryDestination.outage();
             }
         });
-        new Archive(destination.withoutFaults(), null).deleteUnfinished(id);
+        new Archive(destination.withoutFaults(), null).deletions().deleteUnfinished(id);
 
         assertThat(cluster.ended(job).error()).contains("was deleted from the collection");
     }

@@ -250,7 +250,8 @@ public final class ContinuousBackup implements AutoCloseable {
         deleted.exceptionally(_ -> null)
                 .thenCompose(_ -> closed
                         ? completedFuture(true)
-                        : collection.call(archive -> !archive.exists() || archive.covers(clusterId, folded)))
+                        : collection.call(archive ->
+                                !archive.exists() || archive.coverage().covers(clusterId, folded)))
                 .whenComplete((covered, failure) -> {
                     deleting = false;
                     deletingTrouble = noted(
@@ -263,7 +264,7 @@ public final class ContinuousBackup implements AutoCloseable {
 
     private CompletableFuture<Void> deleteOn(Evidence evidence, long folded) {
         String clusterId = term.cluster().clusterId();
-        return collection.run(archive -> archive.deleteFoldedRounds(clusterId, folded - 1, evidence));
+        return collection.run(archive -> archive.deletions().deleteFoldedRounds(clusterId, folded - 1, evidence));
     }
 
     private @Nullable String noted(@Nullable String earlier, @Nullable Throwable failure) {

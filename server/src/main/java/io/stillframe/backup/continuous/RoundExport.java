@@ -95,7 +95,7 @@ final class RoundExport {
         return collection
                 .run(archive -> {
                     DestinationCheck.requireCollection(archive, collection.location());
-                    archive.markInExisting(id.clusterId(), spec.id(), random);
+                    archive.marks().markInExisting(id.clusterId(), spec.id(), random);
                 })
                 .thenCompose(_ -> changed)
                 .thenCompose(spans -> export(portions, spans))

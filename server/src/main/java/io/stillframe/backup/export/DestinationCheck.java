@@ -44,7 +44,8 @@ public final class DestinationCheck {
         cluster.handle(
                 FindMark.class,
                 Role.NODE,
-                call -> archives.call(call.location(), archive -> archive.isMarked(call.backupId()))
+                call -> archives.call(
+                                call.location(), archive -> archive.marks().isMarked(call.backupId()))
                         .handle((marked, failure) -> new MarkSearch(
                                 failure == null ? (marked ? null : noMark(call.backupId())) : objection(failure),
                                 failure != null && Trouble.of(failure).fatal())));
@@ -97,7 +98,7 @@ public final class DestinationCheck {
 
     /** Waits for the destination. A share may be unmounted for a while, so the failure is not final. */
     public static void requireMark(Archive archive, String backupId) {
-        if (!archive.isMarked(backupId)) {
+        if (!archive.marks().isMarked(backupId)) {
             throw new SetupException(noMark(backupId), null);
         }
     }
@@ -107,7 +108,7 @@ public final class DestinationCheck {
      * never end. A backup can be deleted as soon as it is listed, which is before its job has ended.
      */
     public static boolean wasDeleted(Archive archive, Location location, String backupId) {
-        if (archive.isMarked(backupId)) {
+        if (archive.marks().isMarked(backupId)) {
             return false;
         }
         String found = archive.ownership().collectionId();
@@ -115,7 +116,7 @@ public final class DestinationCheck {
             throw new SetupException(noMark(backupId), null);
         }
         // The share may have come back only just now.
-        return !archive.isMarked(backupId);
+        return !archive.marks().isMarked(backupId);
     }
 
     private static CompletableFuture<Optional<String>> objectionOf(Cluster cluster, int node, FindMark call) {

@@ -125,7 +125,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
 
     /** A schedule takes a new full by itself. */
     private void requireSoundFull(Archive archive, long oldestRetained) {
-        if (archive.cover(term.cluster().clusterId(), oldestRetained).restsOnDoubtfulFull()) {
+        if (archive.coverage().cover(term.cluster().clusterId(), oldestRetained).restsOnDoubtfulFull()) {
             throw ArchiveException.refused(
                     "the full that this incremental would build on may lack keys, or be followed by backups"
                             + " that do, since it is from before version 0.5.0. Take a full backup first");
@@ -190,7 +190,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                 ? startOfIncremental(archive, job, retained)
                 : startOfFull(archive, retained, leavesNoGap, waitedEnough);
         String collectionId = claim.makeOn(archive);
-        archive.mark(job.name());
+        archive.marks().mark(job.name());
         return new Start(collectionId, start);
     }
 
@@ -200,7 +200,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
             return 0;
         }
         try {
-            Cover cover = archive.cover(term.cluster().clusterId(), retained.oldest(), retained.heldFrom());
+            Cover cover = archive.coverage().cover(term.cluster().clusterId(), retained.oldest(), retained.heldFrom());
             return cover.followable() ? 0 : cover.unsavedAfter();
         } catch (ArchiveException failure) {
             if (!waitedEnough || Trouble.of(failure).fatal()) {
@@ -214,8 +214,8 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     private long startOfIncremental(Archive archive, Job job, Retained retained) {
         String clusterId = term.cluster().clusterId();
         return job.order().schedule() == Order.BY_OPERATOR
-                ? archive.parentForIncremental(clusterId).asOf()
-                : archive.startForSchedule(clusterId, retained.oldest(), retained.heldFrom());
+                ? archive.coverage().parentForIncremental(clusterId).asOf()
+                : archive.coverage().startForSchedule(clusterId, retained.oldest(), retained.heldFrom());
     }
 
     private BackupPlan plan(Job job, Start found, long now) {

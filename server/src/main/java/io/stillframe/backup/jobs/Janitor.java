@@ -109,14 +109,14 @@ final class Janitor {
     /** Only the job's own row can say that none of its files is needed. A manifest may merely look absent. */
     private static void sweep(Archive archive, Job job) {
         String collectionId = job.plan() instanceof BackupPlan plan ? plan.collectionId() : null;
-        if (collectionId != null && !archive.hasStarted(job.name())) {
+        if (collectionId != null && !archive.marks().hasStarted(job.name())) {
             // Another collection may have been started under the bare mount point.
             DestinationCheck.requireCollection(archive, job.order().collection().withId(collectionId));
         }
         if (job.succeeds()) {
-            archive.removeLeftovers(job.name());
+            archive.deletions().removeLeftovers(job.name());
         } else {
-            archive.discard(job.name());
+            archive.deletions().discard(job.name());
         }
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
+import io.stillframe.archive.Follower;
 import io.stillframe.archive.IncompleteBackups;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.Configuration;
@@ -31,7 +32,7 @@ record NextRound(Round round, @Nullable Configuration configuration) {
         long least =
                 following.round() == null ? plan.asOf() + 1 : following.round().asOf();
         boolean promoted = following.promotion() != Promotion.NONE;
-        Archive.Latest latest = archive.latest(source, plan.asOf(), !promoted);
+        Follower.Latest latest = archive.follower().latest(source, plan.asOf(), !promoted);
         long newest = latest.contents().newestAsOf(source);
         Optional<String> doubt = latest.doubt().or(() -> doubtAboutOwner(archive, source));
         if (newest < least && doubt.isPresent()) {
@@ -41,7 +42,7 @@ record NextRound(Round round, @Nullable Configuration configuration) {
             return Optional.empty();
         }
         boolean mayOpen = promoted && doubt.isEmpty();
-        Chain changes = archive.following(source, plan.asOf(), BACKUPS_MAX, least);
+        Chain changes = archive.follower().following(source, plan.asOf(), BACKUPS_MAX, least);
         // One that an earlier release started on such backups goes on with them.
         IncompleteBackups incomplete = latest.contents().incomplete();
         Consumer<Chain> requireWhole =
@@ -50,7 +51,7 @@ record NextRound(Round round, @Nullable Configuration configuration) {
         boolean changesInDoubt = changes != null && incomplete.firstIn(changes).isPresent();
         // Another try at the incrementals costs far less, so only a second failure turns to a newer full backup.
         if (!changesSuffice || changesInDoubt || following.failures() > 1) {
-            Chain chain = archive.newestChain(source, !mayOpen);
+            Chain chain = archive.follower().newestChain(source, !mayOpen);
             if (chain.asOf() >= least && chain.backups().getFirst().asOf() > plan.asOf()) {
                 requireWhole.accept(chain);
                 return Optional.of(of(archive, Way.COMPARISON, chain, mayOpen));

@@ -110,7 +110,7 @@ public final class ReadBacks implements AutoCloseable {
         Progress progress = Objects.requireNonNullElse(rows.get(prefix + id), new Progress(Key.EMPTY));
         int nodes = term.leader().nodes().size();
         return term.archives()
-                .call(location, archive -> archive.readBack(id).spans(progress.readUpTo(), nodes))
+                .call(location, archive -> archive.deletions().readBack(id).spans(progress.readUpTo(), nodes))
                 .thenCompose(spans -> {
                     if (isOver()) {
                         return Futures.failed(ErrorCode.UNAVAILABLE, "the reading was stopped");

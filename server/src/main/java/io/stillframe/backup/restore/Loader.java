@@ -148,9 +148,10 @@ public final class Loader {
                 assignment,
                 update,
                 ReadAheadShares.bytesLeast(update.chain().size()),
-                archive -> archive.incrementals(update.chain()),
+                archive -> archive.follower().incrementals(update.chain()),
                 (blocking, archive, chain, span) -> new LogFeed(
-                        fence, new BackupRows(blocking, () -> archive.changes(chain, update.after(), span))));
+                        fence,
+                        new BackupRows(blocking, () -> archive.follower().changes(chain, update.after(), span))));
     }
 
     public Worker start(Work.Replace replace, Assignment assignment) {

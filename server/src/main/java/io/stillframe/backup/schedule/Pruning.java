@@ -99,24 +99,27 @@ final class Pruning {
                     DestinationCheck.requireCollection(archive, schedule.location());
                     if (schedule.keepNanos() > 0) {
                         long keepFrom = keepFrom(Math.min(now - schedule.keepNanos(), roundsFrom), jobs, archive);
-                        archive.prune(
-                                new Retention(clusterId, keepFrom, beingRestored(jobs), now, beingProved), evidence);
+                        archive.deletions()
+                                .prune(
+                                        new Retention(clusterId, keepFrom, beingRestored(jobs), now, beingProved),
+                                        evidence);
                     }
-                    archive.finishDeleting();
+                    archive.deletions().finishDeleting();
                     archive.merges().sweep(now);
                     if (!abandoned.isEmpty()) {
-                        archive.unfinished().stream()
+                        archive.deletions().unfinished().stream()
                                 .filter(abandoned::contains)
-                                .forEach(archive::discard);
+                                .forEach(archive.deletions()::discard);
                     }
                     // Without pruning a collection grows for ever.
-                    Contents contents =
-                            schedule.keepNanos() > 0 ? archive.contents() : archive.recentContents(clusterId, now);
+                    Contents contents = schedule.keepNanos() > 0
+                            ? archive.contents()
+                            : archive.coverage().recentContents(clusterId, now);
                     return new Findings(
                             archive.ownership().collectionId(),
                             contents.warnings(),
-                            schedule.keepNanos() > 0 ? archive.whyDeletesFreeNothing() : null,
-                            archive.whyFilesMayBeLost(contents, schedule.keepNanos(), now));
+                            schedule.keepNanos() > 0 ? archive.deletions().whyDeletesFreeNothing() : null,
+                            archive.deletions().whyFilesMayBeLost(contents, schedule.keepNanos(), now));
                 })
                 .whenComplete((findings, failure) -> {
                     troubles.remove(schedule.id());
@@ -171,7 +174,7 @@ final class Pruning {
     }
 
     private static boolean isIncrementalInto(Archive archive, Job job) {
-        return job.kind() == JobKind.INCREMENTAL && archive.hasStarted(job.name());
+        return job.kind() == JobKind.INCREMENTAL && archive.marks().hasStarted(job.name());
     }
 
     private static Set<String> beingRestored(List<Job> jobs) {

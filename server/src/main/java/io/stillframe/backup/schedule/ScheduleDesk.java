@@ -198,16 +198,19 @@ final class ScheduleDesk {
         String probe = "key-check-%016x".formatted(term.random().nextLong());
         return ask(location, archive -> {
                     archive.requireExists();
-                    archive.mark(probe);
+                    archive.marks().mark(probe);
                     return probe;
                 })
                 .thenCompose(_ -> DestinationCheck.askAll(term.cluster(), term.leader(), location, probe)
                         .whenComplete((_, failure) -> {
                             if (failure != null) {
-                                term.archives().run(location, archive -> archive.discard(probe));
+                                term.archives()
+                                        .run(
+                                                location,
+                                                archive -> archive.deletions().discard(probe));
                             }
                         }))
-                .thenCompose(_ -> ask(location, archive -> archive.discard(probe))
+                .thenCompose(_ -> ask(location, archive -> archive.deletions().discard(probe))
                         // The mark does no harm, and the store's key may have no right to delete it.
                         .exceptionally(_ -> 0));
     }

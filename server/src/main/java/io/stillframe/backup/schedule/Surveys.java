@@ -120,7 +120,7 @@ final class Surveys {
     /** A scrub that fails, as on a full share, must not keep the schedule from mending its chain. The next goes on. */
     private static ManifestScrub scrubAfter(ManifestScrub last, Archive archive, String clusterId) {
         try {
-            return archive.scrub(clusterId, last.reached());
+            return archive.coverage().scrub(clusterId, last.reached());
         } catch (ArchiveException failure) {
             LOG.info("Could not check a collection's old manifests: {}", failure.getMessage());
             return last;
@@ -152,7 +152,7 @@ final class Surveys {
             return new Findings(location, null, last);
         }
         archive.ownership().requireMayWrite(clusterId);
-        Cover cover = archive.cover(clusterId, oldestRetained, schedule.heldFrom());
+        Cover cover = archive.coverage().cover(clusterId, oldestRetained, schedule.heldFrom());
         // A share that went away meanwhile would look like a collection without backups.
         DestinationCheck.requireCollection(archive, location);
         return new Findings(

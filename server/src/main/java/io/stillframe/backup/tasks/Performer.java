@@ -89,7 +89,7 @@ final class Performer {
                 yield Steps.ended(new Answer.Done());
             }
             case Task.ReadBack(String id, Span span) -> {
-                ReadBack.Part part = archive.readBack(id).part(span);
+                ReadBack.Part part = archive.deletions().readBack(id).part(span);
                 yield new Steps(part::check, () -> part.isDone() ? new Answer.Done() : null);
             }
             case Task.Compare(String clusterId, Sample sample) -> {

@@ -82,7 +82,7 @@ abstract class DestinationContract {
     void aCollectionIsWrittenVerifiedPrunedAndRestored() {
         History history = History.random(5, 300, 30_000);
         Archive archive = new Archive(destination(), History.KEY);
-        List.of("full-50", "full-100", "inc-50-300").forEach(archive::mark);
+        List.of("full-50", "full-100", "inc-50-300").forEach(archive.marks()::mark);
         history.backUp(archive, History.full(50), History.full(100), History.incremental(50, 300));
 
         try (ExecutorService threads = Executors.newFixedThreadPool(4)) {

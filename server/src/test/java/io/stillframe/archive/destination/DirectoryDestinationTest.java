@@ -66,12 +66,12 @@ class DirectoryDestinationTest extends DestinationContract {
     void aDeletionByRootLeavesTheLogToTheOwnerOfTheData() throws IOException {
         assumeTrue(new UnixSystem().getUid() == 0, "needs root");
         Archive archive = new Archive(new DirectoryDestination(folder), null);
-        archive.mark("unfinished");
+        archive.marks().mark("unfinished");
         Files.setAttribute(folder.resolve("data"), "unix:uid", 62001);
         Files.setAttribute(folder.resolve("data"), "unix:gid", 62002);
 
         archive.reindex();
-        archive.deleteUnfinished("unfinished");
+        archive.deletions().deleteUnfinished("unfinished");
 
         for (String name : List.of("log", "log/9999999996.3", "log/9999999996.3.copy")) {
             assertThat(Files.readAttributes(folder.resolve(name), "unix:uid,gid"))
@@ -86,7 +86,7 @@ class DirectoryDestinationTest extends DestinationContract {
 
         for (Path root : List.of(file, file.resolve("below"))) {
             Archive archive = Archive.open(root.toString(), null);
-            for (Runnable call : List.<Runnable>of(() -> archive.mark("job"), archive::list)) {
+            for (Runnable call : List.<Runnable>of(() -> archive.marks().mark("job"), archive::list)) {
                 assertThat(catchThrowableOfType(ArchiveException.class, call::run))
                         .hasMessageContaining("not a directory")
                         .matches(error -> !error.isRetryable());

@@ -181,7 +181,7 @@ class S3AnswersTest {
     void aStoreThatIgnoresConditionsIsRefusedAsABackupStarts() {
         handler = exchange -> answer(exchange, 200, "");
 
-        assertThatThrownBy(() -> new Archive(destination, null).mark("job"))
+        assertThatThrownBy(() -> new Archive(destination, null).marks().mark("job"))
                 .hasMessageContaining("must support conditional writes");
     }
 

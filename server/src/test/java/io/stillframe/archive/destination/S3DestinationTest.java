@@ -155,7 +155,7 @@ class S3DestinationTest extends DestinationContract {
                                     keep -> keep.mode("COMPLIANCE").days(1)))));
             history.backUp(archive, History.incremental(100, 150), History.full(200));
 
-            assertThatThrownBy(() -> archive.delete(Set.of("inc-100-150"), 0, Runnable::run))
+            assertThatThrownBy(() -> archive.deletions().delete(Set.of("inc-100-150"), 0, Runnable::run))
                     .hasMessageContaining("Object Lock keeps it until");
             assertThat(History.prune(archive, History.CLUSTER, 300)).containsExactly("full-50");
             assertThat(History.restore(archive, 120L)).isEqualTo(history.stateAt(120));
@@ -173,9 +173,9 @@ class S3DestinationTest extends DestinationContract {
                         .extracting(BackupSummary::id)
                         .containsExactly("full-100", "inc-100-150", "full-200");
                 assertThat(past.verify(null, Runnable::run).problems()).isEmpty();
-                assertThat(past.unfinished()).isEmpty();
+                assertThat(past.deletions().unfinished()).isEmpty();
                 assertThat(History.restore(past, 120L)).isEqualTo(history.stateAt(120));
-                assertThatThrownBy(() -> past.mark("new")).hasMessageContaining("cannot be changed");
+                assertThatThrownBy(() -> past.marks().mark("new")).hasMessageContaining("cannot be changed");
             }
         }
     }

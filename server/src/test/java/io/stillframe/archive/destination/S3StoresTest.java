@@ -86,12 +86,13 @@ class S3StoresTest {
     void everyWriteAsksForTheEncryptionThatABucketDemands(String options, String kind, @Nullable String key) {
         store.rule = request ->
                 request.is("PUT") && !kind.equals(request.header(SSE)) && request.refuse(403, "AccessDenied");
-        assertThatThrownBy(() -> new Archive(destination, null).mark("full-9")).hasMessageContaining("sse=AES256");
+        assertThatThrownBy(() -> new Archive(destination, null).marks().mark("full-9"))
+                .hasMessageContaining("sse=AES256");
         store.requests.clear();
 
         try (Archive archive = new Archive(store.open("&" + options), null)) {
             History history = History.random(1, 9, 10);
-            archive.mark("full-9");
+            archive.marks().mark("full-9");
             history.backUp(archive, History.full(9));
             assertThat(History.restore(archive, null)).isEqualTo(history.stateAt(9));
         }
@@ -139,9 +140,9 @@ class S3StoresTest {
             return last != null && System.nanoTime() - last < 1e9 && request.refuse(429, "TooManyRequests");
         };
         try (Archive archive = new Archive(store.open("", S3Clients.Timeouts.DEFAULT), null)) {
-            archive.mark("first");
+            archive.marks().mark("first");
             store.requests.clear();
-            List.of("second", "third").forEach(archive::mark);
+            List.of("second", "third").forEach(archive.marks()::mark);
         }
 
         assertThat(store.requests)

@@ -232,7 +232,8 @@ public final class ContinuousScenario {
                 archive.list().reversed().stream().map(BackupSummary::id).toList();
         int count = Math.min(newestFirst.size(), simulator.pick(List.of(1, 1, 3, Integer.MAX_VALUE)));
         try {
-            archive.delete(new TreeSet<>(newestFirst.subList(0, count)), simulator.nowNanos(), Runnable::run);
+            archive.deletions()
+                    .delete(new TreeSet<>(newestFirst.subList(0, count)), simulator.nowNanos(), Runnable::run);
             mayHaveGaps = true;
             simulator.count("deletions: done");
             if (count > 0 && isWriting && isFree && name.startsWith(Layout.LOG)) {

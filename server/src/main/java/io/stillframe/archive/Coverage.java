@@ -1,0 +1,87 @@
+package io.stillframe.archive;
+
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.Keyring;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Which times a cluster's backups cover, and so where its next one starts. The rules of {@link Archive} apply. */
+public final class Coverage {
+    /** How far a schedule looks back beyond its retained history or its last fold, for gaps and for rounds. */
+    static final long RECENT_NANOS = Duration.ofDays(2).toNanos();
+
+    private final Archive archive;
+    private final Keyring keys;
+    private final Inventory inventory;
+    private final Manifests manifests;
+
+    Coverage(Archive archive, Keyring keys, Inventory inventory, Manifests manifests) {
+        this.archive = archive;
+        this.keys = keys;
+        this.inventory = inventory;
+        this.manifests = manifests;
+    }
+
+    /** The backup that an incremental made by hand follows: the cluster's one with the highest {@code asOf}. */
+    public BackupSummary parentForIncremental(String clusterId) {
+        View view = archive.freshView(archive.chainsFrom(clusterId, Long.MAX_VALUE));
+        List<BackupSummary> own = new RestorableTimes(view.contents().backups()).backupsOf(clusterId);
+        if (!own.isEmpty() && own.stream().map(BackupSummary::id).allMatch(view.leaving()::contains)) {
+            throw ArchiveException.refused("the cluster's backups in this collection are being deleted, so take a full"
+                    + " backup first. If `backup delete` was interrupted, repeat it to finish");
+        }
+        return new Parents(view.dependable(), keys, 0).newest(clusterId);
+    }
+
+    /**
+     * Where a schedule's incremental starts, so as to leave no gap that the retained history can fill.
+     *
+     * @param heldFrom where the schedule believes its backups to end, or 0. It counts while a manifest is unreadable
+     */
+    public long startForSchedule(String clusterId, long oldestRetained, long heldFrom) {
+        return parents(clusterId, oldestRetained, heldFrom).startOfFirstGap(clusterId, oldestRetained);
+    }
+
+    public Cover cover(String clusterId, long oldestRetained) {
+        return cover(clusterId, oldestRetained, 0);
+    }
+
+    /** What is left for the cluster's schedule to save with this key. The times are as in {@link #startForSchedule}. */
+    public Cover cover(String clusterId, long oldestRetained, long heldFrom) {
+        return parents(clusterId, oldestRetained, heldFrom).cover(clusterId, oldestRetained);
+    }
+
+    /** The same for at least the last days before the time, at a cost that does not grow with the collection. */
+    public Contents recentContents(String clusterId, long time) {
+        return archive.freshView(archive.chainsFrom(clusterId, time - RECENT_NANOS))
+                .contents();
+    }
+
+    /** Whether the cluster has a chain to the time that this key can extend. It reads its newest manifests anew. */
+    public boolean covers(String clusterId, long timestamp) {
+        Supplier<@Nullable Route> search = () -> new RestorableTimes(inventory
+                        .view(archive.chainsFrom(clusterId, timestamp))
+                        .contents()
+                        .backups())
+                .chainTo(clusterId, keys.encrypts(), timestamp);
+        Route remembered = search.get();
+        if (remembered == null) {
+            return false;
+        }
+        manifests.forget(remembered.ids());
+        return search.get() != null;
+    }
+
+    /** Checks the manifests of a few backups that are later than the time or, if there are none, of the oldest. */
+    public ManifestScrub scrub(String clusterId, long after) {
+        return ManifestScrub.step(inventory, archive.chainsFrom(clusterId, Long.MAX_VALUE), clusterId, after);
+    }
+
+    private Parents parents(String clusterId, long oldestRetained, long heldFrom) {
+        View view = archive.freshView(archive.chainsFrom(clusterId, oldestRetained - RECENT_NANOS));
+        return new Parents(view.dependable(), keys, view.contents().mayHeal() ? heldFrom : 0);
+    }
+}

@@ -1,0 +1,159 @@
+package io.stillframe.archive;
+
+import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.DataFiles;
+import io.stillframe.archive.format.Holds;
+import io.stillframe.archive.format.Keyring;
+import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.MergeId;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Every way in which backups and their files leave a collection. The rules of {@link Archive} apply. */
+public final class Deletions {
+    private final Archive archive;
+    private final Destination destination;
+    private final Keyring keys;
+    private final Inventory inventory;
+    private final DataFiles files;
+    private final Holds holds;
+    private final Eraser eraser;
+
+    /** The time up to which the last complete pass has folded, or 0. */
+    private volatile long foldedBy;
+
+    Deletions(
+            Archive archive,
+            Destination destination,
+            Keyring keys,
+            Inventory inventory,
+            DataFiles files,
+            Holds holds,
+            Eraser eraser) {
+        this.archive = archive;
+        this.destination = destination;
+        this.keys = keys;
+        this.inventory = inventory;
+        this.files = files;
+        this.holds = holds;
+        this.eraser = eraser;
+    }
+
+    /** Deletes the cluster's backups that nothing needs, and returns their ids. The newest state always stays. */
+    public List<String> prune(Retention retention, Evidence evidence) {
+        return new Pruner(holds, eraser, archive.merges().proofs()).prune(retention, evidence);
+    }
+
+    /** Deletes backups, unless another needs one of them or a reader holds one. It finishes an attempt that was interrupted. */
+    public void delete(Set<String> ids, long now, Executor executor) {
+        inventory.manifests().forget();
+        Snapshot before = inventory.snapshot(Scope.ALL);
+        Set<String> known = before.ids();
+        known.addAll(before.entry().erasing());
+        ids.stream().filter(id -> !known.contains(id)).sorted().findFirst().ifPresent(id -> {
+            throw Manifests.noSuchBackup(id);
+        });
+        before.requireLog();
+        eraser.eraseIfBarred(ids);
+        NamedDeletion deletion = new NamedDeletion(holds, eraser, ids, now);
+        readingBackHere(executor, evidence -> {
+            deletion.run(evidence);
+            return ids;
+        });
+    }
+
+    /** Tries a deletion until it has all the evidence that it wants, which this process reads. */
+    public <T> T readingBackHere(Executor executor, Function<Evidence, T> deletion) {
+        Set<String> read = new HashSet<>();
+        while (true) {
+            Evidence evidence = new Evidence(read);
+            T deleted = deletion.apply(evidence);
+            if (evidence.wanted().isEmpty()) {
+                return deleted;
+            }
+            for (String id : evidence.wanted()) {
+                ReadBack reading = readBack(id);
+                ReadBack.require(id, () -> reading.checkAll(executor));
+                if (!archive.merges().proofs().isTrusted(id)) {
+                    ReadBack.require(id, () -> archive.merges().requireEqualToInputs(id, executor));
+                }
+            }
+            read.addAll(evidence.wanted());
+        }
+    }
+
+    public ReadBack readBack(String id) {
+        Manifest backup = inventory.manifests().get(id);
+        Route alone = new Route(List.of(inventory.manifests().summaryOf(backup)), backup.asOf());
+        return new ReadBack(files.forChecking(backup), new Chain(alone, List.of(backup)));
+    }
+
+    /**
+     * Deletes the rounds of continuous backup that wider backups, which end by the time, have replaced. Once that has been
+     * done for the whole collection, asking again costs only what is recent.
+     */
+    public List<String> deleteFoldedRounds(String clusterId, long endedBy, Evidence evidence) {
+        boolean mayDelete = Ownership.mayDelete(inventory.head(), clusterId);
+        List<String> folded = !mayDelete
+                ? List.of()
+                : new FoldedRounds(destination, keys, holds, eraser)
+                        .delete(clusterId, Math.max(0, foldedBy - Coverage.RECENT_NANOS), endedBy, evidence);
+        if (mayDelete && evidence.wanted().isEmpty()) {
+            foldedBy = endedBy;
+        }
+        return folded;
+    }
+
+    /** Deletes the files of backups whose deletion was cut short. */
+    public void finishDeleting() {
+        eraser.finishDeleting();
+    }
+
+    /** Deletes a complete backup's files that its manifest does not name, and counts them. */
+    public int removeLeftovers(String backupId) {
+        return eraser.removeLeftovers(backupId);
+    }
+
+    /** Deletes the files of a job that has failed or was cancelled, and counts them. */
+    public int discard(String backupId) {
+        return eraser.discard(backupId);
+    }
+
+    /** Deletes data without a manifest on an operator's word. If its job still runs, that job fails. */
+    public void deleteUnfinished(String backupId) {
+        eraser.eraseUnfinished(backupId);
+        if (MergeId.isMerged(backupId)) {
+            archive.merges().forget(backupId);
+        }
+    }
+
+    /** Ids with files that are not listed: running and failed jobs, of any cluster, and backups half pruned. */
+    public List<String> unfinished() {
+        return eraser.unfinished();
+    }
+
+    /** Why deleting backups frees no space here, and the remedy; null if it does. Ask after reading something. */
+    public @Nullable String whyDeletesFreeNothing() {
+        return destination.whyDeletesFreeNothing();
+    }
+
+    /**
+     * What the store's own rules do to backups that are needed, and the remedy; null if nothing.
+     *
+     * @param keepNanos for how long backups are kept. If that is 0 they pile up, and only the newest chain counts
+     */
+    public @Nullable String whyFilesMayBeLost(Contents contents, long keepNanos, long now) {
+        List<Long> fulls = contents.backups().stream()
+                .filter(BackupSummary::startsChain)
+                .map(BackupSummary::asOf)
+                .toList();
+        long oldestNeeded = fulls.isEmpty() ? now : keepNanos > 0 ? fulls.getFirst() : fulls.getLast();
+        return destination.whyFilesMayBeLost(Duration.ofNanos(Math.max(keepNanos, now - oldestNeeded)));
+    }
+}
