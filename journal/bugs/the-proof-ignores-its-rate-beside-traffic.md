@@ -9,8 +9,9 @@ as the manual says would have left a pass at 31 days, and a full would still hav
 in the last quarter second. The audit pays for a page at once and then waits four seconds, so its allowance never grew. The
 tests had too few requests for the governor to set any limit.
 
-**Fix.** While a proof steers the audit, its least rate is the operator's, up to 8 MiB a second. The audit's own walk is as before.
+**Fix.** The audit's least rate is the operator's, up to 8 MiB a second. At first that held only while a proof steered it, and its own walk
+still ignored the setting. Above 8 MiB the governor sees pages in every period, and can raise the rate.
 
-**Tests.** `MergingScheduleTest.aPassKeepsToTheCheckRateBesideTraffic`.
+**Tests.** `MergingScheduleTest.aPassKeepsToTheCheckRateBesideTraffic` and `theAuditKeepsToTheCheckRateBesideTrafficWithoutAProof`.
 
-**Cost.** An operator who raises the rate now pays for it during a pass, also when requests are slow.
+**Cost.** An operator who raises the rate now pays for it also when requests are slow.

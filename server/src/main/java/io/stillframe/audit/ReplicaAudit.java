@@ -48,11 +48,11 @@ public final class ReplicaAudit implements AutoCloseable {
     private static final Duration IDLE_PAUSE = Duration.ofSeconds(1);
     private static final int PAGE_BYTES = 1 << 20;
 
-    /** An operator who asks for more gets it only while requests do not suffer. */
-    private static final long LEAST_BYTES_PER_SECOND = 256 << 10;
-
-    /** A proof is sure of the operator's rate up to this. Pruning waits for it, and a late one costs an exported full. */
-    private static final long PROOF_LEAST_BYTES_PER_SECOND = 8 << 20;
+    /**
+     * The operator's rate is certain up to this. Below it, pages are too far apart for the governor, which raises only a rate
+     * that it sees in use.
+     */
+    private static final long LEAST_BYTES_PER_SECOND = 8 << 20;
 
     /** At the least, 2 TB a node with three replicas take a day. */
     private static final long URGENT_LEAST_BYTES_PER_SECOND = 8 << 20;
@@ -151,8 +151,7 @@ public final class ReplicaAudit implements AutoCloseable {
         if (inquest != null || firstComparison.next() != null) {
             flow.setLimits(URGENT_LEAST_BYTES_PER_SECOND, URGENT_MOST_BYTES_PER_SECOND);
         } else {
-            long least = sampling.isSteering() ? PROOF_LEAST_BYTES_PER_SECOND : LEAST_BYTES_PER_SECOND;
-            flow.setLimits(least, cluster.settings().get(Setting.CHECK_RATE));
+            flow.setLimits(LEAST_BYTES_PER_SECOND, cluster.settings().get(Setting.CHECK_RATE));
         }
         flow.charge(Math.max(scannedBytes, PAGE_BYTES));
         return flow.delay();

@@ -43,7 +43,7 @@ public final class Sampling {
     private @Nullable Sample growing;
     private int pagesInSample;
     private long pages;
-    private boolean steering;
+
     /** The spans after this key go first, so that one which fails again and again holds up no other. */
     private @Nullable Key failedAt;
 
@@ -57,7 +57,7 @@ public final class Sampling {
     Span next(Predicate<Key> isLed) {
         List<Span> led =
                 wanted.spans().stream().filter(span -> isLed.test(span.start())).toList();
-        steering = !led.isEmpty();
+
         Optional<Span> onward =
                 led.stream().filter(span -> continuesAt(span.start())).findFirst();
         if (onward.isEmpty()) {
@@ -69,10 +69,6 @@ public final class Sampling {
                                 .filter(span -> failedAt != null && failedAt.isBefore(span.start()))
                                 .findFirst())
                         .orElse(led.getFirst());
-    }
-
-    boolean isSteering() {
-        return steering;
     }
 
     /** The timestamp for the page that starts at the key. */

@@ -233,6 +233,17 @@ class DestinationTroubleTest extends ClusterFixture {
         assertThat(budgets()).allMatch(budget -> budget.heldBytes() == 0);
     }
 
+    @Test
+    void anOutageLogsNoStackTrace() {
+        cluster.set("export.rate", "4KiB");
+        cluster.call(new ScheduleCalls.CreateMergingSchedule(
+                new ScheduleCalls.CreateSchedule(1, TestCluster.URI, null, "0 * * * * *", "*/5 * * * * *", 0)));
+        beginOutage();
+
+        assertThat(logOf(() -> pass(30))).doesNotContain("\tat ");
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("missed a backup"));
+    }
+
     private static String logOf(Runnable action) {
         PrintStream usual = System.err;
         ByteArrayOutputStream log = new ByteArrayOutputStream();

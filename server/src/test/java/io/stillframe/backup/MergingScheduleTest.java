@@ -12,6 +12,7 @@ import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.MergeId;
+import io.stillframe.audit.Mismatches;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobKind;
@@ -21,8 +22,11 @@ import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.merge.ChainProof;
 import io.stillframe.backup.tasks.Task;
 import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Futures;
 import io.stillframe.sim.cluster.KeyFiles;
+import io.stillframe.storage.Store;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,6 +81,25 @@ class MergingScheduleTest extends ClusterFixture {
 
         // Each node leads 27 pages, which take 108 s at the default rate.
         readUntil(40, () -> outside.merges().proofs().isTrusted(id));
+    }
+
+    @Test
+    void theAuditKeepsToTheCheckRateBesideTrafficWithoutAProof() {
+        cluster.splitEvery(KEYS, 5);
+        long warmAt = simulator.nowNanos() + Duration.ofSeconds(5).toNanos();
+        cluster.set("replication.check-rate", "256KiB");
+        readUntil(10, () -> simulator.nowNanos() > warmAt);
+        cluster.set("replication.check-rate", "4MiB");
+        Store.Batch batch = cluster.nodes.getFirst().disk.store().batch();
+        for (int number = 0; number < KEYS; number += KEYS / 8) {
+            Key key = TestCluster.key(number);
+            batch.put(new Version(key, batch.latest(key).timestamp() + 1, new byte[1]));
+        }
+        batch.commit();
+
+        readUntil(
+                30,
+                () -> cluster.call(new Mismatches.ListMismatches()).mismatches().size() == 8);
     }
 
     @Test

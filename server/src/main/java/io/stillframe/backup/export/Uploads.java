@@ -190,7 +190,7 @@ final class Uploads {
         Trouble trouble = Trouble.of(failure);
         if (isOverdue(attempt)) {
             speed.onOverdue(upload.bytes, attempt.timeout());
-        } else if (outage == null && upload.assignment.isStopped()) {
+        } else if (upload.assignment.isStopped()) {
             // Stopping closes the collection under its uploads, so this says nothing of the destination.
             return;
         }

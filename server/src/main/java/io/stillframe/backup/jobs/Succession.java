@@ -2,6 +2,7 @@ package io.stillframe.backup.jobs;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.backup.work.Location;
 import io.stillframe.meta.Cluster;
@@ -67,18 +68,21 @@ public final class Succession {
                 LookAtCollection.class,
                 Role.NODE,
                 call -> archives.call(call.location(), archive -> {
-                    String found = archive.ownership().collectionId();
-                    String expected = call.location().id();
-                    if (expected != null && !expected.equals(found)) {
-                        return new Seen(Sight.NOTHING);
-                    }
-                    if (found == null) {
-                        return new Seen(Sight.EMPTY_PLACE);
-                    }
-                    boolean readOnly =
-                            call.writes() && archive.ownership().isReadOnlyFor(cluster.clusterId(), cluster.nodeId());
-                    return new Seen(readOnly ? Sight.READ_ONLY_COLLECTION : Sight.COLLECTION);
-                }));
+                            String found = archive.ownership().collectionId();
+                            String expected = call.location().id();
+                            if (expected != null && !expected.equals(found)) {
+                                return new Seen(Sight.NOTHING);
+                            }
+                            if (found == null) {
+                                return new Seen(Sight.EMPTY_PLACE);
+                            }
+                            boolean readOnly = call.writes()
+                                    && archive.ownership().isReadOnlyFor(cluster.clusterId(), cluster.nodeId());
+                            return new Seen(readOnly ? Sight.READ_ONLY_COLLECTION : Sight.COLLECTION);
+                        })
+                        .exceptionallyCompose(failure -> Futures.unwrap(failure) instanceof ArchiveException
+                                ? completedFuture(new Seen(Sight.NOTHING))
+                                : CompletableFuture.failedFuture(failure)));
     }
 
     /** Watches the collections of jobs and schedules until the term ends. */
