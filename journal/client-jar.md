@@ -20,3 +20,21 @@ both ends' certificates and reloads them together.
 
 **Checked.** The compiler's `--release 21` keeps it so. On OpenJDK 21.0.10, with only that jar and its dependencies, the payments example
 and YCSB's load, A and E ran against three nodes with TLS.
+
+## Shading
+
+**Problem.** Under Spring Boot 3.5 the client died with `NoClassDefFoundError: io/netty/channel/IoHandler`. Boot's parent POM pins
+Netty 4.1 for every dependency, and the client needs 4.2.
+
+| Option | Verdict |
+|---|---|
+| Tell users to set `netty.version` | That moves their web server to a Netty that Boot was not tested with |
+| Write the client for both versions | Its loops and `LastingEpoll` extend types that only 4.2 has |
+| Publish a shaded jar under a classifier | The plain dependency would still crash, and its POM would still bring Netty in |
+| Publish the shaded jar as the client, with a reduced POM | Chosen. The nodes keep the plain jar |
+
+Jackson is shaded too, since Boot pins that as well. Netty finds its native library by its own package's name, so that file is renamed.
+If it were not, the client would fall back to NIO without a word, so `tools/test-spring-boot` looks for the library in the running application.
+That test failed with the error above before the change.
+
+**The cost.** A program that got Netty or Jackson through the client must now declare them. A fix in either needs a new release of the client.
