@@ -5,6 +5,7 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ScanPage;
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Printable;
@@ -37,6 +38,9 @@ final class ScanCommand extends ReadCommand {
     @Option(names = "--limit", paramLabel = "N", description = "Stop after N keys. Default: no limit.")
     long limit = Long.MAX_VALUE;
 
+    @Option(names = "--reverse", description = "Go from the last key to the first.")
+    boolean reverse;
+
     private byte[] line = new byte[0];
 
     private interface RowPrinter {
@@ -53,6 +57,9 @@ final class ScanCommand extends ReadCommand {
     void checkUsage() {
         if (limit < 1) {
             throw badUsage("--limit must be at least 1.");
+        }
+        if (reverse && from != null) {
+            throw badUsage("backups can only be read forwards, so --reverse does not go with --from.");
         }
         Span bounds = new Span(start, end);
         if (!bounds.endsAfter(start) || !bounds.overlaps(Span.ofPrefix(prefix))) {
@@ -79,6 +86,10 @@ final class ScanCommand extends ReadCommand {
             }
             return more ? rows.next().key() : null;
         });
+    }
+
+    private Direction direction() {
+        return reverse ? Direction.REVERSE : Direction.FORWARD;
     }
 
     private Span span() {
@@ -129,8 +140,9 @@ final class ScanCommand extends ReadCommand {
         while (true) {
             left -= page.rows().size();
             Key resume = page.resume();
-            CompletableFuture<ScanPage> next =
-                    resume == null || left == 0 ? null : readPage(span.withStart(resume), first.timestamp(), left);
+            CompletableFuture<ScanPage> next = resume == null || left == 0
+                    ? null
+                    : readPage(direction().rest(span, resume), first.timestamp(), left);
             for (Version row : page.rows()) {
                 printer.print(row);
             }
@@ -142,6 +154,6 @@ final class ScanCommand extends ReadCommand {
     }
 
     private CompletableFuture<ScanPage> readPage(Span span, long timestamp, long rowsLeft) {
-        return cluster().client().scan(span, timestamp, (int) Math.min(rowsLeft, PAGE_ROWS));
+        return cluster().client().scan(span, timestamp, (int) Math.min(rowsLeft, PAGE_ROWS), direction());
     }
 }

@@ -1,6 +1,7 @@
 package io.stillframe.workload;
 
 import io.stillframe.machine.NettyEnvironment;
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -46,7 +47,7 @@ public interface Driver {
     }
 
     /** Every live key of the span, in order. */
-    default CompletableFuture<List<Version>> scan(Span span) {
+    default CompletableFuture<List<Version>> scan(Span span, Direction direction) {
         return unsupported("scans");
     }
 

@@ -10,6 +10,8 @@ public enum Kind {
     ABSENT(false),
     MULTIGET(false),
     SCAN(false),
+    /** A scan from the last key to the first. */
+    REVERSE(false),
     /** A get as of a second or two ago. */
     ASOF(false),
     PUT(true),

@@ -3,6 +3,7 @@ package io.stillframe.workload;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
@@ -47,8 +48,9 @@ public final class NativeDriver implements Driver {
     }
 
     @Override
-    public CompletableFuture<List<Version>> scan(Span span) {
-        return Paging.readAll(span, Request.LATEST, (rest, asOf) -> client.scan(rest, asOf, Paging.PAGE_ROWS));
+    public CompletableFuture<List<Version>> scan(Span span, Direction direction) {
+        return Paging.readAll(
+                span, Request.LATEST, direction, (rest, asOf) -> client.scan(rest, asOf, Paging.PAGE_ROWS, direction));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.stillframe.workload;
 
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
@@ -37,7 +38,8 @@ final class Operations {
             case GET -> get(driver, target(chooser.forRead()));
             case ABSENT -> getAbsent(driver);
             case MULTIGET -> multiGet(driver);
-            case SCAN -> scan(driver);
+            case SCAN -> scan(driver, Direction.FORWARD);
+            case REVERSE -> scan(driver, Direction.REVERSE);
             case ASOF -> getAsOf(driver);
             case PUT -> put(driver);
             case CONDITIONAL -> putIfUnchanged(driver, onSecondRequest);
@@ -77,16 +79,16 @@ final class Operations {
                 .thenAccept(found -> checkAll(targets, found));
     }
 
-    private CompletableFuture<?> scan(Driver driver) {
+    private CompletableFuture<?> scan(Driver driver, Direction direction) {
         long first = chooser.loaded();
         List<Target> targets = LongStream.range(first, Math.min(first + run.traffic.batch, run.data.keys))
                 .mapToObj(this::target)
                 .toList();
         Span span = new Span(targets.getFirst().key(), targets.getLast().key().next());
-        return driver.scan(span)
+        return driver.scan(span, direction)
                 .thenAccept(found -> checkAll(
                         targets,
-                        found.stream()
+                        direction.arrange(found).stream()
                                 .filter(row -> run.keys.isAccount(row.key()))
                                 .toList()));
     }

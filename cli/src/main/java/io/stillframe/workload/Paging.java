@@ -1,6 +1,7 @@
 package io.stillframe.workload;
 
 import io.stillframe.client.ScanPage;
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
@@ -16,13 +17,13 @@ final class Paging {
     private Paging() {}
 
     static CompletableFuture<List<Version>> readAll(
-            Span span, long asOf, BiFunction<Span, Long, CompletableFuture<ScanPage>> readPage) {
+            Span span, long asOf, Direction direction, BiFunction<Span, Long, CompletableFuture<ScanPage>> readPage) {
         return readPage.apply(span, asOf).thenCompose(page -> {
             Key resume = page.resume();
             if (resume == null) {
                 return CompletableFuture.completedFuture(page.rows());
             }
-            return readAll(span.withStart(resume), page.timestamp(), readPage)
+            return readAll(direction.rest(span, resume), page.timestamp(), direction, readPage)
                     .thenApply(rest ->
                             Stream.concat(page.rows().stream(), rest.stream()).toList());
         });

@@ -1,6 +1,7 @@
 package io.stillframe.workload;
 
 import io.stillframe.client.ScanPage;
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
@@ -41,8 +42,8 @@ public final class RedisDriver implements Driver {
     }
 
     @Override
-    public CompletableFuture<List<Version>> scan(Span span) {
-        return Paging.readAll(span, Request.LATEST, this::scanPage);
+    public CompletableFuture<List<Version>> scan(Span span, Direction direction) {
+        return Paging.readAll(span, Request.LATEST, direction, (rest, asOf) -> scanPage(rest, asOf, direction));
     }
 
     @Override
@@ -93,10 +94,13 @@ public final class RedisDriver implements Driver {
         link.close();
     }
 
-    private CompletableFuture<ScanPage> scanPage(Span span, long asOf) {
+    private CompletableFuture<ScanPage> scanPage(Span span, long asOf, Direction direction) {
         List<Object> command = new ArrayList<>(List.of("SF.SCAN", span.start(), span.end(), "LIMIT", Paging.PAGE_ROWS));
         if (asOf != Request.LATEST) {
             command.addAll(List.of("ASOF", asOf));
+        }
+        if (direction == Direction.REVERSE) {
+            command.add("REVERSE");
         }
         return link.call(RedisDriver::page, command.toArray());
     }

@@ -44,7 +44,7 @@ public final class TrafficOptions {
             split = "\\s*,\\s*",
             splitSynopsisLabel = ",",
             paramLabel = "KIND=WEIGHT",
-            description = "Kinds: get, absent, multiget, scan, asof, put, conditional, transfer, increment,"
+            description = "Kinds: get, absent, multiget, scan, reverse, asof, put, conditional, transfer, increment,"
                     + " insert, delete, credit, pay, charge. Default: get=78,put=22.")
     public Map<Kind, Integer> mix = new EnumMap<>(Map.of(Kind.GET, 78, Kind.PUT, 22));
 

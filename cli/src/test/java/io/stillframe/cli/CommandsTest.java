@@ -68,6 +68,8 @@ class CommandsTest {
         JsonNode limited = cli.json("scan", "scan/", "scan0", "--limit", 2);
         assertThat(limited.get("rows")).hasSize(2);
         assertThat(limited.hasNonNull("resume")).isTrue();
+        assertThat(cli.run("scan", "--prefix", "scan/", "--reverse").out())
+                .isEqualTo("scan/c\tc\nscan/b\tb\nscan/a\ta\n");
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.stillframe.cli.ProcessCluster;
 import io.stillframe.client.StillframeClient;
 import io.stillframe.client.Transaction;
 import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
@@ -73,6 +74,24 @@ class InteractiveTransactionTest {
         assertThat(runs).hasValue(2);
         assertThat(seen).containsExactly("own/2=12", "own/25=7", "own/3=99");
         assertThat(client.get(Key.of("own/2")).value()).isEqualTo(bytes(12));
+    }
+
+    @Test
+    void aReverseScanConflictsOnlyWithWritesToWhatItCovered() {
+        IntStream.rangeClosed(1, 5).forEach(i -> client.put(Key.of("last/" + i), bytes(i)));
+        AtomicInteger runs = new AtomicInteger();
+
+        List<String> seen = client.run(tx -> {
+            tx.delete(Key.of("last/5"));
+            List<String> rows = tx.scan(Span.ofPrefix(Key.of("last/")), 2, Direction.REVERSE).stream()
+                    .map(row -> row.key() + "=" + new String(row.value(), UTF_8))
+                    .toList();
+            client.put(Key.of(runs.incrementAndGet() == 1 ? "last/3" : "last/2"), bytes(99));
+            return rows;
+        });
+
+        assertThat(runs).hasValue(2);
+        assertThat(seen).containsExactly("last/4=4", "last/3=99");
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.stillframe.workload;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
@@ -42,7 +43,11 @@ class MemoryStore implements Driver {
     }
 
     @Override
-    public synchronized CompletableFuture<List<Version>> scan(Span span) {
+    public CompletableFuture<List<Version>> scan(Span span, Direction direction) {
+        return scan(span).thenApply(direction::arrange);
+    }
+
+    private synchronized CompletableFuture<List<Version>> scan(Span span) {
         return multiGet(List.copyOf(history.subMap(span.start(), span.end()).keySet()));
     }
 

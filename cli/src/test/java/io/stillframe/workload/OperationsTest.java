@@ -3,6 +3,7 @@ package io.stillframe.workload;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
@@ -49,8 +50,8 @@ class OperationsTest {
     void scanThatSkipsAKeyIsCaught() throws IOException {
         MemoryStore skipping = new MemoryStore() {
             @Override
-            public synchronized CompletableFuture<List<Version>> scan(Span span) {
-                return super.scan(span).thenApply(rows -> rows.subList(1, rows.size()));
+            public synchronized CompletableFuture<List<Version>> scan(Span span, Direction direction) {
+                return super.scan(span, direction).thenApply(rows -> rows.subList(1, rows.size()));
             }
         };
         assertCaught(skipping, "starts a read of", Kind.SCAN);

@@ -3,6 +3,7 @@ package io.stillframe.client;
 import io.stillframe.net.ClientEnvironment;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -134,13 +135,24 @@ public final class AsyncClient implements AutoCloseable {
 
     /** See {@link StillframeClient#scan(Span, long, int)}. */
     public CompletableFuture<ScanPage> scan(Span span, long asOf, int limit) {
+        return scan(span, asOf, limit, Direction.FORWARD);
+    }
+
+    /** See {@link StillframeClient#scan(Span, int, Direction)}. */
+    public CompletableFuture<ScanPage> scan(Span span, int limit, Direction direction) {
+        return scan(span, Request.LATEST, limit, direction);
+    }
+
+    /** See {@link StillframeClient#scan(Span, long, int, Direction)}. */
+    public CompletableFuture<ScanPage> scan(Span span, long asOf, int limit, Direction direction) {
+        Objects.requireNonNull(direction);
         return onLoop(attachment -> {
             Validation.check(new Request.Scan(span, asOf, limit, Request.NO_JOB));
             attachment.checkIsOwn(asOf);
             Dispatcher dispatcher = attachment.dispatcher();
             CompletableFuture<Long> snapshot =
                     asOf == Request.LATEST ? attachment.clock().now(span) : CompletableFuture.completedFuture(asOf);
-            return snapshot.thenCompose(timestamp -> new PageScan(dispatcher, timestamp, limit).read(span));
+            return snapshot.thenCompose(timestamp -> new PageScan(dispatcher, timestamp, limit, direction).read(span));
         });
     }
 

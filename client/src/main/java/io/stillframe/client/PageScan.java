@@ -1,5 +1,6 @@
 package io.stillframe.client;
 
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
@@ -19,22 +20,24 @@ final class PageScan {
     private final Dispatcher dispatcher;
     private final long asOf;
     private final int limit;
+    private final Direction direction;
     private final long startNanos;
     private final List<Version> rows = new ArrayList<>();
     private final CompletableFuture<ScanPage> page = new CompletableFuture<>();
     private final HeldRows held;
     private long bytes;
 
-    PageScan(Dispatcher dispatcher, long asOf, int limit) {
+    PageScan(Dispatcher dispatcher, long asOf, int limit, Direction direction) {
         this.dispatcher = dispatcher;
         this.asOf = asOf;
         this.limit = limit;
+        this.direction = direction;
         held = new HeldRows(dispatcher.gathered);
         startNanos = dispatcher.loop.nanoTime();
     }
 
     CompletableFuture<ScanPage> read(Span span) {
-        Request scan = new Request.Scan(span, asOf, limit - rows.size(), Request.NO_JOB);
+        Request scan = Request.Scan.of(span, asOf, limit - rows.size(), direction);
         dispatcher
                 .submit(new RepeatableOperation<>(dispatcher, scan, asOf, Response.Rows.class::cast))
                 .thenAccept(found -> add(span, found))
@@ -58,7 +61,7 @@ final class PageScan {
         } else if (isFull() || !held.tryHold(rows.size(), bytes)) {
             end(resume);
         } else {
-            read(span.withStart(resume));
+            read(direction.rest(span, resume));
         }
     }
 

@@ -27,11 +27,18 @@ final class RepeatableOperation<T> extends Operation<T> {
 
     @Override
     boolean prepareFor(RpcConnection connection) {
-        boolean unknownThere = request instanceof Request.Time time && time.ofCluster() && !connection.knowsDeadlines();
-        if (unknownThere) {
-            fail(ErrorCode.CROSSGROUP, "`run` works only once every node runs 0.7.0 or later; see `stillframe status`");
+        if (connection.knowsDeadlines()) {
+            return true;
         }
-        return !unknownThere;
+        String notYet = " works only once every node runs 0.7.0 or later; see `stillframe status`";
+        switch (request) {
+            case Request.Time time when time.ofCluster() -> fail(ErrorCode.CROSSGROUP, "`run`" + notYet);
+            case Request.Scan scan when scan.isReverse() -> fail(ErrorCode.ERR, "a reverse scan" + notYet);
+            default -> {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Override

@@ -5,6 +5,7 @@ import static io.stillframe.runtime.Futures.await;
 import io.stillframe.net.Threads;
 import io.stillframe.net.Tls;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
@@ -127,6 +128,16 @@ public final class StillframeClient implements AutoCloseable {
      */
     public ScanPage scan(Span span, long asOf, int limit) {
         return await(async.scan(span, asOf, limit));
+    }
+
+    /** Like {@link #scan(Span, int)}. In reverse it gives the span's last live keys, in falling order. */
+    public ScanPage scan(Span span, int limit, Direction direction) {
+        return await(async.scan(span, limit, direction));
+    }
+
+    /** The same as of a timestamp. For the next page, pass {@code direction.rest(span, page.resume())}. */
+    public ScanPage scan(Span span, long asOf, int limit, Direction direction) {
+        return await(async.scan(span, asOf, limit, direction));
     }
 
     /** Sets a value, and returns the new version's timestamp. */

@@ -3,6 +3,7 @@ package io.stillframe.client;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -20,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -111,21 +111,27 @@ public final class Transaction {
      * nobody has meanwhile set or deleted a key in the part of the span that this has covered.
      */
     public List<Version> scan(Span span, int limit) {
+        return scan(span, limit, Direction.FORWARD);
+    }
+
+    /** The same. In reverse it gives the span's last live keys, in falling order. */
+    public List<Version> scan(Span span, int limit, Direction direction) {
         requireRunning();
         List<Version> rows = new ArrayList<>();
-        Key from = span.start();
+        Span rest = span;
         do {
-            ScanPage page = blocking.await(
-                    client.scan(span.withStart(from), timestamp(from), Math.min(limit - rows.size(), PAGE_ROWS_MAX)));
-            rows.addAll(
-                    withOwnWrites(page.rows(), new Span(from, Objects.requireNonNullElse(page.resume(), span.end()))));
-            from = page.resume();
-        } while (from != null && rows.size() < limit);
-        Key end = rows.size() < limit
-                ? copy(span.end())
-                : rows.get(limit - 1).key().next();
-        Span covered = new Span(copy(span.start()), end);
-        if (span.start().isEmpty()) {
+            ScanPage page = blocking.await(client.scan(
+                    rest, timestamp(rest.start()), Math.min(limit - rows.size(), PAGE_ROWS_MAX), direction));
+            Key resume = page.resume();
+            rows.addAll(direction.arrange(withOwnWrites(page.rows(), direction.covered(rest, resume))));
+            rest = resume == null ? null : direction.rest(rest, resume);
+        } while (rest != null && rows.size() < limit);
+        Span covered = new Span(copy(span.start()), copy(span.end()));
+        if (rows.size() >= limit) {
+            Key last = rows.get(limit - 1).key();
+            covered = direction.covered(covered, direction == Direction.FORWARD ? last.next() : copy(last));
+        }
+        if (covered.start().isEmpty()) {
             scanned.add(covered);
         } else {
             Span.append(scanned, covered);

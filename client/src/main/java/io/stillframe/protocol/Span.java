@@ -50,6 +50,20 @@ public record Span(Key start, Key end) {
         return new Span(start.isBefore(other.start) ? other.start : start, endsBefore(other) ? end : other.end);
     }
 
+    /** The greatest key that there can be before the end. */
+    Key lastKey() {
+        int length = end.length();
+        if (length > Limits.KEY_BYTES_MAX || (length > 0 && end.bytes()[length - 1] == 0)) {
+            return Key.of(Arrays.copyOf(end.bytes(), Math.min(length - 1, Limits.KEY_BYTES_MAX)));
+        }
+        byte[] last = Arrays.copyOf(end.bytes(), Limits.KEY_BYTES_MAX);
+        Arrays.fill(last, length, last.length, (byte) 0xff);
+        if (length > 0) {
+            last[length - 1]--;
+        }
+        return Key.of(last);
+    }
+
     public Span withStart(Key newStart) {
         return new Span(newStart, end);
     }

@@ -1,6 +1,7 @@
 package io.stillframe.gateway;
 
 import io.stillframe.client.ScanPage;
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
@@ -16,7 +17,7 @@ interface Backend {
     /** The newest version of each key, deletes included, from one snapshot. */
     CompletableFuture<List<Version>> get(List<Key> keys, long asOf);
 
-    CompletableFuture<ScanPage> scan(Span span, long asOf, int limit);
+    CompletableFuture<ScanPage> scan(Span span, long asOf, int limit, Direction direction);
 
     /** Writes that name a common key take effect in the order of their calls, above every timestamp returned so far. */
     CompletableFuture<Response.Written> write(Write write);

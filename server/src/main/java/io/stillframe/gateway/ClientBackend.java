@@ -6,6 +6,7 @@ import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.client.ScanPage;
 import io.stillframe.environment.Environment;
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
@@ -82,8 +83,8 @@ record ClientBackend(
     }
 
     @Override
-    public CompletableFuture<ScanPage> scan(Span span, long asOf, int limit) {
-        return client.scan(span, asOf, limit);
+    public CompletableFuture<ScanPage> scan(Span span, long asOf, int limit, Direction direction) {
+        return client.scan(span, asOf, limit, direction);
     }
 
     @Override

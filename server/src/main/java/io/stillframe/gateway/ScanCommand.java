@@ -1,6 +1,7 @@
 package io.stillframe.gateway;
 
 import io.stillframe.client.ScanPage;
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Span;
@@ -54,7 +55,7 @@ final class ScanCommand {
     private RedisOperation readPage(Span span, long asOf, int limit, Glob match) {
         return new RedisOperation.OnSpan(
                 span,
-                backend -> backend.scan(span, asOf, limit).thenApply(page -> {
+                backend -> backend.scan(span, asOf, limit, Direction.FORWARD).thenApply(page -> {
                     List<Reply> keys = page.rows().stream()
                             .map(row -> row.key().bytes())
                             .filter(match::matches)

@@ -2,6 +2,7 @@ package io.stillframe.gateway;
 
 import io.stillframe.client.ScanPage;
 import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
@@ -83,23 +84,25 @@ final class VersionCommands {
         Span span = new Span(arguments.bound(), arguments.bound());
         long asOf = Request.LATEST;
         long limit = PAGE_ROWS_DEFAULT;
+        Direction direction = Direction.FORWARD;
         while (arguments.hasMore()) {
             switch (arguments.keyword()) {
                 case "ASOF" -> asOf = asOf(arguments);
                 case "LIMIT" -> limit = arguments.integerAtLeast(1, "LIMIT must be a positive integer");
+                case "REVERSE" -> direction = Direction.REVERSE;
                 default -> throw Refusal.syntax();
             }
         }
-        return scanPage(span, asOf, (int) Math.min(limit, PAGE_ROWS_MAX));
+        return scanPage(span, asOf, (int) Math.min(limit, PAGE_ROWS_MAX), direction);
     }
 
     static RedisOperation now() {
         return new RedisOperation.OnSpan(Span.ALL, backend -> backend.now().thenApply(Reply::timestamp));
     }
 
-    private static RedisOperation scanPage(Span span, long asOf, int limit) {
+    private static RedisOperation scanPage(Span span, long asOf, int limit, Direction direction) {
         return new RedisOperation.OnSpan(
-                span, backend -> backend.scan(span, asOf, limit).thenApply(VersionCommands::pageReply));
+                span, backend -> backend.scan(span, asOf, limit, direction).thenApply(VersionCommands::pageReply));
     }
 
     private static RedisOperation writeOne(Step step, Arguments arguments) {

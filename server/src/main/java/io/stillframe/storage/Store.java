@@ -5,6 +5,7 @@ import io.stillframe.governor.Flow;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Page;
 import io.stillframe.mvcc.PageLimits;
+import io.stillframe.mvcc.ReversePage;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
@@ -156,6 +157,9 @@ public interface Store extends AutoCloseable {
 
         /** A page from the cursor to {@code end}, which is open if empty. Fails with TOOOLD below the threshold. */
         Page read(Cursor cursor, Key end, Selection selection, PageLimits limits);
+
+        /** A page of the span's last live keys. Fails with TOOOLD below the threshold. */
+        ReversePage readBackwards(Span span, long asOf, PageLimits limits);
 
         /** Every version in the span that is still stored, for another store. Close it before this. */
         SpanCopy copy(Span span, PageLimits limits);

@@ -3,6 +3,7 @@ package io.stillframe.storage;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Page;
 import io.stillframe.mvcc.PageLimits;
+import io.stillframe.mvcc.ReversePage;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
@@ -21,6 +22,7 @@ import io.stillframe.storage.read.DeadSpans;
 import io.stillframe.storage.read.Demand;
 import io.stillframe.storage.read.Layers;
 import io.stillframe.storage.read.PageReader;
+import io.stillframe.storage.read.ReverseReader;
 import io.stillframe.storage.run.GcThreshold;
 import io.stillframe.storage.run.StoreSizes;
 import java.util.ArrayList;
@@ -72,6 +74,15 @@ final class StoreSnapshot implements Store.Snapshot {
             demand.onScan();
         }
         return PageReader.read(layers(), deadSpans, cursor, end, selection, limits);
+    }
+
+    @Override
+    public ReversePage readBackwards(Span span, long asOf, PageLimits limits) {
+        checkRetained(asOf);
+        if (PageReader.isForeground(Selection.stateAt(asOf), limits)) {
+            demand.onScan();
+        }
+        return ReverseReader.read(layers(), span, asOf, limits);
     }
 
     @Override

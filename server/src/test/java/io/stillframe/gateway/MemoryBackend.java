@@ -2,6 +2,7 @@ package io.stillframe.gateway;
 
 import io.stillframe.client.ScanPage;
 import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -35,10 +36,10 @@ class MemoryBackend implements Backend {
     }
 
     @Override
-    public synchronized CompletableFuture<ScanPage> scan(Span span, long asOf, int limit) {
+    public synchronized CompletableFuture<ScanPage> scan(Span span, long asOf, int limit, Direction direction) {
         Validation.checkSpan(span);
         long timestamp = asOf == Request.LATEST ? clock : asOf;
-        List<Version> rows = history.keySet().stream()
+        List<Version> rows = direction.arrange(List.copyOf(history.keySet())).stream()
                 .filter(span::contains)
                 .map(key -> read(key, timestamp))
                 .filter(Version::isLive)
@@ -49,7 +50,8 @@ class MemoryBackend implements Backend {
                         : new ScanPage(
                                 timestamp,
                                 rows.subList(0, limit),
-                                rows.get(limit).key()));
+                                rows.get(direction == Direction.FORWARD ? limit : limit - 1)
+                                        .key()));
     }
 
     @Override

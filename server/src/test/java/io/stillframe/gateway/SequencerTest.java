@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.stillframe.client.ScanPage;
 import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
@@ -205,8 +206,8 @@ class SequencerTest {
         }
 
         @Override
-        public synchronized CompletableFuture<ScanPage> scan(Span span, long asOf, int limit) {
-            return hold(List.of(), () -> super.scan(span, asOf, limit));
+        public synchronized CompletableFuture<ScanPage> scan(Span span, long asOf, int limit, Direction direction) {
+            return hold(List.of(), () -> super.scan(span, asOf, limit, direction));
         }
 
         @Override

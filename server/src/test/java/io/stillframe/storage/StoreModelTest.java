@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.mvcc.Page;
 import io.stillframe.mvcc.PageLimits;
+import io.stillframe.mvcc.ReversePage;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
@@ -199,7 +200,21 @@ class StoreModelTest {
                 assertThat(TestStore.versions(pages))
                         .as(() -> selection + " of " + span)
                         .isEqualTo(model.read(span, selection));
+                assertThat(readBackwards(snapshot, span, selection.to(), limits).reversed())
+                        .as(() -> span + " backwards at " + selection.to())
+                        .isEqualTo(model.read(span, Selection.stateAt(selection.to())));
             }
+        }
+
+        private static List<Version> readBackwards(Store.Snapshot snapshot, Span span, long asOf, PageLimits limits) {
+            List<Version> versions = new ArrayList<>();
+            for (Key end = span.end(); end != null; ) {
+                ReversePage page = snapshot.readBackwards(span.withEnd(end), asOf, limits);
+                assertThat(page.versions()).hasSizeLessThanOrEqualTo(limits.versions());
+                versions.addAll(page.versions());
+                end = page.resume();
+            }
+            return versions;
         }
 
         /** GC may have turned a delete at or below the threshold into no version at all. */

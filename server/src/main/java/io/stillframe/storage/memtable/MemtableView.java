@@ -8,6 +8,7 @@ import io.stillframe.protocol.Version;
 import io.stillframe.storage.row.Interval;
 import io.stillframe.storage.row.Row;
 import io.stillframe.storage.row.RowSource;
+import io.stillframe.storage.row.Stretches;
 import io.stillframe.storage.run.Run;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,6 +112,16 @@ public record MemtableView(
             }
         }
         return sources;
+    }
+
+    /** Its rows, for reading backwards. */
+    public List<Stretches> stretches(Selection selection) {
+        List<Stretches> pieces = new ArrayList<>();
+        if (rows > 0 && selection.mayUse(oldest, newest)) {
+            table.sortedPieces(rows, selection.to())
+                    .forEach(piece -> pieces.add(new PieceStretches(this, piece, selection)));
+        }
+        return pieces;
     }
 
     /** One sorted source, which is faster to read to its end than the pieces. */

@@ -9,13 +9,16 @@ import io.stillframe.storage.row.Interval;
 import io.stillframe.storage.row.MergedRows;
 import io.stillframe.storage.row.Row;
 import io.stillframe.storage.row.RowSource;
+import io.stillframe.storage.row.Stretches;
 import io.stillframe.storage.row.UnclearedRows;
 import io.stillframe.storage.run.Access;
 import io.stillframe.storage.run.Run;
 import io.stillframe.storage.run.RunRows;
+import io.stillframe.storage.run.RunStretches;
 import io.stillframe.storage.run.Stored;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +87,20 @@ public record Layers(MemtableView open, List<MemtableView> frozen, Stored stored
             sources.add(UnclearedRows.of(new RunRows(run, intervals.apply(arrival), selection, access), cleared));
         }
         return new MergedRows(sources);
+    }
+
+    /** Each layer's keys in the span, for a selection of one moment's state. */
+    List<FallingKeys> fallingKeys(Span span, Selection state, Access access) {
+        List<FallingKeys> sources = new ArrayList<>();
+        List<Span> cleared = new ArrayList<>();
+        Consumer<Stretches> add = layer -> sources.add(new FallingKeys(layer, cleared, span, state.to()));
+        for (MemtableView recent : recent()) {
+            recent.stretches(state).forEach(add);
+            cleared.addAll(recent.clearedSpans());
+            add.accept(new RunStretches(recent.parcels(), state, access));
+        }
+        stored.runs().forEach(run -> add.accept(new RunStretches(run, state, access)));
+        return sources;
     }
 
     /** Rises with every batch, flush and step of a compaction. */

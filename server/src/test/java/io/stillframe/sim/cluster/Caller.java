@@ -4,6 +4,7 @@ import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.client.ScanPage;
 import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -144,10 +145,10 @@ final class Caller {
 
     void scan(Span span, long asOf, int limit) {
         LongConsumer chosen = asOf == Request.LATEST ? history.beginNow("A scan", span) : _ -> {};
-        track("scans", client.scan(span, asOf, limit), true, page -> {
+        Direction direction = limit % 2 == 0 ? Direction.FORWARD : Direction.REVERSE;
+        track("scans", client.scan(span, asOf, limit, direction), true, page -> {
             chosen.accept(page.timestamp());
-            Span covered = page.resume() == null ? span : span.withEnd(page.resume());
-            history.scanned(page.rows(), covered, page.timestamp());
+            history.scanned(direction.arrange(page.rows()), direction.covered(span, page.resume()), page.timestamp());
             learn(page.rows());
         });
     }
