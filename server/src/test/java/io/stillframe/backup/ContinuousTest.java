@@ -53,6 +53,19 @@ class ContinuousTest extends ClusterFixture {
     }
 
     @Test
+    void theLastSuccessCountsRounds() {
+        begin(null);
+
+        long lastSuccess = cluster.call(new ScheduleCalls.ListSchedules())
+                .schedules()
+                .getFirst()
+                .lastSuccess();
+
+        assertThat(lastSuccess).isGreaterThan(now() - PROMISE_NANOS);
+        assertRestorable(lastSuccess);
+    }
+
+    @Test
     void thePromiseHoldsThroughSplitsMergesAndTheLossOfEachNode() {
         begin(null);
         for (int step = 0; step < 60; step++) {

@@ -72,7 +72,7 @@ public final class ScheduleCalls {
      * A schedule as operators see it.
      *
      * @param nextIncremental 0 if there will be none
-     * @param lastSuccess the timestamp of its newest complete backup, or 0
+     * @param lastSuccess the timestamp of its newest complete backup or round, or 0
      * @param lagSeconds for a continuous one with a backup, the age of the newest moment that can be restored
      * @param running its unfinished jobs
      * @param missed why a backup that was due has not been made, until a later one succeeds

@@ -117,12 +117,20 @@ final class ContinuousSchedules {
     /** The age of the newest moment that can be restored. If none can, the schedule's own age. Null unless it is continuous and has had a backup. */
     @Nullable
     Double lagSeconds(Schedule schedule) {
-        long restorable =
-                restorableTo.getOrDefault(schedule.id(), store.reachOf(schedule).saved());
+        long restorable = restorableTo(schedule);
         long newest = restorable == 0 ? schedule.createdAt() : restorable;
         return schedule.continuous() && schedule.lastSuccess() > 0
                 ? (Double) (TimeUnit.NANOSECONDS.toMillis(Math.max(0, term.time() - newest)) / 1e3)
                 : null;
+    }
+
+    /** The moment that its newest backup or restorable round holds, or 0 before its first full. */
+    long lastSuccess(Schedule schedule) {
+        return schedule.lastSuccess() == 0 ? 0 : Math.max(schedule.lastSuccess(), restorableTo(schedule));
+    }
+
+    private long restorableTo(Schedule schedule) {
+        return restorableTo.getOrDefault(schedule.id(), store.reachOf(schedule).saved());
     }
 
     List<String> warnings(Schedule schedule) {

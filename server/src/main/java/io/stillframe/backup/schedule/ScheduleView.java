@@ -60,7 +60,7 @@ final class ScheduleView {
                 TimeUnit.NANOSECONDS.toSeconds(schedule.keepNanos()),
                 schedule.paused() ? 0 : schedule.full().next(),
                 incremental == null || schedule.paused() ? 0 : incremental.next(),
-                schedule.lastSuccess(),
+                continuous.lastSuccess(schedule),
                 coordinator.unfinishedOf(schedule.id()).stream().map(Job::id).toList(),
                 schedule.missed(),
                 schedule.paused(),
