@@ -2,13 +2,17 @@ package io.stillframe.console;
 
 import static io.stillframe.cli.Launcher.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.stillframe.cli.Launcher;
 import io.stillframe.cli.ProcessCluster;
+import io.stillframe.client.ClientOptions;
+import io.stillframe.client.StillframeClient;
 import io.stillframe.net.Tls;
+import io.stillframe.protocol.Key;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -20,6 +24,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -66,6 +71,7 @@ class SecureConsoleTest {
     @Test
     void everyNodeReportsEachMetricThatTheAlertsAndTheManualName() throws Exception {
         String named = Files.readString(Launcher.CHECKOUT.resolve("deploy/alerts.yml"))
+                + Files.readString(Launcher.CHECKOUT.resolve("deploy/grafana.json"))
                 + Files.readString(Launcher.CHECKOUT.resolve("docs/monitoring.md"));
         List<String> metrics = Pattern.compile("stillframe_[a-z_]+")
                 .matcher(named)
@@ -79,6 +85,29 @@ class SecureConsoleTest {
             eventually("the schedule has a backup", () -> metrics(asked).contains("schedule_lag_seconds{"));
             assertThat(metrics(node)).contains(metrics).contains("stillframe_cluster_nodes 3.0");
         }
+    }
+
+    @Test
+    void readsAreTimedAndErrorsAreCounted() throws IOException {
+        Key key = Key.of("key");
+        try (StillframeClient client =
+                StillframeClient.connect(ClientOptions.of(cluster.address(0)), Tls.load(cluster.certs()))) {
+            IntStream.range(0, 170).forEach(_ -> client.get(key));
+            assertThatThrownBy(() -> client.getAsOf(key, Long.MAX_VALUE - 1)).hasMessageContaining("future");
+        }
+
+        assertThat(sumOf("stillframe_read_duration_seconds_count{kind=\"get\"}"))
+                .isBetween(5.0, 15.0);
+        assertThat(sumOf("stillframe_request_errors_total{code=\"FUTURE\"}")).isEqualTo(1);
+    }
+
+    private static double sumOf(String series) {
+        return IntStream.range(0, NODES)
+                .boxed()
+                .flatMap(node -> metrics(node).lines())
+                .filter(line -> line.startsWith(series))
+                .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+                .sum();
     }
 
     @Test

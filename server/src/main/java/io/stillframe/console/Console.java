@@ -7,6 +7,7 @@ import io.stillframe.meta.Cluster;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.range.WriteTrace;
+import io.stillframe.rpc.server.RequestWatcher;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,10 @@ public final class Console implements AutoCloseable {
     /** Any thread may call it. */
     public void recordWrite(WriteTrace write) {
         metrics.writes.record(write);
+    }
+
+    public RequestWatcher requestWatcher() {
+        return metrics.requests;
     }
 
     public void watchClock(LongSupplier uncertaintyNanos) {

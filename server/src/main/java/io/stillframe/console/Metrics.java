@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's metrics, and the cluster's, in Prometheus's text format. */
 final class Metrics {
     final WriteMetrics writes = new WriteMetrics();
+    final RequestMetrics requests = new RequestMetrics();
 
     private final NodeMemory memory;
     private final @Nullable Tls tls;
@@ -37,6 +38,7 @@ final class Metrics {
     HttpAnswer scrape(Description node, long scannedBytes, @Nullable Figures figures) {
         PrometheusRegistry registry = new PrometheusRegistry();
         writes.register(registry);
+        requests.register(registry);
         ProcessMetrics.builder().register(registry);
         JvmMemoryMetrics.builder().register(registry);
         JvmGarbageCollectorMetrics.builder().register(registry);

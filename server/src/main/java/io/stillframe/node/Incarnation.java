@@ -75,7 +75,8 @@ final class Incarnation {
                             listener,
                             options.singleNode(),
                             Release.CURRENT),
-                    new Node.Watcher(onJoined.andThen(console::attach), console::recordWrite));
+                    new Node.Watcher(
+                            onJoined.andThen(console::attach), console::recordWrite, console.requestWatcher()));
             closers.push(node::close);
             console.watchClock(node::clockUncertaintyNanos);
             console.listen(endpoints.listen(NodeOptions.HTTP_PORT_OFFSET), node::describe, node::catchingUp);

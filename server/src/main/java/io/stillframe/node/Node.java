@@ -20,6 +20,7 @@ import io.stillframe.range.WriteTrace;
 import io.stillframe.range.olddisk.DiskAge;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
+import io.stillframe.rpc.server.RequestWatcher;
 import io.stillframe.rpc.server.RpcServer;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
@@ -63,7 +64,7 @@ public final class Node implements Self {
     private volatile boolean stopping;
 
     /** Hears of the cluster on the control loop, before the node can lead, and of served writes on any thread. */
-    record Watcher(Consumer<Cluster> onJoined, Consumer<WriteTrace> onWrite) {}
+    record Watcher(Consumer<Cluster> onJoined, Consumer<WriteTrace> onWrite, RequestWatcher requests) {}
 
     private Node(NodeConfig config, Watcher watcher) {
         this.watcher = watcher;
@@ -71,7 +72,7 @@ public final class Node implements Self {
         Environment environment = config.environment();
         loop = environment.newLoop("control");
         files = new NodeFiles(config.disk(), environment.newWorkers("files", 1), loop);
-        server = new RpcServer(environment, this);
+        server = new RpcServer(environment, this, watcher.requests());
         loop.repeat(RpcServer.REVIEW_PERIOD, server::reviewBacklogs);
         caller = new RpcCaller(environment, loop, this);
         enrolment = files.load(Identity.blank(environment.newRandom(), config.address()))
@@ -80,7 +81,7 @@ public final class Node implements Self {
 
     /** Returns once it listens, and goes on starting in the background. */
     public static Node start(NodeConfig config) {
-        return start(config, new Watcher(_ -> {}, _ -> {}));
+        return start(config, new Watcher(_ -> {}, _ -> {}, RequestWatcher.NONE));
     }
 
     static Node start(NodeConfig config, Watcher watcher) {

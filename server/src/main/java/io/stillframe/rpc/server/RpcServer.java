@@ -27,6 +27,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,8 @@ public final class RpcServer implements AutoCloseable {
     final NodeMemory memory;
     final Backlogs backlogs;
     final ClientCount clients;
+    final RequestWatcher watcher;
+    final LongSupplier nanoTime;
 
     /** Decodes large requests, and encodes their answers. */
     final Executor largeRequests;
@@ -55,6 +58,12 @@ public final class RpcServer implements AutoCloseable {
             Class<?> type, Role least, BiFunction<byte[], ByteBuffer, CompletableFuture<?>> answer) {}
 
     public RpcServer(Environment environment, Self self) {
+        this(environment, self, RequestWatcher.NONE);
+    }
+
+    public RpcServer(Environment environment, Self self, RequestWatcher watcher) {
+        this.watcher = watcher;
+        this.nanoTime = environment::steadyNanos;
         this.network = environment.network();
         this.self = self;
         memory = environment.memory();

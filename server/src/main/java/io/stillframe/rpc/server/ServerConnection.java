@@ -18,6 +18,7 @@ import io.stillframe.rpc.Hello;
 import io.stillframe.runtime.Futures;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,9 @@ final class ServerConnection implements Network.Receiver {
     private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
     private static final Response NO_ROOM_TO_RECEIVE = new Response.Failure(
             ErrorCode.OVERLOADED, "too many large requests are arriving at this node; retry after a pause");
+
+    /** A prime, so that it does not fall into step with a client's pattern of requests. */
+    private static final int TIMED_ONE_IN = 17;
 
     private enum Phase {
         GREETING,
@@ -190,13 +194,23 @@ final class ServerConnection implements Network.Receiver {
         Backlog.Part backlog = backlogs.of(request, size);
         long cost = Backlogs.footprint(request, size);
         if (admit(id, backlog, cost)) {
-            server.serve(
-                    request,
-                    response -> responder.execute(() -> {
-                        backlog.finish(cost);
-                        respond(id, response);
-                    }));
+            Consumer<Response> reply = response -> responder.execute(() -> {
+                backlog.finish(cost);
+                respond(id, response);
+            });
+            boolean isRead = request instanceof Request.Get || request instanceof Request.Scan;
+            server.serve(request, isRead && id % TIMED_ONE_IN == 0 ? timed(request, reply) : reply);
         }
+    }
+
+    private Consumer<Response> timed(Request read, Consumer<Response> reply) {
+        long startNanos = server.nanoTime.getAsLong();
+        return response -> {
+            if (isRead(response)) {
+                server.watcher.onRead(read, server.nanoTime.getAsLong() - startNanos);
+            }
+            reply.accept(response);
+        };
     }
 
     /** Returns the request's size. */
@@ -235,14 +249,26 @@ final class ServerConnection implements Network.Receiver {
 
     private void respond(long id, Response response) {
         byte[] frame = Frames.response(id, server.self.now(), knowsExpiry ? response : response.withoutDeadlines());
-        if (!connection.send(frame)) {
-            boolean read = response instanceof Response.Values || response instanceof Response.Rows;
-            respondOrClose(id, undelivered(frame, !read));
+        if (connection.send(frame)) {
+            countFailure(response);
+        } else {
+            respondOrClose(id, undelivered(frame, !isRead(response)));
+        }
+    }
+
+    private static boolean isRead(Response response) {
+        return response instanceof Response.Values || response instanceof Response.Rows;
+    }
+
+    private void countFailure(Response response) {
+        if (response instanceof Response.Failure failure) {
+            server.watcher.onFailure(failure.code());
         }
     }
 
     /** A caller that cannot be told anything must at least learn that its requests are lost. */
     private void respondOrClose(long id, Response small) {
+        countFailure(small);
         if (!connection.send(Frames.response(id, server.self.now(), small))) {
             connection.close();
         }

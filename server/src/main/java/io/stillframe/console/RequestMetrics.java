@@ -1,0 +1,56 @@
+package io.stillframe.console;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Request;
+import io.stillframe.rpc.server.RequestWatcher;
+import java.util.List;
+
+/** How long reads take on this node, and how many requests it refuses. */
+final class RequestMetrics implements RequestWatcher {
+    private static final String GET = "get";
+    private static final String MULTI_GET = "multiget";
+    private static final String SCAN = "scan";
+
+    private final Histogram reads = Histogram.builder()
+            .name("stillframe_read_duration_seconds")
+            .help("Time from receiving a read to having its answer, for a sample of this node's reads")
+            .labelNames("kind")
+            .classicOnly()
+            .classicUpperBounds(0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1, 10)
+            .withoutExemplars()
+            .build();
+    private final Counter errors = Counter.builder()
+            .name("stillframe_request_errors_total")
+            .help("Requests that this node has answered with an error, also those that were then retried")
+            .labelNames("code")
+            .withoutExemplars()
+            .build();
+
+    /** A series that appeared with its first error would show no rate for it. */
+    RequestMetrics() {
+        List.of(GET, MULTI_GET, SCAN).forEach(reads::initLabelValues);
+        for (ErrorCode code : ErrorCode.values()) {
+            errors.initLabelValues(code.name());
+        }
+    }
+
+    @Override
+    public void onRead(Request read, long nanos) {
+        String kind = read instanceof Request.Get get ? (get.keys().size() == 1 ? GET : MULTI_GET) : SCAN;
+        reads.labelValues(kind).observe(Unit.nanosToSeconds(nanos));
+    }
+
+    @Override
+    public void onFailure(ErrorCode code) {
+        errors.labelValues(code.name()).inc();
+    }
+
+    void register(PrometheusRegistry registry) {
+        registry.register(reads);
+        registry.register(errors);
+    }
+}

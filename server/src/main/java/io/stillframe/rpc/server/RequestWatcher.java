@@ -1,0 +1,14 @@
+package io.stillframe.rpc.server;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Request;
+
+/** Hears how a node answers requests for keys, on any thread. */
+public interface RequestWatcher {
+    RequestWatcher NONE = new RequestWatcher() {};
+
+    /** For a sample of the gets and scans that succeed. */
+    default void onRead(Request read, long nanos) {}
+
+    default void onFailure(ErrorCode code) {}
+}
