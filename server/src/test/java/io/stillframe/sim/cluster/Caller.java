@@ -145,7 +145,8 @@ final class Caller {
 
     void scan(Span span, long asOf, int limit) {
         LongConsumer chosen = asOf == Request.LATEST ? history.beginNow("A scan", span) : _ -> {};
-        Direction direction = limit % 2 == 0 ? Direction.FORWARD : Direction.REVERSE;
+        // A node of the previous release cannot scan in reverse.
+        Direction direction = upgrades || limit % 2 == 0 ? Direction.FORWARD : Direction.REVERSE;
         track("scans", client.scan(span, asOf, limit, direction), true, page -> {
             chosen.accept(page.timestamp());
             history.scanned(direction.arrange(page.rows()), direction.covered(span, page.resume()), page.timestamp());
