@@ -24,7 +24,7 @@ final class PackedFile implements FileParts {
     public Part next(int bytes) {
         long rowBytes = 0;
         // Nothing comes out of the writer until a block has ended, and only the first part may be at offset 0.
-        for (int count = 1; !isFinished() && (rowBytes < bytes || !writer.hasUntakenBytes()); count++) {
+        for (int count = 1; !isFinished() && (rowBytes < bytes || writer.untakenBytes() == 0); count++) {
             rowBytes += rows.rowBytes();
             writer.add(rows);
             rows.next();

@@ -12,14 +12,10 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import net.jpountz.lz4.LZ4Compressor;
-import net.jpountz.lz4.LZ4Factory;
 import org.jspecify.annotations.Nullable;
 
 /** Packs sorted rows into one {@link Segment}, and hands its bytes out a part at a time. */
 public final class SegmentWriter {
-    private static final LZ4Compressor LZ4 = LZ4Factory.fastestInstance().fastCompressor();
-
     /** The index may hold a key for each block, so long keys get long blocks. */
     private static final int BLOCK_BYTES_PER_KEY_BYTE = 8;
 
@@ -35,6 +31,7 @@ public final class SegmentWriter {
     private final boolean stamped;
     private final Bytes file = new Bytes();
     private final Bytes block = new Bytes();
+    private final BlockCompressor compressor = new BlockCompressor();
     private final IndexWriter index;
     private Cursor start = Interval.END;
     private Key lastKeyOfLastBlock = Key.EMPTY;
@@ -141,8 +138,8 @@ public final class SegmentWriter {
         return new CopiedSlice(seal(), interval, rowBytes);
     }
 
-    boolean hasUntakenBytes() {
-        return file.size() > 0;
+    int untakenBytes() {
+        return file.size();
     }
 
     /** Ends the last block, and adds the rest of the index. There must be a row. */
@@ -200,10 +197,9 @@ public final class SegmentWriter {
     }
 
     private void endBlock(boolean last) {
-        int at = file.extend(IndexPage.BLOCK_HEADER_BYTES + LZ4.maxCompressedLength(block.size()));
-        int length = IndexPage.BLOCK_HEADER_BYTES
-                + LZ4.compress(block.array(), 0, block.size(), file.array(), at + IndexPage.BLOCK_HEADER_BYTES);
-        file.truncate(at + length);
+        int at = file.extend(IndexPage.BLOCK_HEADER_BYTES);
+        compressor.compress(block, file);
+        int length = file.size() - at;
         IndexPage.sealBlock(file.array(), at, length, block.size(), takenBytes + at, (int) id);
         Separators.Separator first = Separators.Separator.of(block.array(), lastKeyOfLastBlock, lastRowAt == 0);
         index.addBlock(first, takenBytes + at, block.size());
