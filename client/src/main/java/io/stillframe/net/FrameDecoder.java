@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Cuts a byte stream into frames. Memory follows the bytes received, never the length that a header claims, and a
  * sender that stalls before its first frame or in the middle of any frame is cut off. When too many large frames
- * are arriving at once, those that their receiver refuses are skipped, and the connection goes on.
+ * are arriving at once, those that their receiver refuses are skipped, and the connection goes on. Only a receiver can
+ * choose to believe a header, by giving a {@link Network.Tail}.
  */
 final class FrameDecoder extends ByteToMessageDecoder {
     /** Small enough for any connection to hold whatever the budget says, so that ordinary traffic is never cut off. */
@@ -39,7 +41,9 @@ final class FrameDecoder extends ByteToMessageDecoder {
     private final Duration stallMax;
     private final Consumer<byte[]> receiver;
     private final Predicate<byte[]> refuses;
+    private final BiFunction<byte[], Integer, Network.@Nullable Tail> tailOf;
     private final Runnable onSlowFrame;
+    private final TailReader tails = new TailReader();
     private boolean timingFrame;
     private long frameNotedNanos;
     private int budgetedBytes;
@@ -53,7 +57,9 @@ final class FrameDecoder extends ByteToMessageDecoder {
             Duration stallMax,
             Consumer<byte[]> receiver,
             Predicate<byte[]> refuses,
+            BiFunction<byte[], Integer, Network.@Nullable Tail> tailOf,
             Runnable onSlowFrame) {
+        this.tailOf = tailOf;
         this.onSlowFrame = onSlowFrame;
         this.refuses = refuses;
         this.budget = budget;
@@ -63,6 +69,9 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
+        if (isPlain(context)) {
+            tails.readDirectlyFrom(context.channel());
+        }
         watchForStall(context);
     }
 
@@ -82,6 +91,9 @@ final class FrameDecoder extends ByteToMessageDecoder {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
         skip(in);
+        if (tails.read(in)) {
+            timingFrame = false;
+        }
         while (in.readableBytes() >= Integer.BYTES) {
             int length = in.getInt(in.readerIndex());
             if (length < 0 || length > Limits.FRAME_BYTES_MAX) {
@@ -89,6 +101,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
                 throw new DecoderException(describeBadLength(context, length));
             }
             if (in.readableBytes() - Integer.BYTES < length) {
+                offerTail(in, length);
                 break;
             }
             byte[] frame = new byte[length];
@@ -98,16 +111,32 @@ final class FrameDecoder extends ByteToMessageDecoder {
             receiver.accept(frame);
         }
         progressed = sawFrame;
-        if (hasNoRoomFor(in.readableBytes())
-                && refuses.test(ByteBufUtil.getBytes(in, in.readerIndex() + Integer.BYTES, START_BYTES))) {
+        if (hasNoRoomFor(in.readableBytes()) && refuses.test(startOf(in))) {
             bytesToSkip = in.readInt();
             skip(in);
         }
-        hold(in.readableBytes());
+        hold(in.readableBytes() + tails.frameBytes());
         if (isInsideFrame()) {
             watchForStall(context);
             noteProgress(context.executor().ticker().nanoTime());
         }
+    }
+
+    private void offerTail(ByteBuf in, int length) {
+        boolean fit = length > UNBUDGETED_BYTES && in.readableBytes() >= Integer.BYTES + START_BYTES;
+        Network.Tail tail = fit && !hasNoRoomFor(length) ? tailOf.apply(startOf(in), length) : null;
+        if (tail != null) {
+            tails.begin(tail, length);
+            tails.read(in.skipBytes(Integer.BYTES));
+        }
+    }
+
+    private static byte[] startOf(ByteBuf in) {
+        return ByteBufUtil.getBytes(in, in.readerIndex() + Integer.BYTES, START_BYTES);
+    }
+
+    private static boolean isPlain(ChannelHandlerContext context) {
+        return context.pipeline().get(SslHandler.class) == null;
     }
 
     private void noteProgress(long nowNanos) {
@@ -140,7 +169,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
     }
 
     private boolean isInsideFrame() {
-        return bytesToSkip > 0 || actualReadableBytes() > 0;
+        return bytesToSkip > 0 || tails.frameBytes() > 0 || actualReadableBytes() > 0;
     }
 
     /** A frame that is alone always has room. */
@@ -182,8 +211,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
     private static String describeBadLength(ChannelHandlerContext context, int length) {
         int firstByte = length >>> 24;
-        boolean plain = context.pipeline().get(SslHandler.class) == null;
-        return plain && firstByte >= TLS_RECORD_MIN && firstByte <= TLS_RECORD_MAX
+        return isPlain(context) && firstByte >= TLS_RECORD_MIN && firstByte <= TLS_RECORD_MAX
                 ? "the other end uses TLS; connect with certificates"
                 : "a frame is over the size limit, or this is not Stillframe's native protocol";
     }

@@ -78,7 +78,9 @@ public final class NettyConnection extends ChannelInboundHandlerAdapter implemen
         };
         opened.pipeline()
                 .addLast(
-                        new FrameDecoder(halfReceived, READ_STALL_MAX, frames, this::refuses, this::onSlowFrame), this);
+                        new FrameDecoder(
+                                halfReceived, READ_STALL_MAX, frames, this::refuses, this::tailOf, this::onSlowFrame),
+                        this);
     }
 
     @Override
@@ -134,9 +136,28 @@ public final class NettyConnection extends ChannelInboundHandlerAdapter implemen
         try {
             receiver.onFrame(frame);
         } catch (Throwable failure) {
-            loop.onFailure().accept(failure);
-            fail(failure);
+            onReceiverFailed(failure);
         }
+    }
+
+    private Network.@Nullable Tail tailOf(byte[] start, int frameBytes) {
+        Network.Tail tail = receiver == null || !established || closing ? null : receiver.tailOf(start, frameBytes);
+        return tail == null ? null : new Network.Tail(tail.room(), head -> deliver(head, tail));
+    }
+
+    private void deliver(byte[] head, Network.Tail tail) {
+        try {
+            if (!closing) {
+                tail.onFilled().accept(head);
+            }
+        } catch (Throwable failure) {
+            onReceiverFailed(failure);
+        }
+    }
+
+    private void onReceiverFailed(Throwable failure) {
+        loop.onFailure().accept(failure);
+        fail(failure);
     }
 
     private void onSlowFrame() {

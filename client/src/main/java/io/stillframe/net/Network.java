@@ -1,8 +1,11 @@
 package io.stillframe.net;
 
 import io.stillframe.runtime.Loop;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Opens connections. Addresses are {@code host:port}. */
 public interface Network {
@@ -17,6 +20,14 @@ public interface Network {
         return CompletableFuture.completedFuture(List.of(address));
     }
 
+    /**
+     * Takes a frame in place of {@link Receiver#onFrame}.
+     *
+     * @param room is filled with the frame's last bytes
+     * @param onFilled then gets those before them
+     */
+    record Tail(ByteBuffer room, Consumer<byte[]> onFilled) {}
+
     /** Gets one connection's frames, in order. */
     interface Receiver {
         void onFrame(byte[] frame);
@@ -27,6 +38,11 @@ public interface Network {
          */
         default boolean refuses(byte[] start) {
             return false;
+        }
+
+        /** A large frame of this length is arriving. A receiver that trusts its sender may say where its end is to go. */
+        default @Nullable Tail tailOf(byte[] start, int frameBytes) {
+            return null;
         }
 
         /** Bytes of a frame are still arriving. It is called a few times a second while that lasts. */

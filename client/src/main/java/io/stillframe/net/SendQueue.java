@@ -1,6 +1,7 @@
 package io.stillframe.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.stillframe.flow.Account;
 import io.stillframe.flow.MemoryBudget;
@@ -26,11 +27,23 @@ final class SendQueue {
     private static final long UNBUDGETED_BYTES = 64 << 10;
 
     private static final int WRITE_BYTES_MAX = 128 << 10;
+
+    /** Of a direct tail, which is not copied. TLS encrypts this much at once. */
+    private static final int UNCOPIED_BYTES_MAX = 1 << 20;
+
     private static final int FRAMES_PER_CHUNK = 64;
 
     private record Frame(byte[] head, ByteBuffer tail) {
         int length() {
             return head.length + tail.remaining();
+        }
+
+        int copiedLength() {
+            return tail.isDirect() ? head.length : length();
+        }
+
+        ByteBuffer sliceOfTail(int offset, int bytes) {
+            return tail.slice(tail.position() + offset - head.length, bytes);
         }
 
         /** It stays in memory whole until its last byte has been written. */
@@ -42,7 +55,7 @@ final class SendQueue {
             int fromHead = Math.clamp(head.length - offset, 0, bytes);
             into.writeBytes(head, Math.min(offset, head.length), fromHead);
             if (fromHead < bytes) {
-                into.writeBytes(tail.slice(tail.position() + offset + fromHead - head.length, bytes - fromHead));
+                into.writeBytes(sliceOfTail(offset + fromHead, bytes - fromHead));
             }
         }
     }
@@ -77,7 +90,9 @@ final class SendQueue {
 
     /** Writes one buffer, if the socket has kept up. Returns whether anything is left. */
     boolean writeTo(Channel channel) {
-        if (!isEmpty() && channel.isWritable()) {
+        if (current != null && currentOffset >= current.copiedLength() && channel.isWritable()) {
+            writeUncopied(current, channel);
+        } else if (!isEmpty() && channel.isWritable()) {
             int capacity = Math.clamp(account.heldBytes(), Integer.BYTES, WRITE_BYTES_MAX);
             ByteBuf buffer = channel.alloc().ioBuffer(capacity, capacity);
             account.release(fill(buffer));
@@ -96,6 +111,17 @@ final class SendQueue {
         }
     }
 
+    private void writeUncopied(Frame frame, Channel channel) {
+        ByteBuffer slice =
+                frame.sliceOfTail(currentOffset, Math.min(frame.length() - currentOffset, UNCOPIED_BYTES_MAX));
+        currentOffset += slice.remaining();
+        if (currentOffset == frame.length()) {
+            account.release(frame.footprint());
+            current = null;
+        }
+        channel.writeAndFlush(Unpooled.wrappedBuffer(slice), channel.voidPromise());
+    }
+
     private boolean isEmpty() {
         return current == null && frames.isEmpty();
     }
@@ -112,7 +138,7 @@ final class SendQueue {
                 buffer.writeInt(current.length());
                 currentOffset = 0;
             }
-            int bytes = Math.min(current.length() - currentOffset, buffer.writableBytes());
+            int bytes = Math.min(current.copiedLength() - currentOffset, buffer.writableBytes());
             current.copy(currentOffset, bytes, buffer);
             currentOffset += bytes;
             if (currentOffset < current.length()) {

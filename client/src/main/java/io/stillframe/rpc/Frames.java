@@ -92,6 +92,22 @@ public final class Frames {
                 .toBytes();
     }
 
+    /** How much of the frame that starts so is a call's cargo. Not positive if there is none, or the start does not tell. */
+    public static int cargoBytes(byte[] start, int frameBytes) {
+        try {
+            ByteReader in = new ByteReader(start);
+            if (FrameKind.read(in) != FrameKind.CALL) {
+                return 0;
+            }
+            in.readVarint();
+            in.skip(in.readInt());
+            int jsonBytes = in.readInt();
+            return frameBytes - in.skip(0) - jsonBytes;
+        } catch (StillframeException tooShort) {
+            return 0;
+        }
+    }
+
     public static byte[] reply(long id, long clock, Object reply) {
         return FrameKind.REPLY
                 .start(HEADER_BYTES)

@@ -10,9 +10,14 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.Limits;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -24,7 +29,29 @@ class FrameDecoderTest {
     private final MemoryBudget budget = new MemoryBudget("input", 1 << 20);
     private final List<byte[]> frames = new ArrayList<>();
     private final List<byte[]> refused = new ArrayList<>();
+    private final Queue<Network.Tail> tails = new ArrayDeque<>();
     private int slowFrameCalls;
+
+    @Property(tries = 50)
+    void aTailIsFilledAndChargedUntilItIsWhole(@ForAll @IntRange(min = 7, max = 60_000) int step) {
+        byte[] large = new byte[200_000];
+        new Random(step).nextBytes(large);
+        ByteBuf stream = Unpooled.buffer().writeInt(large.length).writeBytes(large);
+        stream.writeInt(1).writeByte(7);
+        ByteBuffer room = ByteBuffer.allocateDirect(large.length - 100);
+        EmbeddedChannel channel = open();
+        tails.add(new Network.Tail(room, frames::add));
+
+        while (stream.isReadable()) {
+            channel.writeInbound(stream.readBytes(Math.min(step, stream.readableBytes())));
+            if (room.position() > 0) {
+                assertThat(budget.heldBytes()).isEqualTo(room.hasRemaining() ? large.length : 0);
+            }
+        }
+
+        assertThat(frames).containsExactly(Arrays.copyOf(large, 100), new byte[] {7});
+        assertThat(room.flip()).isEqualTo(ByteBuffer.wrap(large).position(100));
+    }
 
     @Example
     void aFrameThatTakesLongIsReportedWhileItsBytesArrive() {
@@ -100,8 +127,13 @@ class FrameDecoderTest {
 
     private EmbeddedChannel open() {
         frames.clear();
-        return new EmbeddedChannel(
-                new FrameDecoder(budget, Duration.ofSeconds(10), frames::add, refused::add, () -> slowFrameCalls++));
+        return new EmbeddedChannel(new FrameDecoder(
+                budget,
+                Duration.ofSeconds(10),
+                frames::add,
+                refused::add,
+                (start, length) -> tails.poll(),
+                () -> slowFrameCalls++));
     }
 
     private static void idle(EmbeddedChannel channel) {

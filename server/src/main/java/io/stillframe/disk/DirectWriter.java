@@ -63,9 +63,8 @@ public final class DirectWriter implements AutoCloseable {
 
     /** Leaves the part's position as it is. */
     public synchronized void append(ByteBuffer part) throws IOException {
-        ByteBuffer aligned = ALIGNED.get();
-        for (int done = 0; done < part.remaining(); ) {
-            aligned.clear().put(unwritten);
+        for (int done = writeInPlace(part); done < part.remaining(); ) {
+            ByteBuffer aligned = ALIGNED.get().clear().put(unwritten);
             int length = Math.min(aligned.remaining(), part.remaining() - done);
             aligned.put(part.slice(part.position() + done, length));
             done += length;
@@ -93,6 +92,18 @@ public final class DirectWriter implements AutoCloseable {
             closed = true;
             LibC.close(descriptor);
         }
+    }
+
+    /** Writes the part's whole blocks from where they lie, if the disk can take them from there. Gives their bytes. */
+    private int writeInPlace(ByteBuffer part) throws IOException {
+        if (unwritten.hasRemaining() || !part.isDirect() || part.alignmentOffset(part.position(), BLOCK_BYTES) != 0) {
+            return 0;
+        }
+        int whole = part.remaining() - part.remaining() % BLOCK_BYTES;
+        for (int done = 0; done < whole; done += WRITE_BYTES_MAX) {
+            write(part.slice(part.position() + done, Math.min(WRITE_BYTES_MAX, whole - done)));
+        }
+        return whole;
     }
 
     private void write(ByteBuffer blocks) throws IOException {

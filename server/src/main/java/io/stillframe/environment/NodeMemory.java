@@ -72,6 +72,7 @@ public final class NodeMemory {
     private final Map<Share, MemoryBudget> budgets = new EnumMap<>(Share.class);
 
     private final MemoryBudget gatheredReads;
+    private final CargoBuffers cargoBuffers = new CargoBuffers();
 
     public NodeMemory(long heapBytes) {
         this.heapBytes = heapBytes;
@@ -114,6 +115,10 @@ public final class NodeMemory {
     /** The part of the replies' budget for the rows of reads that still wait for other ranges. */
     public MemoryBudget gatheredReads() {
         return gatheredReads;
+    }
+
+    public CargoBuffers cargoBuffers() {
+        return cargoBuffers;
     }
 
     public List<MemoryBudget> budgets() {

@@ -1,5 +1,6 @@
 package io.stillframe.range;
 
+import io.stillframe.environment.CargoBuffers;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Route;
 import io.stillframe.storage.run.Parcel;
@@ -37,6 +38,9 @@ public interface ParcelPost {
     Delivery deliveryFor(long job, Key key);
 
     ParcelWriter newWriter(Waybill waybill);
+
+    /** For the parts. */
+    CargoBuffers buffers();
 
     /** Stores the next part. Once the last one has been stored, the parcel is durable here. */
     CompletableFuture<Void> receive(Waybill waybill, int offset, ByteBuffer part, boolean last);

@@ -132,7 +132,7 @@ public final class Loader {
         return new BackupFeed(
                 loop,
                 extent,
-                span -> new ParcelFeed(courier, blocking, rows, span),
+                span -> new ParcelFeed(courier, blocking, throttle, rows, span),
                 span -> new LogFeed(fence, new BackupRows(blocking, () -> rows.apply(span))));
     }
 

@@ -6,7 +6,6 @@ import io.stillframe.archive.format.VersionSource;
 import io.stillframe.backup.restore.ParcelCalls.StoreParcel;
 import io.stillframe.backup.work.Blocking;
 import io.stillframe.backup.work.Totals;
-import io.stillframe.environment.Courtesy;
 import io.stillframe.mvcc.VersionView;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
@@ -15,7 +14,6 @@ import io.stillframe.protocol.Step;
 import io.stillframe.range.ParcelPost;
 import io.stillframe.range.ParcelPost.Waybill;
 import io.stillframe.storage.run.Parcel;
-import io.stillframe.storage.run.ParcelWriter;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -30,13 +28,11 @@ final class ParcelFeed implements Feed {
     /** Nothing counts until its parcel ends, so this bounds the work that a crash loses at a low rate. */
     private static final long PARCEL_NANOS_MAX = Duration.ofSeconds(3).toNanos();
 
-    /** Counts for a row's header, so that a part of tiny rows is not huge. */
-    private static final int ROW_OVERHEAD_BYTES = 16;
-
-    private static final int ROWS_PER_COURTESY = 16;
+    private static final int PART_BYTES_MIN = 512;
 
     private final Courier courier;
     private final Blocking blocking;
+    private final Throttle throttle;
     private final Function<Span, VersionSource> liveKeys;
 
     /** What has not been committed. */
@@ -47,53 +43,18 @@ final class ParcelFeed implements Feed {
     /** The first key that is in no part yet. */
     private @Nullable Key upcoming;
 
-    private @Nullable Packing packing;
+    private @Nullable Shipment shipment;
 
-    private static final class Packing {
-        final ParcelPost.Delivery delivery;
-        final RangeDescriptor range;
-        final Waybill waybill;
-        final ParcelWriter writer;
-        final long startNanos;
-        int sentBytes;
-        long versions;
-        long logicalBytes;
+    /** What is being filled. Its size is a power of two, so that every replica can write it to the disk as it is. */
+    private @Nullable ByteBuffer part;
 
-        Packing(ParcelPost.Delivery delivery, Waybill waybill, ParcelWriter writer, long startNanos) {
-            this.delivery = delivery;
-            this.range = delivery.route().range();
-            this.waybill = waybill;
-            this.writer = writer;
-            this.startNanos = startNanos;
-        }
+    private int sentBytes;
 
-        boolean hasRoomFor(@Nullable VersionView row) {
-            return row != null && row.isBeforeEndOf(range.span()) && !writer.isFull();
-        }
+    private record Shipment(ParcelPost.Delivery delivery, Waybill waybill, Packing packing, long startNanos) {}
 
-        /** Counts for how full a part is. */
-        long weight() {
-            return logicalBytes + versions * ROW_OVERHEAD_BYTES;
-        }
-
-        boolean tryAdd(VersionView row, long weightMax) {
-            if (weight() >= weightMax || !hasRoomFor(row)) {
-                return false;
-            }
-            writer.add(row);
-            if (++versions % ROWS_PER_COURTESY == 0) {
-                Courtesy.giveWay();
-            }
-            logicalBytes += row.logicalBytes();
-            return true;
-        }
-    }
-
-    /** The parcel is null unless this is its last part. */
-    private record Part(
-            ByteBuffer bytes, long logicalBytes, @Nullable Parcel parcel) {}
-
-    ParcelFeed(Courier courier, Blocking blocking, Function<Span, VersionSource> liveKeys, Span span) {
+    ParcelFeed(
+            Courier courier, Blocking blocking, Throttle throttle, Function<Span, VersionSource> liveKeys, Span span) {
+        this.throttle = throttle;
         this.courier = courier;
         this.blocking = blocking;
         this.liveKeys = liveKeys;
@@ -105,31 +66,39 @@ final class ParcelFeed implements Feed {
         if (rows == null) {
             return blocking.run(this::open).thenApply(_ -> advance(0, Totals.NONE));
         }
-        Packing open = packing != null ? packing : begin(requireNonNull(upcoming));
-        packing = open;
+        Shipment open = shipment != null ? shipment : begin(requireNonNull(upcoming));
+        shipment = open;
+        ByteBuffer room = part != null ? part : courier.post().buffers().take(partBytes(bytes));
+        part = room;
         boolean overdue = blocking.loop().nanoTime() - open.startNanos >= PARCEL_NANOS_MAX;
-        return blocking.call(() -> pack(open, bytes, overdue)).thenCompose(part -> send(open, part));
+        return blocking.call(() -> pack(open.packing, room, bytes, overdue))
+                .thenCompose(movedBytes -> send(open, room, movedBytes));
     }
 
-    private Packing begin(Key first) {
+    /** About what a step's rows take once they are compressed. */
+    private static int partBytes(int stepBytes) {
+        return Integer.highestOneBit(Math.max(PART_BYTES_MIN, stepBytes * 3 / 4));
+    }
+
+    private Shipment begin(Key first) {
         ParcelPost.Delivery delivery = courier.deliveryFor(first);
-        Waybill waybill = courier.newWaybill(first, delivery.route().range());
-        return new Packing(
+        RangeDescriptor range = delivery.route().range();
+        Waybill waybill = courier.newWaybill(first, range);
+        sentBytes = 0;
+        return new Shipment(
                 delivery,
                 waybill,
-                courier.post().newWriter(waybill),
+                new Packing(courier.post().newWriter(waybill), range.span(), throttle::isLimited),
                 blocking.loop().nanoTime());
     }
 
-    /** Runs on a worker. */
-    private Part pack(Packing open, int bytes, boolean overdue) {
+    /** Runs on a worker. Gives the bytes of the keys and values that it read. */
+    private long pack(Packing packing, ByteBuffer room, int bytes, boolean overdue) {
         VersionSource source = requireNonNull(rows);
-        long before = open.logicalBytes;
-        long weightMax = open.weight() + bytes;
-        source.offerTo(row -> open.tryAdd(row, weightMax));
-        Parcel parcel = overdue || !open.hasRoomFor(source.peek()) ? open.writer.finish() : null;
+        long before = packing.totals().logicalBytes();
+        packing.fill(room, source, bytes, overdue);
         lookAhead(source);
-        return new Part(open.writer.takePart(), open.logicalBytes - before, parcel);
+        return packing.totals().logicalBytes() - before;
     }
 
     private void open() {
@@ -142,20 +111,26 @@ final class ParcelFeed implements Feed {
         upcoming = next == null ? null : next.key();
     }
 
-    private CompletableFuture<Step> send(Packing open, Part part) {
-        Parcel parcel = part.parcel();
-        StoreParcel call = new StoreParcel(open.waybill, open.sentBytes, parcel != null, part.bytes());
-        open.sentBytes += part.bytes().remaining();
-        CompletableFuture<?> stored = courier.store(open.delivery.holders(), call);
+    private CompletableFuture<Step> send(Shipment open, ByteBuffer room, long movedBytes) {
+        Parcel parcel = open.packing.finished();
+        Step uncommitted = new Step(movedBytes, Totals.NONE, rest.start());
+        if (parcel == null && room.hasRemaining()) {
+            return CompletableFuture.completedFuture(uncommitted);
+        }
+        StoreParcel call = new StoreParcel(open.waybill, sentBytes, parcel != null, room.flip());
+        sentBytes += room.remaining();
+        part = null;
+        CompletableFuture<?> stored = courier.store(open.delivery.holders(), call)
+                .thenRun(() -> courier.post().buffers().giveBack(room));
         if (parcel == null) {
-            return stored.thenApply(_ -> new Step(part.logicalBytes(), Totals.NONE, rest.start()));
+            return stored.thenApply(_ -> uncommitted);
         }
         return stored.thenCompose(_ -> courier.ingest(open.waybill, parcel, open.delivery.absent()))
-                .thenApply(_ -> advance(part.logicalBytes(), new Totals(open.versions, open.logicalBytes, 0, 0)));
+                .thenApply(_ -> advance(movedBytes, open.packing.totals()));
     }
 
     private Step advance(long movedBytes, Totals committed) {
-        packing = null;
+        shipment = null;
         if (upcoming == null) {
             return new Step(movedBytes, committed, null);
         }

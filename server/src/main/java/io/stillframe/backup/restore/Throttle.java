@@ -1,5 +1,6 @@
 package io.stillframe.backup.restore;
 
+import io.stillframe.governor.ByteRate;
 import io.stillframe.governor.Flow;
 import java.time.Duration;
 
@@ -26,6 +27,11 @@ public record Throttle(Flow flow) {
 
     public void endStep(int paidBytes, long movedBytes) {
         flow.charge(movedBytes - paidBytes);
+    }
+
+    /** It is unless the node has no requests to serve, or the operator wants all that it can do. */
+    boolean isLimited() {
+        return flow.bytesPerSecond() < ByteRate.UNLIMITED;
     }
 
     /** For an operator. */

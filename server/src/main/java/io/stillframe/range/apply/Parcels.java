@@ -2,6 +2,7 @@ package io.stillframe.range.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import io.stillframe.environment.CargoBuffers;
 import io.stillframe.environment.Knob;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.ErrorCode;
@@ -110,6 +111,11 @@ public final class Parcels implements ParcelPost {
     public ParcelWriter newWriter(Waybill waybill) {
         ByteWriter label = new ByteWriter(64).writeLong(waybill.job()).writeKey(waybill.key());
         return files.newWriter(waybill.parcelId(), label.toBytes());
+    }
+
+    @Override
+    public CargoBuffers buffers() {
+        return node.environment().memory().cargoBuffers();
     }
 
     @Override

@@ -47,6 +47,9 @@ public final class RpcServer implements AutoCloseable {
     /** Decodes large requests, and encodes their answers. */
     final Executor largeRequests;
 
+    /** Reads the connections that bring cargo, so that no client's request waits behind it. */
+    final Loop cargoLoop;
+
     private final ServerNetwork network;
     private final Map<String, CallHandler> callHandlers = new ConcurrentHashMap<>();
     private volatile BiConsumer<Request, Consumer<Response>> requestHandler =
@@ -69,6 +72,7 @@ public final class RpcServer implements AutoCloseable {
         memory = environment.memory();
         backlogs = new Backlogs(memory);
         clients = new ClientCount(ClientCount.affordable(memory, OpenFiles.NATIVE_CLIENTS));
+        cargoLoop = environment.newLoop("cargo");
         largeRequests = environment.newWorkers("large-request", 1);
     }
 

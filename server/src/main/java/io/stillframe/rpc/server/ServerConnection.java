@@ -1,5 +1,6 @@
 package io.stillframe.rpc.server;
 
+import io.stillframe.environment.CargoBuffers;
 import io.stillframe.net.Connection;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.net.Network;
@@ -19,6 +20,8 @@ import io.stillframe.runtime.Futures;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,6 +93,24 @@ final class ServerConnection implements Network.Receiver {
         return phase != Phase.PEER_FRAMES;
     }
 
+    /** A node's cargo goes into memory that is used again as soon as its call has succeeded. */
+    @Override
+    public Network.@Nullable Tail tailOf(byte[] start, int frameBytes) {
+        boolean fromNode = phase == Phase.REQUESTS && !counted && connection.peerRole() == Role.NODE;
+        int bytes = fromNode ? Frames.cargoBytes(start, frameBytes) : 0;
+        if (bytes <= 0) {
+            return null;
+        }
+        CargoBuffers buffers = server.memory.cargoBuffers();
+        ByteBuffer room = buffers.take(bytes);
+        return new Network.Tail(room, head -> {
+            connection.preferLoop(server.cargoLoop);
+            ByteReader in = new ByteReader(head);
+            FrameKind.read(in);
+            onCall(in, _ -> room.flip(), Backlogs.footprint(head) + bytes, () -> buffers.giveBack(room));
+        });
+    }
+
     /** The caller's pings queue behind its frame, so it would otherwise take this node for dead. */
     @Override
     public void onSlowFrame() {
@@ -159,7 +180,7 @@ final class ServerConnection implements Network.Receiver {
                     onRequest(id, Frames.readRequest(in), Runnable::run);
                 }
             }
-            case CALL -> onCall(in.readVarint(), in.readString(), in.readBytes(), in.readRest(), cost);
+            case CALL -> onCall(in, ByteReader::readRest, cost, () -> {});
             default -> throw ByteReader.malformed("a frame is neither a request nor a call");
         }
     }
@@ -223,7 +244,11 @@ final class ServerConnection implements Network.Receiver {
         return size;
     }
 
-    private void onCall(long id, String name, byte[] json, ByteBuffer cargo, long cost) {
+    private void onCall(ByteReader in, Function<ByteReader, ByteBuffer> readCargo, long cost, Runnable onSuccess) {
+        long id = in.readVarint();
+        String name = in.readString();
+        byte[] json = in.readBytes();
+        ByteBuffer cargo = readCargo.apply(in);
         Backlog.Part backlog = cargo.hasRemaining() ? backlogs.cargo : backlogs.calls;
         if (!admit(id, backlog, cost)) {
             return;
@@ -234,7 +259,10 @@ final class ServerConnection implements Network.Receiver {
                     backlog.finish(cost);
                     if (failure != null) {
                         fail(id, name, Futures.unwrap(failure));
-                    } else if (!connection.send(frame)) {
+                        return;
+                    }
+                    onSuccess.run();
+                    if (!connection.send(frame)) {
                         respondOrClose(id, undelivered(frame, true));
                     }
                 });

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.disk.DiskFailureException;
+import io.stillframe.environment.CargoBuffers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -78,6 +79,22 @@ class DiskFolderTest {
             assertThatThrownBy(() -> folder.writeUncached(99, 5000, ByteBuffer.allocate(1), true))
                     .isInstanceOf(DiskFailureException.class);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4096, 5000, 2 * MIB})
+    void partsInAlignedMemoryAreStoredExactly(int partBytes) throws IOException {
+        byte[] content = new byte[2 * partBytes + partBytes / 3];
+        random.nextBytes(content);
+        try (DiskFolder folder = new DiskFolder(directory, -1)) {
+            for (int offset = 0; offset < content.length; offset += partBytes) {
+                int length = Math.min(partBytes, content.length - offset);
+                ByteBuffer part = new CargoBuffers().take(length).put(content, offset, length);
+                folder.writeUncached(1, offset, part.flip(), length < partBytes);
+            }
+        }
+
+        assertThat(Files.readAllBytes(directory.resolve("000000000001.seg"))).isEqualTo(content);
     }
 
     @Test
