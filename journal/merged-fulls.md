@@ -56,7 +56,13 @@ backups from before its key, it then distrusted those.
 A wrong guess: that asking the metadata leader twice for a table gives the same rows. Each call gives a view of its own, so a finished merge
 stayed due, and was "merged" again twice a second.
 
-## The many-days run, which fails
+## A merge is a job
+
+A scheduled merge was at first a row of its schedule, since it needs no checkpoints and holds no history. But it was then missing from `job list`,
+could not be paused, and had retries and warnings of its own. That one row also stood for both "a full is due" and "one is being merged", so a full that fell due
+during a merge was skipped, and nothing could be pruned for another day. Now the row says only that one is due, and a job does the rest.
+
+## The many-days run
 
 `python3 -m faults.days --merge` kills the worker in each merge, and a node in each day of one minute. It ran on six cores of a busy
 machine, where a node was away for 20 s or more at each kill. All four runs stopped before their restores.

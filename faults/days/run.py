@@ -119,8 +119,7 @@ class Days:
         fulls = [job["elapsed_seconds"] for job in jobs if job["kind"] == "full"]
         print(f"{len(jobs) - len(fulls)} incrementals, and fulls of {fulls} s", flush=True)
         require(min(fulls) > RETENTION_SECONDS, "a full backup did not outlast the retention")
-        require({job["id"] for job in jobs} == self._collection.recorded - self._collection.merged,
-                "a backup was deleted too soon")
+        require({job["id"] for job in jobs} == self._collection.recorded, "a backup was deleted too soon")
         if self._worker:
             self._require_merged_fulls(exported=len(fulls))
         require(len(self._collection.list()) < len(jobs), "no backup was deleted")

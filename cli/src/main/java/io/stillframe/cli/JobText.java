@@ -29,7 +29,9 @@ final class JobText {
                 .field("As of", job.asOf() == 0 ? null : Timestamps.format(job.asOf()))
                 .field("Behind by", job.lagSeconds() == null ? null : Text.seconds(job.lagSeconds()))
                 .field("Fingerprint", job.fingerprint())
-                .field(job.kind() == JobKind.IMPORT ? "Keys" : "Versions", Text.count(job.versions()))
+                .field(
+                        job.kind() == JobKind.IMPORT ? "Keys" : "Versions",
+                        job.kind() == JobKind.MERGE ? null : Text.count(job.versions()))
                 .field("Data", sizes(job));
         KeyChanges changes = job.changes();
         if (changes != null) {
@@ -77,6 +79,9 @@ final class JobText {
 
     private static String sizes(JobInfo job) {
         String sizes = Text.bytes(job.doneBytes());
+        if (job.kind() == JobKind.MERGE) {
+            return sizes + " read from the collection";
+        }
         if (job.kind() == JobKind.IMPORT) {
             return sizes;
         }

@@ -95,7 +95,8 @@ final class Observer {
                 .limit(JOBS_SHOWN)
                 .toList();
         Long mapped = jobs.stream()
-                .filter(job -> !job.state().isFinal() && job.kind() != JobKind.FINGERPRINT)
+                .filter(job ->
+                        !job.state().isFinal() && job.kind() != JobKind.FINGERPRINT && job.kind() != JobKind.MERGE)
                 .map(JobInfo::job)
                 .min(Comparator.naturalOrder())
                 .orElse(null);

@@ -250,6 +250,48 @@ class MergingScheduleTest extends ClusterFixture {
     }
 
     @Test
+    void aFullThatFallsDueDuringAPausedMergeFollowsItAtOnce() {
+        JobInfo job = slowMerge();
+        cluster.call(new JobCalls.PauseJob(job.job()));
+        writeUntil(() -> cluster.status().warnings().toString().contains("is late with the full"));
+        assertThat(merged()).isEmpty();
+        assertThat(mergeJobs().getFirst().progress()).isStrictlyBetween(0.0, 1.0);
+
+        cluster.set("export.rate", "100MiB");
+        cluster.call(new JobCalls.ResumeJob(job.job()));
+        pass(20);
+
+        assertThat(merged())
+                .extracting(BackupSummary::id)
+                .hasSize(2)
+                .isEqualTo(mergeJobs().stream().map(JobInfo::id).toList());
+        assertAllIsWell();
+    }
+
+    @Test
+    void aCancelledMergeLeavesNothingAndTheNextMakesUpForIt() {
+        cluster.call(new JobCalls.CancelJob(slowMerge().job()));
+        cluster.set("export.rate", "100MiB");
+        pass(15);
+
+        assertThat(destination.files().keySet()).noneMatch(name -> name.contains("merge"));
+        assertThat(cluster.status().warnings()).singleElement().asString().contains("(merge) was cancelled");
+        writeUntil(() -> mergeJobs().getLast().id() != null);
+        assertAllIsWell();
+    }
+
+    @Test
+    void aMergeOutlivesItsSchedule() {
+        JobInfo job = slowMerge();
+        cluster.call(new ScheduleCalls.DropSchedule(1));
+        cluster.coordinator().cutPower();
+        pass(5);
+
+        assertThat(cluster.completed(job).id()).isEqualTo(merged().getFirst().id());
+        assertExact(merged().getFirst());
+    }
+
+    @Test
     void aDamagedBaseIsNamedAndAFullIsExported() {
         schedule(Duration.ZERO);
         String first = awaitBackup(BackupSummary::startsChain).id();
@@ -352,6 +394,22 @@ class MergingScheduleTest extends ClusterFixture {
     private void schedule(String full, String keyFile, Duration keep, Pace pace, boolean fingerprint) {
         cluster.call(new ScheduleCalls.CreateMergingSchedule(new ScheduleCalls.CreateSchedule(
                 99, TestCluster.URI, keyFile, full, "*/10 * * * * *", keep.toNanos(), false, true, pace, fingerprint)));
+    }
+
+    /** The first merge of a new schedule, once a part of it is done. */
+    private JobInfo slowMerge() {
+        cluster.load(KEYS, 50_000);
+        schedule(Duration.ZERO);
+        awaitBackup(BackupSummary::startsChain);
+        cluster.set("export.rate", "1000KiB");
+        writeUntil(() -> mergeJobs().stream().anyMatch(job -> job.doneBytes() > 0));
+        return mergeJobs().getFirst();
+    }
+
+    private List<JobInfo> mergeJobs() {
+        return cluster.call(new JobCalls.ListJobs()).jobs().stream()
+                .filter(job -> job.kind() == JobKind.MERGE)
+                .toList();
     }
 
     private void watchNodes() {

@@ -9,13 +9,15 @@ public enum JobKind {
     INCREMENTAL,
     RESTORE,
     FINGERPRINT,
-    IMPORT;
+    IMPORT,
+    MERGE;
 
     /** Whether it writes keys behind a fence. To backups, reads and feeds, an import is a restore. */
     public boolean loadsKeys() {
         return this == RESTORE || this == IMPORT;
     }
 
+    /** Whether it exports a backup from the cluster. */
     public boolean isBackup() {
         return this == FULL || this == INCREMENTAL;
     }

@@ -52,11 +52,12 @@ public final class Coordinator {
     private final RestoreProcedure restores;
     private final Procedure imports;
     private final Procedure fingerprints;
+    private final Procedure merges;
     private final Map<Long, PhaseRun> runs = new TreeMap<>();
     private BiConsumer<Job, Changes> endListener = (_, _) -> {};
     private long assignments;
 
-    private Coordinator(Term term, SavedSchedules schedules) {
+    private Coordinator(Term term, SavedSchedules schedules, Merger merger) {
         this.term = term;
         this.store = new JobStore(term);
         this.provenance = new Provenance(term, store);
@@ -68,11 +69,12 @@ public final class Coordinator {
         this.restores = new RestoreProcedure(term, store, times, provenance, inheritance);
         this.imports = new ImportProcedure(term, store, times, restores);
         this.fingerprints = new FingerprintProcedure(term, store, times);
+        this.merges = new MergeProcedure(term, store, merger);
     }
 
     /** Takes up the jobs, and answers the calls about them, until the term ends. */
-    public static Coordinator start(Term term, SavedSchedules schedules) {
-        Coordinator coordinator = new Coordinator(term, schedules);
+    public static Coordinator start(Term term, SavedSchedules schedules, Merger merger) {
+        Coordinator coordinator = new Coordinator(term, schedules, merger);
         new JobDesk(term, coordinator, coordinator.store, coordinator.protections, coordinator.provenance).open();
         coordinator.provenance.serve();
         SavedUnsettled.serve(term);
@@ -138,6 +140,18 @@ public final class Coordinator {
         Job job = store.newJob(order, changes);
         save(job, changes);
         return job;
+    }
+
+    /** From 0 to 1. */
+    public double progressOf(Job job) {
+        return new JobView(term, store, protections)
+                .describe(job, runs.get(job.id()))
+                .progress();
+    }
+
+    /** Ends a job that may still fail. */
+    public void fail(Job job, String reason) {
+        giveUp(job, JobState.FAILED, reason);
     }
 
     /** The names of backups that failed or were cancelled, and that a late node may have written to after the sweep. */
@@ -320,6 +334,7 @@ public final class Coordinator {
             case RESTORE -> restores;
             case IMPORT -> imports;
             case FINGERPRINT -> fingerprints;
+            case MERGE -> merges;
         };
     }
 }

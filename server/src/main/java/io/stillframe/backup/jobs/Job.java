@@ -123,6 +123,10 @@ public record Job(
         return new Job(id, name, order, startedAt, next, false, plan, outcome, swept);
     }
 
+    Job named(String newName) {
+        return new Job(id, newName, order, startedAt, phase, paused, plan, outcome, swept);
+    }
+
     Job with(Plan newPlan) {
         return new Job(id, name, order, startedAt, phase, paused, newPlan, outcome, swept);
     }

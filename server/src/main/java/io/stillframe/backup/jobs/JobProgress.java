@@ -102,6 +102,10 @@ final class JobProgress {
             totalBytes = job.plan() instanceof RestorePlan plan ? plan.expectedBytes() : 0;
             return;
         }
+        if (job.plan() instanceof MergingPlan plan) {
+            totalBytes = plan.expectedBytes();
+            return;
+        }
         sizes = term.leader().sizes();
         totalBytes = sizes.totalBytes();
         coveredBytes = 0;

@@ -77,6 +77,8 @@ record JobRow(
                         Following.START,
                         backup.collectionId(),
                         backup.mayLackKeys());
+            case MergingPlan(long asOf, long bytes) ->
+                new Fields(UNSET, asOf, List.of(), bytes, UNSET, UNSET, UNSET, null, null, null, null, false);
             case RestorePlan restore -> fieldsOfRestore(restore);
         };
     }
@@ -131,6 +133,7 @@ record JobRow(
             return new Plan.Pending(following);
         }
         return switch (order.kind()) {
+            case MERGE -> new MergingPlan(plan.asOf(), plan.expectedBytes());
             case FINGERPRINT -> new FingerprintPlan(plan.asOf());
             case FULL, INCREMENTAL -> toBackupPlan();
             case RESTORE, IMPORT ->

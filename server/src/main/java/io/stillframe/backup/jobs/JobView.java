@@ -46,7 +46,9 @@ final class JobView {
                 run == null ? null : run.waitingFor(),
                 historyHeldSeconds(job),
                 job.error(),
-                job.state() == JobState.COMPLETE && job.kind().isBackup() ? job.name() : null,
+                job.state() == JobState.COMPLETE && (job.kind().isBackup() || job.kind() == JobKind.MERGE)
+                        ? job.name()
+                        : null,
                 totals.versions(),
                 job.kind().isBackup() ? totals.storedBytes() : totals.logicalBytes(),
                 totals.scannedBytes(),
@@ -69,7 +71,7 @@ final class JobView {
         return switch (plan) {
             case BackupPlan backup -> backup.mayLackKeys();
             case RestorePlan restore -> restore.source().mayLackKeys();
-            case FingerprintPlan _, Plan.Pending _ -> false;
+            case FingerprintPlan _, MergingPlan _, Plan.Pending _ -> false;
         };
     }
 

@@ -32,6 +32,7 @@ final class PhaseRun {
     private final Checkpoints checkpoints;
     private final Outage outage;
     private @Nullable ExtentDispatcher dispatcher;
+    private CompletableFuture<?> elsewhere = CompletableFuture.allOf();
     private @Nullable String activity;
     private @Nullable String setback;
     private boolean stopped;
@@ -110,6 +111,18 @@ final class PhaseRun {
         return finished;
     }
 
+    /** For work that no dispatcher hands out. */
+    <T> CompletableFuture<T> cancellingOnStop(CompletableFuture<T> work) {
+        elsewhere = work;
+        return work;
+    }
+
+    /** Such work has got past its earlier failures. */
+    void goOn() {
+        outage.end();
+        setback = null;
+    }
+
     /** Says what the step waits for from here on. */
     void waitFor(String what) {
         activity = what;
@@ -156,6 +169,7 @@ final class PhaseRun {
     void stop() {
         stopped = true;
         checkpoints.discard();
+        elsewhere.cancel(false);
         if (dispatcher != null) {
             dispatcher.stop();
         }

@@ -8,7 +8,7 @@ public sealed interface Plan {
     }
 
     /** The plan of a job that has got past preparing. */
-    sealed interface Settled extends Plan permits BackupPlan, FingerprintPlan, RestorePlan {
+    sealed interface Settled extends Plan permits BackupPlan, FingerprintPlan, MergingPlan, RestorePlan {
         /** The time of the state that the job reads or, for a standby, has reached. */
         long asOf();
     }

@@ -56,7 +56,8 @@ public final class Protections {
         if (job.kind().loadsKeys()) {
             return mayGoBack(job) ? OptionalLong.of(job.restore().baselineAt()) : OptionalLong.empty();
         }
-        if (job.hasEnded() && !(job.succeeds() && job.kind().isBackup())) {
+        if (job.kind() == JobKind.MERGE
+                || (job.hasEnded() && !(job.succeeds() && job.kind().isBackup()))) {
             return OptionalLong.empty();
         }
         boolean needsHistory = job.kind() == JobKind.INCREMENTAL || order.withHistory();

@@ -1,7 +1,5 @@
 package io.stillframe.backup.merge;
 
-import static java.util.Objects.requireNonNull;
-
 import io.stillframe.archive.Merges;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.jobs.Term;
@@ -17,8 +15,8 @@ import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleConsumer;
 import java.util.function.ObjIntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** Has a schedule's crew merge one full. All progress is in the collection, so the next attempt goes on where this one stops. */
 public final class MergeAttempt {
@@ -32,7 +30,7 @@ public final class MergeAttempt {
     private final Location location;
     private final long asOf;
     private CompletableFuture<Void> stage = CompletableFuture.allOf();
-    private Answer.@Nullable Planned plan;
+
     private int slicesDone;
     private boolean stopped;
 
@@ -43,13 +41,32 @@ public final class MergeAttempt {
         location = crew.location();
     }
 
-    public CompletableFuture<Void> start() {
-        Loop.Timer renewing = term.cluster().loop().repeat(Merges.RENEW_EVERY, this::renew);
+    /** Begins the merge, or finds how far it has come. */
+    public CompletableFuture<Answer.Planned> plan() {
+        CompletableFuture<Answer.Planned> plan = new CompletableFuture<>();
         return run(
                         List.of(new Task.PlanMerge(asOf, term.time())),
                         JobRate.USUAL,
-                        (answer, _) -> plan = (Answer.Planned) answer)
-                .thenCompose(_ -> merge(requireNonNull(plan)))
+                        (answer, _) -> plan.complete((Answer.Planned) answer))
+                .thenCompose(_ -> plan);
+    }
+
+    /** Does the slices that are left, and completes the full. The listener hears the share that is done. */
+    public CompletableFuture<Void> finish(Answer.Planned plan, DoubleConsumer progress) {
+        if (plan.slices() == 0) {
+            return CompletableFuture.allOf();
+        }
+        Loop.Timer renewing = term.cluster().loop().repeat(Merges.RENEW_EVERY, () -> renew(plan));
+        slicesDone = plan.slices() - plan.slicesLeft().size();
+        progress.accept(shareDone(plan));
+        List<Task.MergeSlice> slices = plan.slicesLeft().stream()
+                .map(slice -> new Task.MergeSlice(plan.id(), asOf, slice))
+                .toList();
+        return run(slices, rateFor(plan), (_, _) -> {
+                    slicesDone++;
+                    progress.accept(shareDone(plan));
+                })
+                .thenCompose(_ -> run(List.of(new Task.CompleteMerge(plan.id(), asOf)), JobRate.USUAL, (_, _) -> {}))
                 .whenComplete((_, _) -> renewing.cancel());
     }
 
@@ -57,38 +74,13 @@ public final class MergeAttempt {
         return location;
     }
 
-    /** From 0 to 1. */
-    public double progress() {
-        return plan == null ? 0 : (double) slicesDone / Math.max(1, plan.slices());
-    }
-
     public void stop() {
         stopped = true;
         stage.cancel(false);
     }
 
-    /** Also deletes what it has written. If that fails, the files go a day later. */
-    public void abandon() {
-        stop();
-        Answer.Planned planned = plan;
-        if (planned != null && planned.slices() > 0) {
-            term.archives().run(location, archive -> archive.merges().forget(planned.id()));
-        }
-    }
-
-    private CompletableFuture<Void> merge(Answer.Planned planned) {
-        if (planned.slices() == 0) {
-            return CompletableFuture.allOf();
-        }
-        slicesDone = planned.slices() - planned.slicesLeft().size();
-        return run(
-                        planned.slicesLeft().stream()
-                                .map(slice -> new Task.MergeSlice(planned.id(), asOf, slice))
-                                .toList(),
-                        rateFor(planned),
-                        (_, _) -> slicesDone++)
-                .thenCompose(
-                        _ -> run(List.of(new Task.CompleteMerge(planned.id(), asOf)), JobRate.USUAL, (_, _) -> {}));
+    private double shareDone(Answer.Planned plan) {
+        return (double) slicesDone / plan.slices();
     }
 
     private CompletableFuture<Void> run(List<? extends Task> tasks, JobRate rate, ObjIntConsumer<Answer> onAnswer) {
@@ -107,18 +99,16 @@ public final class MergeAttempt {
         long nodes = Math.max(
                 1, term.leader().nodes().stream().filter(NodeStatus::live).count());
         return new JobRate(
-                Math.max(LEAST_BYTES_PER_SECOND_MIN, (long) (planned.bytes() * (1 - progress()) / secondsLeft / nodes)),
+                Math.max(LEAST_BYTES_PER_SECOND_MIN, (long)
+                        (planned.bytes() * (1 - shareDone(planned)) / secondsLeft / nodes)),
                 0);
     }
 
-    private void renew() {
-        Answer.Planned planned = plan;
+    private void renew(Answer.Planned plan) {
         long now = term.time();
-        if (planned != null) {
-            term.archives()
-                    .run(
-                            location,
-                            archive -> archive.merges().renew(archive.merges().open(planned.id(), asOf), now));
-        }
+        term.archives()
+                .run(
+                        location,
+                        archive -> archive.merges().renew(archive.merges().open(plan.id(), asOf), now));
     }
 }

@@ -2,11 +2,13 @@ package io.stillframe.backup.schedule;
 
 import static java.util.Objects.requireNonNull;
 
+import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.tasks.Crew;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /** Each schedule's {@link Crew}. Only a schedule that merges looks for workers. */
 final class Crews {
@@ -26,9 +28,23 @@ final class Crews {
         return crew;
     }
 
-    void advance() {
+    /** A job goes on when its schedule is dropped. */
+    Crew of(Job job) {
+        Schedule schedule = store.find(job.order().schedule());
+        return schedule != null
+                ? of(schedule)
+                : crews.computeIfAbsent(
+                        job.order().schedule(), _ -> new Crew(term, job.order().collection(), true));
+    }
+
+    void advance(LongPredicate hasMergeJob) {
         for (long id : List.copyOf(crews.keySet())) {
-            if (store.find(id) == null) {
+            if (store.find(id) != null) {
+                continue;
+            }
+            if (hasMergeJob.test(id)) {
+                requireNonNull(crews.get(id)).exchangeIfDue();
+            } else {
                 requireNonNull(crews.remove(id)).close();
             }
         }

@@ -1,9 +1,4 @@
 package io.stillframe.backup.schedule;
 
-/**
- * A schedule's full that is to be merged.
- *
- * @param at when it fell due
- * @param asOf its time, or 0 until the schedule has saved that moment
- */
-record DueMerge(long at, long asOf) {}
+/** A full that fell due at this time. Its job begins once that moment is saved, and the schedule's last merge has ended. */
+record DueMerge(long at) {}

@@ -114,8 +114,8 @@ final class ScheduleStore implements SavedSchedules {
         return changes.put(merges, Term.rowKey(id), merge);
     }
 
-    Changes endMerge(long id, Changes changes) {
-        return changes.delete(merges, Term.rowKey(id)).release(ownerForMerge(id));
+    Changes deleteMerge(long id, Changes changes) {
+        return changes.delete(merges, Term.rowKey(id));
     }
 
     long nextId(Changes changes) {
@@ -139,7 +139,7 @@ final class ScheduleStore implements SavedSchedules {
         ReadBacks.forget(term, id, changes);
         Schedule schedule = find(id);
         if (schedule != null && schedule.merges()) {
-            proofsOf(id).forget(endMerge(id, changes));
+            proofsOf(id).forget(deleteMerge(id, changes));
         }
         changes.delete(schedules, Term.rowKey(id))
                 .delete(reaches, Term.rowKey(id))

@@ -39,30 +39,30 @@ public final class Scheduler {
     private final ContinuousSchedules continuous;
     private final HeldHistory held;
     private final Surveys surveys;
-    private final Crews crews;
     private final MergingSchedules merging;
 
     /** The schedules whose next runs this term has checked. */
     private final Set<Long> retimed = new HashSet<>();
 
-    private Scheduler(Term term, Coordinator coordinator, ScheduleStore store) {
+    private Scheduler(Term term, Coordinator coordinator, ScheduleStore store, Crews crews, CrewMerger merger) {
         this.term = term;
         this.leader = term.leader();
         this.coordinator = coordinator;
         this.store = store;
-        this.crews = new Crews(term, store);
         this.continuous = new ContinuousSchedules(term, coordinator, store, crews);
         this.held = new HeldHistory(term, coordinator.times(), store, continuous);
         this.surveys = new Surveys(term, coordinator, store, held, continuous);
         this.pruning = new Pruning(term, coordinator, store, crews);
-        this.merging = new MergingSchedules(term, coordinator, store, crews, pruning);
+        this.merging = new MergingSchedules(term, coordinator, store, crews, merger, pruning);
     }
 
     /** Runs the jobs and the schedules, and answers the calls about them, until the term ends. */
     public static void start(Term term) {
         ScheduleStore store = new ScheduleStore(term);
-        Coordinator coordinator = Coordinator.start(term, store);
-        Scheduler scheduler = new Scheduler(term, coordinator, store);
+        Crews crews = new Crews(term, store);
+        CrewMerger merger = new CrewMerger(term, store, crews);
+        Coordinator coordinator = Coordinator.start(term, store, merger);
+        Scheduler scheduler = new Scheduler(term, coordinator, store, crews, merger);
         ScheduleView view = new ScheduleView(
                 term,
                 coordinator,
@@ -81,7 +81,10 @@ public final class Scheduler {
         term.leader().repeat(TICK, () -> ticking.runFor(store.all()));
         term.leader().repeat(TICK, scheduler.pruning::forgetDropped);
         term.leader().repeat(ROUND_TICK, scheduler.continuous::advance);
-        term.leader().repeat(ROUND_TICK, scheduler.crews::advance);
+        term.leader()
+                .repeat(
+                        ROUND_TICK,
+                        () -> crews.advance(id -> scheduler.merging.jobOf(id).isPresent()));
         term.leader().repeat(TICK, scheduler.merging::advanceAll);
         term.leader().reportBackupLag(view::lagSeconds);
         term.leader().reportUnprovedAge(view::unprovedSeconds);
@@ -172,7 +175,7 @@ public final class Scheduler {
         if (due == JobKind.FULL
                 && kindFor(schedule, JobKind.INCREMENTAL) != JobKind.FULL
                 && merging.mergesNext(schedule)) {
-            merging.start(schedule, dueAt, skipped);
+            merging.start(schedule, dueAt);
             return;
         }
         try {
@@ -184,6 +187,10 @@ public final class Scheduler {
     }
 
     private void onJobEnd(Job job, Changes changes) {
+        if (job.kind() == JobKind.MERGE) {
+            merging.onEnd(job, changes);
+            return;
+        }
         Schedule schedule = store.find(job.order().schedule());
         if (schedule == null) {
             return;
