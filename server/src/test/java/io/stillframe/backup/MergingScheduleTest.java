@@ -173,10 +173,9 @@ class MergingScheduleTest extends ClusterFixture {
         worker.kill();
         String id = ((Task.MergeSlice) worker.done.getLast()).id();
 
-        pass(30);
+        pass(12);
         assertThat(merged()).extracting(BackupSummary::id).containsExactly(id);
-
-        pass(60);
+        pass(78);
         assertThat(destination.files().keySet()).noneMatch(name -> name.startsWith("workers/"));
         assertAllIsWell();
     }

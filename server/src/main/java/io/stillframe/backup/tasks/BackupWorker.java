@@ -63,10 +63,11 @@ public final class BackupWorker {
         performer = new Performer(archive, readAheadBytes);
     }
 
-    /** Reads its orders, and reports if there is news or a heartbeat is due. Call it once a {@link #PERIOD}, also after a failure. */
+    /** Reads its orders, and reports if it has tasks or news, or a heartbeat is due. Call it once a {@link #PERIOD}, also after a failure. */
     public void exchange(long timeOfDay) {
         Mailboxes.Report report = accept(mailboxes.ordersFor(name), timeOfDay);
         if (reported == null
+                || !report.unanswered().isEmpty()
                 || !report.answers().keySet().equals(reported.answers().keySet())
                 || !report.unanswered().equals(reported.unanswered())
                 || report.beat() - reported.beat() >= Mailboxes.HEARTBEAT.dividedBy(PERIOD)) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 record Mailboxes(SealedFiles files) {
     /** Each side writes its file at most this often, since some stores allow no more for one name. */
     static final Duration PERIOD = Duration.ofSeconds(1);
-    /** A worker reports at least this often. */
+    /** A worker without tasks reports this often. */
     static final Duration HEARTBEAT = Duration.ofSeconds(3);
 
     private static final String ORDERS = ".orders";

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** What the metadata leader knows of one {@link BackupWorker}, and the tasks that it has given it. */
 final class WorkerHand implements Hand {
     private static final Duration SILENCE_MAX = Mailboxes.HEARTBEAT.multipliedBy(5);
+    /** With tasks it reports in every period, and they wait for as long as it is taken for live. */
+    private static final Duration SILENCE_WITH_TASKS_MAX = Mailboxes.PERIOD.multipliedBy(6);
+
     /** Checking the millions of files of a large merge reads nothing for minutes. */
     private static final Duration STANDSTILL_MAX = Duration.ofMinutes(30);
 
@@ -36,6 +39,8 @@ final class WorkerHand implements Hand {
     private Mailboxes.Report report;
     private long heardAtNanos;
     private long movedAtNanos;
+    private long busySinceNanos;
+    private boolean missing;
     private long restsUntilNanos;
     private boolean hasBeaten;
     private int failedReports;
@@ -63,6 +68,7 @@ final class WorkerHand implements Hand {
 
     @Override
     public CompletableFuture<Answer> perform(Task task, JobRate rate) {
+        busySinceNanos = isBusy() ? busySinceNanos : nowNanos();
         long attempt = term.random().nextLong();
         CompletableFuture<Answer> answer = new CompletableFuture<>();
         given.put(attempt, new Given(task, answer));
@@ -71,7 +77,7 @@ final class WorkerHand implements Hand {
     }
 
     boolean isLive() {
-        return !isSilentFor(SILENCE_MAX) && nowNanos() - restsUntilNanos >= 0;
+        return !isSilent() && nowNanos() - restsUntilNanos >= 0;
     }
 
     /** If not, its report may be that of a worker which died before this term. */
@@ -94,7 +100,7 @@ final class WorkerHand implements Hand {
     /** Why it gets no tasks although it reports. */
     @Nullable
     String trouble() {
-        return isLive() || isSilentFor(SILENCE_MAX) ? null : name() + " " + trouble;
+        return isLive() || isSilent() ? null : name() + " " + trouble;
     }
 
     /** Null if its report shows that it has just these. So orders that an earlier leader wrote late are replaced too. */
@@ -114,6 +120,9 @@ final class WorkerHand implements Hand {
         if (next.beat() != report.beat()) {
             heardAtNanos = nowNanos();
             hasBeaten = true;
+            missing = false;
+        } else if (isBusy() && isSilentFor(SILENCE_WITH_TASKS_MAX)) {
+            missing |= nowNanos() - busySinceNanos > SILENCE_WITH_TASKS_MAX.toNanos();
         }
         movedAtNanos = next.progress() == report.progress() && isBusy() ? movedAtNanos : nowNanos();
         report = next;
@@ -140,6 +149,10 @@ final class WorkerHand implements Hand {
                 && ++failedReports >= FAILED_REPORTS_MAX) {
             rest("fails: " + why.reason(), REST_AFTER_FAILURES);
         }
+    }
+
+    private boolean isSilent() {
+        return missing || isSilentFor(SILENCE_MAX);
     }
 
     private void rest(String why, Duration time) {
