@@ -39,6 +39,15 @@ public interface TimelinePort {
             @Nullable Partners partners,
             @Nullable List<List<Integer>> sharedVoters) {}
 
+    /**
+     * The node's leases, or as many of them as show that they have no hub.
+     *
+     * @param steadyNanos the node's steady clock just before it looked
+     * @param hubs the nodes without which none of those ranges would have a majority
+     * @param partners the nodes with which it has promises
+     */
+    record Leases(long steadyNanos, List<Span> spans, List<Integer> hubs, List<Integer> partners) {}
+
     /** As of the last tick. */
     Standing standing();
 
@@ -52,6 +61,8 @@ public interface TimelinePort {
     CompletableFuture<Void> giveUpClocks();
 
     CompletableFuture<Survey> survey(List<Integer> silent);
+
+    CompletableFuture<Leases> leases();
 
     CompletableFuture<Void> joinDraft(Charter draft, long startTime);
 

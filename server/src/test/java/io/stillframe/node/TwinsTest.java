@@ -1,5 +1,7 @@
 package io.stillframe.node;
 
+import java.util.stream.LongStream;
+import io.stillframe.sim.Scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -142,6 +144,13 @@ class TwinsTest {
 
             copy.kill();
         }
+    }
+
+    @Test
+    void writesSoonGoOnInOrderWhetherOneMachineStaysOffOrServesWithOriginals() {
+        assertThat(LongStream.rangeClosed(1, 8).parallel().mapToObj(Scenario.OUTAGE::run))
+                .flatMap(run -> run.counts().keySet())
+                .contains("machines that stay off", "originals beyond a partition");
     }
 
     private void partitionWithCopyBeside(List<TestNode> others) {

@@ -272,6 +272,30 @@ class WriteOrderTest {
         assertThat(timeToWrite(west, WEST)).isLessThan(QUICK);
     }
 
+    /** Four nodes are left, and each range has a bare majority. */
+    @Test
+    void bareMajoritiesWriteOnIfTheyNeedNoCommonNode() {
+        Stream.of(3, 4, 5).forEach(id -> cluster.withId(id).kill());
+
+        for (int i = 0; i < 300; i++) {
+            cluster.runFor(Duration.ofMillis(100));
+            assertThat(List.of(clock(west), clock(yonder))).allMatch(ClusterClock::mayStampWrites);
+        }
+    }
+
+    @Test
+    void twoNodesOfSevenWriteOnlyUntilTheOthersCouldStartWithoutThem() {
+        cutOffYonder();
+        cluster.withId(5).kill();
+        cluster.runFor(ClusterClock.COMPANY_LASTS.plusSeconds(1));
+        assertThat(clock(yonder).mayStampWrites()).isFalse();
+
+        cluster.withId(5).start();
+        cluster.runFor(Duration.ofSeconds(4));
+
+        assertOrderBothWays();
+    }
+
     @Test
     void aRebootInAPartitionSlowsNoWriteOfTheMajority() {
         cutOffYonder();

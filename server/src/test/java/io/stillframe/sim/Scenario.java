@@ -3,6 +3,7 @@ package io.stillframe.sim;
 import io.stillframe.backup.CollectionScenario;
 import io.stillframe.node.AddressScenario;
 import io.stillframe.node.CrowdedScenario;
+import io.stillframe.node.OutageScenario;
 import io.stillframe.sim.cluster.ClusterScenario;
 import io.stillframe.sim.cluster.ContinuousScenario;
 import io.stillframe.sim.cluster.Extra;
@@ -43,6 +44,8 @@ public enum Scenario {
     ADDRESSES,
     /** Whole nodes on machines that withhold the processor. */
     CROWDED,
+    /** Whole nodes that all lose power, but for one that stays off or is beyond a partition. */
+    OUTAGE,
     /** Two clusters that share one collection, under random commands. */
     COLLECTION;
 
@@ -79,6 +82,7 @@ public enum Scenario {
             case RECOVERY -> new RecoveryScenario(simulator).run();
             case CONTINUOUS -> new ContinuousScenario(simulator).run();
             case COLLECTION -> new CollectionScenario(simulator).run();
+            case OUTAGE -> new OutageScenario(simulator).run();
             case CROWDED -> new CrowdedScenario(simulator).run();
             case ADDRESSES -> new AddressScenario(simulator).run();
             case CLUSTER -> new ClusterScenario(simulator, false).run();

@@ -10,18 +10,21 @@ import org.jspecify.annotations.Nullable;
 final class TimeCalls {
     private TimeCalls() {}
 
-    record SurveyTime(List<Integer> silent) implements Call<Surveyed> {}
+    /** {@code forCompany} if it is no step of a change, but a question of {@link Company}. */
+    record SurveyTime(List<Integer> silent, boolean forCompany) implements Call<Surveyed> {}
 
     /**
      * One node's answer.
      *
      * @param highestNodeId lets the caller see whether it has left out a node that it does not know of
      * @param sure see {@link TimeSurvey#isSure}; null from version 0.5.0 and before
+     * @param leases only if asked for company; null from version 0.6.0 and before
      */
     record Surveyed(
             TimelinePort.Survey survey,
             int highestNodeId,
-            @Nullable Boolean sure) {
+            @Nullable Boolean sure,
+ TimelinePort.@Nullable Leases leases) {
         boolean vouchesForTime() {
             return sure == null ? survey.standing().measured() : sure;
         }

@@ -198,6 +198,14 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, NavigableMap<Integer,
         return coverage.isComplete();
     }
 
+    /** Whether cluster time is lost, and the only silent node can be in no {@link Company} once the others are bound. */
+    boolean canOutlastTheSilent() {
+        return silent().size() == 1
+                && binding().stream().anyMatch(this::isStuck)
+                && binding().stream().allMatch(Charter::needsCompany)
+                && surveys().anyMatch(survey -> !survey.covered().isEmpty());
+    }
+
     /** Whether a majority of the timeline's members say that they have lost their clocks, which is for good. */
     boolean seemsStopped(Charter charter) {
         return clockless(charter).size() >= charter.majority();

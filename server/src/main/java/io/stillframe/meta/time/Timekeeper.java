@@ -52,11 +52,11 @@ public final class Timekeeper {
     private static final long STUCK_WIDTH_NANOS = ClusterClock.WIDTH_MAX.toNanos() / 6;
 
     /**
-     * How often a member saves the time. Whoever outlives a timeline has heard a majority of its members, and has counted
+     * How often a node saves the time. Whoever outlives a timeline has heard a majority of its members, and has counted
      * the holdover on from their time. That puts it above all that silent nodes can have stamped, whatever the wall clocks
      * show, as long as this is shorter than the half minute that the holdover has to spare.
      */
-    private static final long TIME_SAVE_NANOS = Duration.ofSeconds(15).toNanos();
+    static final Duration TIME_SAVE = Duration.ofSeconds(15);
 
     /** Two nodes that outlive a timeline at once hold each other up. So each waits for those before it. */
     private static final Duration HOLDOVER_STAGGER = Duration.ofSeconds(5);
@@ -70,6 +70,7 @@ public final class Timekeeper {
     private final Roster roster;
     private final TimelinePort timelines;
     private final TimeDoubt doubt;
+    private final Company company;
 
     /** Later deaths do not count, or the first nodes of a slow start would outvote the rest. */
     private final List<Integer> deadAtStart;
@@ -82,7 +83,7 @@ public final class Timekeeper {
 
     private List<Charter> saved;
     private CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
-    private long timeSavedNanos;
+    private long savedTime;
     private boolean changing;
     private boolean hadNeed;
     private long nextTurnNanos;
@@ -114,8 +115,9 @@ public final class Timekeeper {
         timelines.resume(saved, disk.clockMemo());
         nextTurnNanos = cluster.loop().nanoTime();
         unmeasuredNanos = nextTurnNanos;
-        timeSavedNanos = nextTurnNanos;
-        answer(TimeCalls.SurveyTime.class, call -> survey(call.silent()));
+        savedTime = disk.savedTime();
+        company = new Company(cluster, roster, timelines);
+        cluster.handle(TimeCalls.SurveyTime.class, Role.NODE, this::answerSurvey);
         answer(TimeCalls.JoinDraft.class, call -> ok(timelines.joinDraft(call.draft(), call.startTime())));
         answer(TimeCalls.MeasureDraft.class, call -> measureDraft(call.draft()));
         answer(
@@ -144,7 +146,7 @@ public final class Timekeeper {
         if (saving.isDone() && !standing.binding().isEmpty()) {
             save(standing.binding());
         }
-        if (standing.isMember() && saving.isDone() && cluster.loop().nanoTime() - timeSavedNanos > TIME_SAVE_NANOS) {
+        if (!saved.isEmpty() && saving.isDone() && timelines.clock().now() - savedTime > TIME_SAVE.toNanos()) {
             write(saved);
         }
         if (!standing.measured()) {
@@ -153,6 +155,7 @@ public final class Timekeeper {
         sure |= cluster.loop().nanoTime() - unmeasuredNanos > WallLead.PROBATION.toNanos();
         doubtIfWallClocksDiffer(standing);
         doubt.tick();
+        company.tick();
         if (standing.isSettled()
                 && standing.answeringMembers() >= standing.binding().getFirst().majority()) {
             declaredLost.clear();
@@ -180,7 +183,10 @@ public final class Timekeeper {
     /** What an operator should know of time, as this node sees it. */
     public List<String> warnings() {
         List<String> warnings = new ArrayList<>();
-        if (!timelines.clock().mayStampWrites()) {
+        if (company.isMissed()) {
+            warnings.add("node %d takes no writes, because it reaches too few other nodes. Start them, or mend the network".formatted(cluster.nodeId()));
+        }
+        if (timelines.clock().isOrdered() && timelines.clock().uncertaintyNanos() > ClusterClock.WIDTH_MAX.toNanos()) {
             warnings.add("node %d has lost track of cluster time, and takes no writes%s"
                     .formatted(cluster.nodeId(), obstacle == null ? "" : ": " + obstacle));
         } else if (obstacle != null && timelines.clock().uncertaintyNanos() > SLOW_WIDTH_NANOS) {
@@ -305,8 +311,17 @@ public final class Timekeeper {
         return done.thenApply(_ -> new Call.Ok());
     }
 
-    private CompletableFuture<Surveyed> survey(List<Integer> silent) {
-        return timelines.survey(silent).thenApply(survey -> new Surveyed(survey, roster.highestId(), sure));
+    private CompletableFuture<Surveyed> answerSurvey(TimeCalls.SurveyTime call) {
+        if (call.forCompany()) {
+            // The survey comes second, so that it names every timeline that the leases' followers had told of.
+            return timelines.leases().thenCompose(leases -> survey(List.of(), leases));
+        }
+        yieldTurn();
+        return survey(call.silent(), null);
+    }
+
+    private CompletableFuture<Surveyed> survey(List<Integer> silent, TimelinePort.@Nullable Leases leases) {
+        return timelines.survey(silent).thenApply(survey -> new Surveyed(survey, roster.highestId(), sure, leases));
     }
 
     /** A provisional time may lag by a whole outage. That is on some disk before any write is stamped by it. */
@@ -352,7 +367,7 @@ public final class Timekeeper {
     private CompletableFuture<Surveyed> bind(Charter charter) {
         return Futures.on(cluster.loop(), timelines.bind(List.of(charter)))
                 .thenCompose(_ -> save(timelines.standing().binding()))
-                .thenCompose(_ -> survey(List.of()));
+                .thenCompose(_ -> survey(List.of(), null));
     }
 
     /** Completes once these are on disk. Files are written in the order in which they were asked for. */
@@ -365,7 +380,7 @@ public final class Timekeeper {
 
     private void write(List<Charter> binding) {
         saved = binding;
-        timeSavedNanos = cluster.loop().nanoTime();
-        saving = disk.saveTimelines(binding, timelines.clock().now(), doubt.seen());
+        savedTime = timelines.clock().now();
+        saving = disk.saveTimelines(binding, savedTime, doubt.seen());
     }
 }

@@ -1,5 +1,6 @@
 package io.stillframe.meta.time;
 
+import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Roster;
 import io.stillframe.meta.time.TimeCalls.BindTimeline;
@@ -51,6 +52,14 @@ final class TimelineChange {
     /** Longer than the calls before a draft can take. */
     private static final Duration STALENESS_MAX = Duration.ofSeconds(15);
 
+    /** A lease can show company until it ends. The tenth is for timers that run fast. */
+    private static final Duration COMPANY_ENDS = ClusterClock.COMPANY_LASTS.plus(TimelinePort.LEASE_LENGTH).multipliedBy(11).dividedBy(10);
+
+    /** How far the time that a node has saved can be behind the stamps of a node that it kept company. */
+    private static final Duration UNSAVED_TIME = Timekeeper.TIME_SAVE.plus(ClusterClock.WIDTH_MAX.multipliedBy(4));
+
+    private static final Duration PROOF_PAUSE = Duration.ofMillis(100);
+
     /** Ids that are drawn at the same time differ in these bits. */
     private static final int RANDOM_ID_BITS = 32;
 
@@ -97,7 +106,7 @@ final class TimelineChange {
 
     /** Completes when a change is made, or is found to be needless, with whether that {@linkplain TimeSurvey#settlesTime settles the time}. */
     CompletableFuture<Boolean> run() {
-        return survey(nodes, new SurveyTime(List.of())).thenCompose(first -> {
+        return survey(nodes, new SurveyTime(List.of(), false)).thenCompose(first -> {
             if (!first.needsNewTimeline() && first.jumpNanos(dueJumpNanos) == 0) {
                 return CompletableFuture.completedFuture(first.settlesTime());
             }
@@ -132,7 +141,7 @@ final class TimelineChange {
                     giveWayToRivals(charter, before);
                     return survey(before.answering(), new BindTimeline(charter)).thenApply(this::counted);
                 })
-                .thenCompose(bound -> outlastPromises(bound).thenCompose(_ -> prove(bound, before, 1)))
+                .thenCompose(bound -> outlastPromises(bound).thenCompose(_ -> outlastCompany(bound, before, cluster.loop().nanoTime())))
                 .thenCompose(after -> {
                     LOG.info("Cluster time is now kept by nodes {}", charter.members());
                     return askAll(
@@ -147,7 +156,7 @@ final class TimelineChange {
      * the other's node measure its timeline before it looks here, so at least one gives way while that costs nothing.
      */
     private void giveWayToRivals(Charter charter, TimeSurvey before) {
-        boolean restsOnHoldover = !before.silent().isEmpty() && !before.coversKeyspace();
+        boolean restsOnHoldover = !before.silent().isEmpty() && !before.coversKeyspace() && !restsOnCompany(before);
         require(!restsOnHoldover || !hasRival.test(charter.id()), "another attempt has just been made");
     }
 
@@ -183,19 +192,39 @@ final class TimelineChange {
         return Futures.delay(cluster.loop(), unproven ? TimelinePort.LEASE_LENGTH : Duration.ZERO);
     }
 
+    /**
+     * Repeats the proof until a silent node has stopped, and the new timeline has passed all that it can have stamped.
+     * The questions also keep the other nodes from beginning a change of their own.
+     */
+    private CompletableFuture<TimeSurvey> outlastCompany(TimeSurvey bound, TimeSurvey before, long boundNanos) {
+        long waitNanos = COMPANY_ENDS.toNanos() + Math.max(0, UNSAVED_TIME.toNanos() - before.jumpNanos(dueJumpNanos));
+        boolean isOver = cluster.loop().nanoTime() - boundNanos > waitNanos;
+        return prove(bound, before, 1).thenCompose(after -> {
+            if (isOver || !restsOnCompany(before) || after.coversKeyspace()) {
+                return CompletableFuture.completedFuture(after);
+            }
+            return Futures.delay(cluster.loop(), PROOF_PAUSE.plus(CALL_TIMEOUT_PER_NODE.multipliedBy(roster.size())))
+                    .thenCompose(_ -> outlastCompany(bound, before, boundNanos));
+        });
+    }
+
+    private boolean restsOnCompany(TimeSurvey trial) {
+        return cluster.isUpgraded() && trial.canOutlastTheSilent();
+    }
+
     /** Shows that the nodes which did not answer cannot take writes by themselves. Gives the newest answers. */
     private CompletableFuture<TimeSurvey> prove(TimeSurvey answered, TimeSurvey before, int ownTimelines) {
         List<Integer> silent = answered.silent();
         if (silent.isEmpty()) {
             return CompletableFuture.completedFuture(answered);
         }
-        return survey(answered.answering(), new SurveyTime(silent))
+        return survey(answered.answering(), new SurveyTime(silent, false))
                 .thenApply(this::counted)
                 .thenApply(again -> {
                     require(again.silent().equals(silent), "a node stopped answering");
                     require(again.answerers().equals(answered.answerers()), "another process answers for a node");
                     require(
-                            again.coversKeyspace() || hasExpired(before, again, ownTimelines),
+                            again.coversKeyspace() || (silent.size() == 1 && restsOnCompany(ownTimelines == 0 ? again : before)) || hasExpired(before, again, ownTimelines),
                             "nodes " + silent
                                     + " do not answer, and may be serving some range by themselves. Start them, and run `stillframe node lost ID` for any that is gone for good");
                     return again;

@@ -15,6 +15,14 @@ public record Charter(long id, List<Integer> members) {
     /** So many failures as would stop a timeline have long since stopped some range. */
     public static final int MEMBERS_MAX = 7;
 
+    /**
+     * Whether nodes write by it only {@linkplain ClusterClock#isInCompany in company}. In a smaller cluster that would stop
+     * about as many ranges as it frees.
+     */
+    public boolean needsCompany() {
+        return members.size() == MEMBERS_MAX;
+    }
+
     public int majority() {
         return members.size() / 2 + 1;
     }

@@ -30,6 +30,12 @@ public record Standing(
         return memberOf.contains(established);
     }
 
+    /** Whether it obeys, or has replaced, every timeline that binds the other node. */
+    public boolean knowsAllOf(Standing other) {
+        return other.binding.stream()
+                .allMatch(theirs -> theirs.id() < established || binding.stream().anyMatch(own -> own.id() == theirs.id()));
+    }
+
     /** Whether it is bound by one timeline, which is established. */
     public boolean isSettled() {
         return binding.size() == 1 && binding.getFirst().id() == established;

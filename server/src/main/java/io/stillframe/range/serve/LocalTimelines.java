@@ -1,5 +1,6 @@
 package io.stillframe.range.serve;
 
+import io.stillframe.range.peer.Partners;
 import io.stillframe.protocol.Span;
 import io.stillframe.raft.Leadership;
 import io.stillframe.range.TimelinePort;
@@ -68,6 +69,11 @@ public final class LocalTimelines implements TimelinePort {
     }
 
     @Override
+    public CompletableFuture<Leases> leases() {
+        return CompletableFuture.supplyAsync(this::leasesNow, node.loop());
+    }
+
+    @Override
     public CompletableFuture<Void> joinDraft(Charter draft, long startTime) {
         return onLoop(() -> {
             timelines.offer(draft);
@@ -119,14 +125,52 @@ public final class LocalTimelines implements TimelinePort {
 
     public void tick() {
         timeExchange.tick();
+        noteStanding();
+        if (!clock.isInCompany(ClusterClock.COMPANY_LASTS.minus(LEASE_LENGTH).toNanos())) {
+            Leases own = leasesNow();
+            if (!own.spans().isEmpty() && own.hubs().isEmpty()) {
+                clock.noteCompany(own.steadyNanos());
+            }
+        }
+    }
+
+    private void noteStanding() {
         standing = timelines.standing();
+        clock.setNeedsCompany(standing.binding().stream().anyMatch(Charter::needsCompany));
+    }
+
+    private Leases leasesNow() {
+        long nowNanos = node.environment().steadyNanos();
+        List<Span> spans = new ArrayList<>();
+        List<Integer> hubs = List.of();
+        for (Replica replica : replicas.inKeyOrder()) {
+            Leadership leadership = replica.raft.leadership();
+            if (leadership != null && covers(replica, List.of())) {
+                List<Integer> needed = indispensable(leadership, replica.descriptor().voters());
+                hubs = spans.isEmpty() ? needed : hubs.stream().filter(needed::contains).toList();
+                Span.append(spans, replica.view().served());
+                if (hubs.isEmpty()) {
+                    break;
+                }
+            }
+        }
+        List<Integer> partners = timeExchange.partners().runs().stream().map(Partners.Run::node).distinct().toList();
+        return new Leases(nowNanos, spans, hubs, partners);
+    }
+
+    /** The voters on which a lease rests, if they are a bare majority. */
+    private List<Integer> indispensable(Leadership leadership, List<Integer> voters) {
+        List<Integer> needed = voters.stream()
+                .filter(voter -> voter == node.id() || !leadership.isConfirmedWithout(List.of(voter)))
+                .toList();
+        return needed.size() > voters.size() / 2 ? needed : List.of();
     }
 
     private CompletableFuture<Void> onLoop(Runnable change) {
         return CompletableFuture.runAsync(
                 () -> {
                     change.run();
-                    standing = timelines.standing();
+                    noteStanding();
                 },
                 node.loop());
     }
