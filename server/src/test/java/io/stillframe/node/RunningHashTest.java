@@ -1,5 +1,6 @@
 package io.stillframe.node;
 
+import io.stillframe.protocol.RangeDescriptor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -381,6 +382,24 @@ class RunningHashTest {
         cluster.eventually("the copy", () -> isSound(3, "11"));
         cluster.runFor(Duration.ofSeconds(10));
         assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("--uncompared"));
+    }
+
+    @Test
+    void statusSaysSoIfThatLeavesTheMetadataGroupWithoutALeader() {
+        start(3);
+        List.of(2, 3).forEach(node -> nodes.get(node).stall("writer", Duration.ofSeconds(1)));
+        cluster.set("replication.dead-after", "1h");
+        nodes.get(2).kill();
+        ranges(3).discardData(RangeDescriptor.META_ID);
+        nodes.get(1).disk.store().flush();
+        nodes.get(1).kill();
+        nodes.get(1).start();
+
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThatThrownBy(cluster::status).hasMessageContaining("trust --uncompared --node 1");
+        cluster.call(new TrustUncompared(1));
+        assertThat(cluster.status().metaVoters()).contains(1, 3);
     }
 
     @Test

@@ -87,7 +87,7 @@ public final class Agent implements Cluster, AutoCloseable {
         answerPeers();
         answerLookups(new RouteFinder(this, ranges, roster, link));
         LeaderCalls.forward(this);
-        new WaitCalls(this, roster, link).register(config.host(), timekeeper);
+        new WaitCalls(this, roster, link).register(config.host(), timekeeper, this::warnings);
         watchSettings(settings -> {
             config.store()
                     .setRetentionNanos(settings.get(Setting.HISTORY_RETENTION).toNanos());
@@ -399,6 +399,10 @@ public final class Agent implements Cluster, AutoCloseable {
         timekeeper.tick();
     }
 
+    private List<String> warnings() {
+        return warningSources.stream().flatMap(source -> source.get().stream()).toList();
+    }
+
     private NodeStatus.State state() {
         return Objects.requireNonNullElse(roster.member(nodeId()), config.self())
                 .state();
@@ -413,7 +417,7 @@ public final class Agent implements Cluster, AutoCloseable {
                 config.host().diskUse(),
                 !refusingLeases,
                 config.release(),
-                warningSources.stream().flatMap(source -> source.get().stream()).toList(),
+                warnings(),
                 ranges.applyDelays(),
                 Release.ownVersion());
     }

@@ -1,5 +1,9 @@
 package io.stillframe.meta.agent;
 
+import java.util.function.Supplier;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.Map;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.PeerWait;
@@ -33,7 +37,7 @@ final class WaitCalls {
         this.link = link;
     }
 
-    void register(AgentConfig.Host host, Timekeeper timekeeper) {
+    void register(AgentConfig.Host host, Timekeeper timekeeper, Supplier<List<String>> warnings) {
         cluster.reportWarnings(
                 () -> host.awaitedNodes().isEmpty() ? List.of() : List.of(PeerWait.warning(host.awaitedNodes())));
         cluster.handle(Admin.GetStatus.class, Role.READ, this::status);
@@ -41,7 +45,7 @@ final class WaitCalls {
         cluster.handle(
                 Internal.AskAwaited.class,
                 Role.NODE,
-                _ -> CompletableFuture.completedFuture(new Internal.Awaited(cluster.nodeId(), host.awaitedNodes())));
+                _ -> CompletableFuture.completedFuture(new Internal.Awaited(cluster.nodeId(), host.awaitedNodes(), warnings.get())));
         cluster.handle(Internal.NoteLost.class, Role.NODE, call -> {
             host.onDeclaredLost(call.node());
             timekeeper.onDeclaredLost(call.node());
@@ -51,26 +55,35 @@ final class WaitCalls {
 
     private CompletableFuture<Admin.Status> status(Admin.GetStatus call) {
         CompletableFuture<Admin.Status> status = cluster.callLeader(call);
-        explainIfLeaderless(status);
-        return status;
+        Map<Integer, List<String>> warnings = new TreeMap<>();
+        explainIfLeaderless(status, warnings);
+        return status.exceptionallyCompose(failure -> {
+            StringBuilder said = new StringBuilder();
+            warnings.forEach((node, all) -> all.forEach(warning -> said.append(". Node " + node + " " + warning)));
+            return said.isEmpty()
+                    ? CompletableFuture.failedFuture(failure)
+                    : Futures.failed(ErrorCode.UNAVAILABLE, Futures.messageOf(failure) + said);
+        });
     }
 
-    /** Fails the call early if there is no leader to answer it because the group's voters wait. */
-    private void explainIfLeaderless(CompletableFuture<Admin.Status> status) {
+    /** Fails the call early if there is no leader to answer it because the group's voters wait. Gathers their warnings, which may tell of another reason. */
+    private void explainIfLeaderless(CompletableFuture<Admin.Status> status, Map<Integer, List<String>> warnings) {
         cluster.loop().schedule(LEADER_PATIENCE, () -> {
             if (status.isDone()) {
                 return;
             }
             if (!link.hasLeader()) {
-                roster.metaVoters().forEach(voter -> failIfWaiting(voter.id(), status));
+                roster.metaVoters().forEach(voter -> failIfWaiting(voter.id(), status, warnings));
             }
-            explainIfLeaderless(status);
+            explainIfLeaderless(status, warnings);
         });
     }
 
-    private void failIfWaiting(int voter, CompletableFuture<Admin.Status> status) {
+    private void failIfWaiting(int voter, CompletableFuture<Admin.Status> status, Map<Integer, List<String>> warnings) {
         cluster.call(voter, new Internal.AskAwaited(), TIMEOUT).thenAccept(reply -> {
+            warnings.put(reply.from(), Objects.requireNonNullElse(reply.warnings(), List.of()));
             if (!reply.nodes().isEmpty()) {
+                warnings.clear();
                 String reason = "the metadata group has no leader: node " + reply.from() + " "
                         + PeerWait.warning(reply.nodes());
                 status.completeExceptionally(new StillframeException(ErrorCode.UNAVAILABLE, reason));

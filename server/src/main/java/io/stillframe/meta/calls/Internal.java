@@ -56,7 +56,8 @@ public final class Internal {
     /** Asks a node for the peers that its replicas cannot do without. */
     public record AskAwaited() implements Call<Awaited> {}
 
-    public record Awaited(int from, List<Integer> nodes) {}
+    /** {@code warnings} is null from version 0.6.0 and before. */
+    public record Awaited(int from, List<Integer> nodes, @Nullable List<String> warnings) {}
 
     /** Passes on an operator's word that a node is gone for good. */
     public record NoteLost(int node) implements Call<Call.Ok> {}

@@ -35,7 +35,11 @@ final class Terminal {
 
     /** Makes the call once, to any node, without waiting. */
     <R> CompletableFuture<R> send(Call<R> call) {
-        return client.call(simulator.pick(addresses), call, CALL_TIMEOUT);
+        return sendTo(simulator.pick(addresses), call);
+    }
+
+    <R> CompletableFuture<R> sendTo(String address, Call<R> call) {
+        return client.call(address, call, CALL_TIMEOUT);
     }
 
     /** Repeats the call through outages, and throws any other refusal. */

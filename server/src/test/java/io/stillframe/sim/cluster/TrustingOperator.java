@@ -29,7 +29,8 @@ record TrustingOperator(
         }
         seen.stream().filter(seenBefore::contains).forEach(trust -> {
             simulator.count(counter);
-            terminal.send(trust);
+            // Another node may be waiting to join, for a metadata leader that needs this very word.
+            hosts.stream().filter(host -> host.nodeId() == trust.node()).forEach(host -> terminal.sendTo(host.address, trust));
         });
         simulator.after(BETWEEN_LOOKS.toNanos(), () -> look(seen));
     }
