@@ -191,6 +191,11 @@ public final class Leadership {
         return pollApplied(lastWriteIndex, voters::contains) >= raft.members().majority();
     }
 
+    /** Whether the leader and this other voter have both applied the entry. */
+    public boolean pollAppliedBy(int voter, long index) {
+        return pollApplied(index, node -> node == voter) == 2;
+    }
+
     private int pollApplied(long index, IntPredicate counts) {
         int voters = host.appliedIndex() >= index ? 1 : 0;
         for (Progress member : others) {

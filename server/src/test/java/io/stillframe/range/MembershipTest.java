@@ -1,5 +1,6 @@
 package io.stillframe.range;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +18,24 @@ class MembershipTest {
     private static final long MIDDLE_RANGE = 3;
 
     private final TestCluster cluster = new TestCluster();
+
+    /** Otherwise it would need a copy of the right half, which nobody could confirm with the third node gone. */
+    @Test
+    void aMemberThatHasYetToApplyASplitKeepsTheLeftHalfUntilItHasTheRight() {
+        cluster.put("z", "before");
+        cluster.addVoter("a", 4);
+        cluster.lose((to, message) -> to == 3 && message instanceof PeerMessage.ForRange);
+        cluster.change("a", cluster.splitAt("m"));
+
+        CompletableFuture<?> removal = cluster.startChange("a", new RangeChange.RemoveReplica(3, 3));
+        cluster.run(200);
+        assertThat(removal).isNotDone();
+        cluster.heal();
+        cluster.await("the removal", removal::isDone);
+
+        assertThat(removal).isCompleted();
+        assertThat(cluster.node(3).ranges.route(Key.of("z")).range().span().start()).isEqualTo(Key.of("m"));
+    }
 
     @Test
     void twoRemovalsOfTheOneSurplusVoterRemoveOnlyOne() {

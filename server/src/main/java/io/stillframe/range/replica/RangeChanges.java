@@ -1,5 +1,6 @@
 package io.stillframe.range.replica;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.protocol.RangeDescriptor;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The changes that a leader proposes to its range itself, one at a time, and what it serves meanwhile. */
 public final class RangeChanges {
+    /** A voter that takes longer may never apply it, and must not hold up its own replacement. */
+    private static final long SPLIT_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+
     private final LocalNode node;
     private final Replica replica;
 
@@ -20,6 +24,8 @@ public final class RangeChanges {
     private long index;
 
     private @Nullable Span servedUntilThen;
+    private long splitIndex;
+    private long splitNanos;
 
     RangeChanges(LocalNode node, Replica replica) {
         this.node = node;
@@ -30,6 +36,10 @@ public final class RangeChanges {
         Entry entry = requireNonNull(replica.changer()).propose(command.kind(), command.encode(node.logForm()));
         Span whole = replica.shape().span();
         index = entry.index();
+        if (command instanceof LogCommand.Split) {
+            splitIndex = index;
+            splitNanos = node.loop().nanoTime();
+        }
         servedUntilThen = switch (command) {
             case LogCommand.Split split when !split.key().equals(replica.start) -> whole.withEnd(split.key());
             case LogCommand.TakeRole(MergeRole.Frozen _) -> null;
@@ -42,6 +52,14 @@ public final class RangeChanges {
         members.all().forEach(replica::track);
         servedUntilThen = replica.shape().span();
         index = requireNonNull(replica.changer()).proposeMembers(members).index();
+    }
+
+    /** Whether a voter will soon get a new range's replica by applying this one's split, unless it is removed first. */
+    public boolean isAboutToSplitAt(int voter) {
+        return splitIndex > 0
+                && node.loop().nanoTime() - splitNanos < SPLIT_PATIENCE_NANOS
+                && replica.raft.members().isVoter(voter)
+                && !requireNonNull(replica.changer()).pollAppliedBy(voter, splitIndex);
     }
 
     void promoteLearner() {

@@ -250,7 +250,7 @@ public final class RangeChanger implements Waiter {
             fail(UNAVAILABLE, "without node %d, range %d would have too few voters".formatted(target, replica.id));
         } else if (rest.voters().stream().filter(leadership::isCaughtUp).count() < rest.majority()) {
             failSoon("without node %d, range %d would have no live majority".formatted(target, replica.id));
-        } else {
+        } else if (!replica.changes.isAboutToSplitAt(target)) {
             replica.changes.proposeMembers(rest);
             proposed = true;
         }
