@@ -315,6 +315,8 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A node whose old address passed to a peer was taken for lost](node-whose-address-a-peer-took-counts-as-lost.md)
 - [An original that no peer reached kept replacing cluster time](unreachable-original-keeps-replacing-cluster-time.md)
 - [A copy of a disk and its original each kept their own cluster time](a-copy-and-its-original-keep-two-times.md)
+- [`status` hid why the metadata group had no leader](status-hides-why-the-metadata-group-waits.md)
+- [A removal just after a split cost the right half a replica](removal-just-after-a-split-costs-the-right-half-a-replica.md)
 - [A checkpoint that the store would not read stopped everything](unreadable-checkpoint-stops-everything.md)
 - [Backups were built on an old manifest that had gone bad](backups-built-on-an-old-bad-manifest.md)
 - [One full disk cost an incremental its history](one-full-disk-costs-an-incremental-its-history.md)
