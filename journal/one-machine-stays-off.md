@@ -27,7 +27,7 @@ Copies are no range's majority, so each lease on the other side needs the one si
 have no hub. It writes only for 8 s after it last knew that. Usually its first lease shows it, by having a voter to spare. After the loss of a zone it asks its partners every two seconds.
 Two more cases count as company, so that sparse clusters lose little:
 
-- The nodes that it reaches are most of the cluster even without the hub. Most of all disks would have to be copies.
+- The nodes that it reaches are half of the cluster even without the hub. Half of all disks would have to be copies, which the guarantees now exclude in so many words.
 - They serve every key. The rebooted side goes on only if it holds some lease.
 
 The rebooted side binds a new timeline, and waits 9.9 s. An answer from a node that is bound by a timeline which the asker does not know gives no company, so the silent node cannot renew it meanwhile.
@@ -37,7 +37,7 @@ So unless the wall clocks show an outage of 20 s, the wait is longer by what is 
 
 ## What it costs
 
-A group that hinges on one node, is at most half of the cluster and one more, and has lost some range, now stops after 8 s. Before, its writes slowed for six minutes and then stopped.
+A group that hinges on one node, is under half of the cluster without it, and has lost some range, now stops after 8 s. Before, its writes slowed for six minutes and then stopped.
 With replicas spread evenly, the shares of ranges are, by arithmetic:
 
 | Nodes | Freed when one machine stays off | Stopped when only two nodes are left |

@@ -1,8 +1,5 @@
 package io.stillframe.node;
 
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.meta.Admin;
@@ -13,7 +10,10 @@ import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -37,14 +37,18 @@ public final class OutageScenario {
     public OutageScenario(Simulator simulator) {
         this.simulator = simulator;
         cluster = new TestCluster(simulator);
-        nodes = new ArrayList<>(Stream.generate(() -> cluster.add("")).limit(simulator.pick(List.of(7, 8, 9, 12))).toList());
+        nodes = new ArrayList<>(Stream.generate(() -> cluster.add(""))
+                .limit(simulator.pick(List.of(7, 8, 9, 12)))
+                .toList());
     }
 
     public void run() {
         form();
         TestNode missing = nodes.getFirst();
         // The second shares "yonder" with the missing node, and the fourth shares no range with the second.
-        List<TestNode> originals = Stream.of(nodes.get(1), nodes.get(3)).limit(simulator.random().nextInt(3)).toList();
+        List<TestNode> originals = Stream.of(nodes.get(1), nodes.get(3))
+                .limit(simulator.random().nextInt(3))
+                .toList();
         List<TestNode> copies = originals.stream().map(this::addTwin).toList();
         simulator.count(originals.isEmpty() ? "machines that stay off" : "originals beyond a partition");
 
@@ -71,9 +75,13 @@ public final class OutageScenario {
         }
         long startNanos = simulator.nowNanos();
         boolean clocksShowTheOutage = outage.plus(wallError).toSeconds() > 30;
-        simulator.await("writes to go on", Duration.ofSeconds(clocksShowTheOutage ? 20 : 40), () -> !writersAmong(near).isEmpty());
+        simulator.await(
+                "writes to go on",
+                Duration.ofSeconds(clocksShowTheOutage ? 20 : 40),
+                () -> !writersAmong(near).isEmpty());
         simulator.log(() -> "Writes go on after " + (simulator.nowNanos() - startNanos) / 1e9 + " s");
-        assertThat(cluster.result(cluster.newClient(nodes.get(4)).put(WEST, new byte[1]))).isPositive();
+        assertThat(cluster.result(cluster.newClient(nodes.get(4)).put(WEST, new byte[1])))
+                .isPositive();
 
         cluster.runFor(Duration.ofSeconds(3));
         heal(missing, copies);
@@ -136,7 +144,8 @@ public final class OutageScenario {
             missing.start();
         }
         cluster.runFor(Duration.ofSeconds(5));
-        assertThat(cluster.result(cluster.newClient(missing).put(YONDER, new byte[1]))).isPositive();
+        assertThat(cluster.result(cluster.newClient(missing).put(YONDER, new byte[1])))
+                .isPositive();
     }
 
     private void watchOrder() {

@@ -1,6 +1,5 @@
 package io.stillframe.node;
 
-import io.stillframe.protocol.RangeDescriptor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +10,7 @@ import io.stillframe.audit.Mismatches;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Release;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;

@@ -1,7 +1,5 @@
 package io.stillframe.node;
 
-import java.util.stream.LongStream;
-import io.stillframe.sim.Scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,11 +7,13 @@ import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import io.stillframe.range.clock.Standing;
 import io.stillframe.range.clock.Timelines;
+import io.stillframe.sim.Scenario;
 import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.SimNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

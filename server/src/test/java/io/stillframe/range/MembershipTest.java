@@ -1,6 +1,5 @@
 package io.stillframe.range;
 
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import io.stillframe.raft.RaftMessage;
 import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.storage.MemoryDisk;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
@@ -34,7 +34,8 @@ class MembershipTest {
         cluster.await("the removal", removal::isDone);
 
         assertThat(removal).isCompleted();
-        assertThat(cluster.node(3).ranges.route(Key.of("z")).range().span().start()).isEqualTo(Key.of("m"));
+        assertThat(cluster.node(3).ranges.route(Key.of("z")).range().span().start())
+                .isEqualTo(Key.of("m"));
     }
 
     @Test

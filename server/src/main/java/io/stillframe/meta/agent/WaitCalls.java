@@ -1,9 +1,5 @@
 package io.stillframe.meta.agent;
 
-import java.util.function.Supplier;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.Map;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.PeerWait;
@@ -17,7 +13,11 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Shows an operator whom rebooted nodes wait for, and takes the word that ends the wait. The metadata group may be among
@@ -45,7 +45,8 @@ final class WaitCalls {
         cluster.handle(
                 Internal.AskAwaited.class,
                 Role.NODE,
-                _ -> CompletableFuture.completedFuture(new Internal.Awaited(cluster.nodeId(), host.awaitedNodes(), warnings.get())));
+                _ -> CompletableFuture.completedFuture(
+                        new Internal.Awaited(cluster.nodeId(), host.awaitedNodes(), warnings.get())));
         cluster.handle(Internal.NoteLost.class, Role.NODE, call -> {
             host.onDeclaredLost(call.node());
             timekeeper.onDeclaredLost(call.node());

@@ -57,7 +57,8 @@ public final class Internal {
     public record AskAwaited() implements Call<Awaited> {}
 
     /** {@code warnings} is null from version 0.6.0 and before. */
-    public record Awaited(int from, List<Integer> nodes, @Nullable List<String> warnings) {}
+    public record Awaited(
+            int from, List<Integer> nodes, @Nullable List<String> warnings) {}
 
     /** Passes on an operator's word that a node is gone for good. */
     public record NoteLost(int node) implements Call<Call.Ok> {}

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A node that is missing after a power cut could be serving beyond a partition, with originals whose copies answer
  * on this side. Those originals are no range's majority, so every lease there needs the missing node: it is a <i>hub</i>.
  * Nodes that could be such a group soon stop, and so the others need not wait out the holdover for one silent node. They
- * cannot be one if their leases have no hub, or if they are most of the cluster without it. And if they serve every key,
+ * cannot be one if their leases have no hub, or if they are half of the cluster without it. And if they serve every key,
  * nobody else does. See journal/one-machine-stays-off.md.
  */
 final class Company {
@@ -52,7 +52,9 @@ final class Company {
     }
 
     void tick() {
-        if (asking || timelines.clock().isInCompany(3 * RENEWAL_NANOS) || cluster.loop().nanoTime() - nextNanos < 0) {
+        if (asking
+                || timelines.clock().isInCompany(3 * RENEWAL_NANOS)
+                || cluster.loop().nanoTime() - nextNanos < 0) {
             return;
         }
         asking = true;
@@ -60,7 +62,8 @@ final class Company {
                 .thenCompose(own -> {
                     holdsLeases = !own.spans().isEmpty();
                     Search search = new Search(own);
-                    return search.ask(own.partners()).thenCompose(_ -> search.ask(holdsLeases ? roster.nodes() : List.of()));
+                    return search.ask(own.partners())
+                            .thenCompose(_ -> search.ask(holdsLeases ? roster.nodes() : List.of()));
                 })
                 .whenComplete((_, _) -> {
                     asking = false;
@@ -112,9 +115,13 @@ final class Company {
             reached.add(node);
             coverage.add(leases.spans());
             if (!leases.spans().isEmpty()) {
-                hubs = hubs == null ? leases.hubs() : hubs.stream().filter(leases.hubs()::contains).toList();
+                hubs = hubs == null
+                        ? leases.hubs()
+                        : hubs.stream().filter(leases.hubs()::contains).toList();
             }
-            if (List.of().equals(hubs) || reached.size() - 1 > roster.nodes().size() / 2 || coverage.isComplete()) {
+            if (List.of().equals(hubs)
+                    || 2 * (reached.size() - 1) >= roster.nodes().size()
+                    || coverage.isComplete()) {
                 succeed();
             }
         }

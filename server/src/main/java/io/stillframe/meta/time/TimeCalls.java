@@ -24,7 +24,7 @@ final class TimeCalls {
             TimelinePort.Survey survey,
             int highestNodeId,
             @Nullable Boolean sure,
- TimelinePort.@Nullable Leases leases) {
+            TimelinePort.@Nullable Leases leases) {
         boolean vouchesForTime() {
             return sure == null ? survey.standing().measured() : sure;
         }

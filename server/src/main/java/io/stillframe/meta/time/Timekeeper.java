@@ -184,7 +184,9 @@ public final class Timekeeper {
     public List<String> warnings() {
         List<String> warnings = new ArrayList<>();
         if (company.isMissed()) {
-            warnings.add("node %d takes no writes, because it reaches too few other nodes. Start them, or mend the network".formatted(cluster.nodeId()));
+            warnings.add(
+                    "node %d takes no writes, because it reaches too few other nodes. Start them, or mend the network"
+                            .formatted(cluster.nodeId()));
         }
         if (timelines.clock().isOrdered() && timelines.clock().uncertaintyNanos() > ClusterClock.WIDTH_MAX.toNanos()) {
             warnings.add("node %d has lost track of cluster time, and takes no writes%s"

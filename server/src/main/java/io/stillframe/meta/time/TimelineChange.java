@@ -1,6 +1,5 @@
 package io.stillframe.meta.time;
 
-import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Roster;
 import io.stillframe.meta.time.TimeCalls.BindTimeline;
@@ -17,6 +16,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.TimelinePort;
 import io.stillframe.range.clock.Charter;
+import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
@@ -53,7 +53,10 @@ final class TimelineChange {
     private static final Duration STALENESS_MAX = Duration.ofSeconds(15);
 
     /** A lease can show company until it ends. The tenth is for timers that run fast. */
-    private static final Duration COMPANY_ENDS = ClusterClock.COMPANY_LASTS.plus(TimelinePort.LEASE_LENGTH).multipliedBy(11).dividedBy(10);
+    private static final Duration COMPANY_ENDS = ClusterClock.COMPANY_LASTS
+            .plus(TimelinePort.LEASE_LENGTH)
+            .multipliedBy(11)
+            .dividedBy(10);
 
     /** How far the time that a node has saved can be behind the stamps of a node that it kept company. */
     private static final Duration UNSAVED_TIME = Timekeeper.TIME_SAVE.plus(ClusterClock.WIDTH_MAX.multipliedBy(4));
@@ -141,7 +144,9 @@ final class TimelineChange {
                     giveWayToRivals(charter, before);
                     return survey(before.answering(), new BindTimeline(charter)).thenApply(this::counted);
                 })
-                .thenCompose(bound -> outlastPromises(bound).thenCompose(_ -> outlastCompany(bound, before, cluster.loop().nanoTime())))
+                .thenCompose(bound -> outlastPromises(bound)
+                        .thenCompose(_ ->
+                                outlastCompany(bound, before, cluster.loop().nanoTime())))
                 .thenCompose(after -> {
                     LOG.info("Cluster time is now kept by nodes {}", charter.members());
                     return askAll(
@@ -224,7 +229,9 @@ final class TimelineChange {
                     require(again.silent().equals(silent), "a node stopped answering");
                     require(again.answerers().equals(answered.answerers()), "another process answers for a node");
                     require(
-                            again.coversKeyspace() || (silent.size() == 1 && restsOnCompany(ownTimelines == 0 ? again : before)) || hasExpired(before, again, ownTimelines),
+                            again.coversKeyspace()
+                                    || (silent.size() == 1 && restsOnCompany(ownTimelines == 0 ? again : before))
+                                    || hasExpired(before, again, ownTimelines),
                             "nodes " + silent
                                     + " do not answer, and may be serving some range by themselves. Start them, and run `stillframe node lost ID` for any that is gone for good");
                     return again;

@@ -33,7 +33,8 @@ public record Standing(
     /** Whether it obeys, or has replaced, every timeline that binds the other node. */
     public boolean knowsAllOf(Standing other) {
         return other.binding.stream()
-                .allMatch(theirs -> theirs.id() < established || binding.stream().anyMatch(own -> own.id() == theirs.id()));
+                .allMatch(theirs ->
+                        theirs.id() < established || binding.stream().anyMatch(own -> own.id() == theirs.id()));
     }
 
     /** Whether it is bound by one timeline, which is established. */

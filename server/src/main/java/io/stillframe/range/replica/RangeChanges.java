@@ -1,6 +1,5 @@
 package io.stillframe.range.replica;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.protocol.RangeDescriptor;
@@ -10,6 +9,7 @@ import io.stillframe.raft.Leadership;
 import io.stillframe.raft.Membership;
 import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.MergeRole;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** The changes that a leader proposes to its range itself, one at a time, and what it serves meanwhile. */

@@ -1,6 +1,5 @@
 package io.stillframe.range.serve;
 
-import io.stillframe.range.peer.Partners;
 import io.stillframe.protocol.Span;
 import io.stillframe.raft.Leadership;
 import io.stillframe.range.TimelinePort;
@@ -9,6 +8,7 @@ import io.stillframe.range.clock.ClockMemo;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.clock.Standing;
 import io.stillframe.range.clock.Timelines;
+import io.stillframe.range.peer.Partners;
 import io.stillframe.range.peer.TimeExchange;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
@@ -146,15 +146,21 @@ public final class LocalTimelines implements TimelinePort {
         for (Replica replica : replicas.inKeyOrder()) {
             Leadership leadership = replica.raft.leadership();
             if (leadership != null && covers(replica, List.of())) {
-                List<Integer> needed = indispensable(leadership, replica.descriptor().voters());
-                hubs = spans.isEmpty() ? needed : hubs.stream().filter(needed::contains).toList();
+                List<Integer> needed =
+                        indispensable(leadership, replica.descriptor().voters());
+                hubs = spans.isEmpty()
+                        ? needed
+                        : hubs.stream().filter(needed::contains).toList();
                 Span.append(spans, replica.view().served());
                 if (hubs.isEmpty()) {
                     break;
                 }
             }
         }
-        List<Integer> partners = timeExchange.partners().runs().stream().map(Partners.Run::node).distinct().toList();
+        List<Integer> partners = timeExchange.partners().runs().stream()
+                .map(Partners.Run::node)
+                .distinct()
+                .toList();
         return new Leases(nowNanos, spans, hubs, partners);
     }
 

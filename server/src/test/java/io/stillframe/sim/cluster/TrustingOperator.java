@@ -30,7 +30,9 @@ record TrustingOperator(
         seen.stream().filter(seenBefore::contains).forEach(trust -> {
             simulator.count(counter);
             // Another node may be waiting to join, for a metadata leader that needs this very word.
-            hosts.stream().filter(host -> host.nodeId() == trust.node()).forEach(host -> terminal.sendTo(host.address, trust));
+            hosts.stream()
+                    .filter(host -> host.nodeId() == trust.node())
+                    .forEach(host -> terminal.sendTo(host.address, trust));
         });
         simulator.after(BETWEEN_LOOKS.toNanos(), () -> look(seen));
     }
