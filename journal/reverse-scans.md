@@ -19,3 +19,14 @@ Reverse scans keep no notes of dead spans, so one that starts behind many delete
 A second kind of lookup, "the range before this key", would have gone through the route cache, the directory, redirects and leader searches.
 Keys have a greatest length, so there is a greatest key below any bound: lower its last byte, and pad it with `0xff` to 8 KiB. A reverse scan is routed by that key,
 and nothing else changed. It is never sent with the request. A client with an empty cache pays one call to the directory for each range, since routes are fetched forwards.
+
+## Cost
+
+One node and the load generator shared six cores of a busy machine, with 1.5 million keys and 64 scans in flight. The directions ran in turn, for 4 s each, and every answer was checked.
+
+| Scans a second | Forward | Reverse |
+|---|--:|--:|
+| Of 10 keys | 23,800, 11,300, 17,900 | 18,900, 17,800, 18,900 |
+| Of 1,000 keys | 1,810, 1,650 | 1,800, 1,550 |
+
+Data larger than memory was not timed. There a reverse scan should make more and smaller reads, since each stretch begins with one block.
