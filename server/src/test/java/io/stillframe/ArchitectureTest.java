@@ -90,7 +90,10 @@ class ArchitectureTest {
         noClasses()
                 .that()
                 .resideOutsideOfPackages(
-                        "io.stillframe.backup", "io.stillframe.backup.admission", "io.stillframe.backup.export")
+                        "io.stillframe.backup",
+                        "io.stillframe.backup.admission",
+                        "io.stillframe.backup.export",
+                        "io.stillframe.backup.feed")
                 .should()
                 .dependOnClassesThat()
                 .belongToAnyOf(Admission.class, Permit.class)

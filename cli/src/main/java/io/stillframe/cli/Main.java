@@ -67,6 +67,7 @@ public final class Main {
         commands.put("del", () -> new DataCommands.Delete());
         commands.put("scan", () -> new ScanCommand());
         commands.put("history", () -> new HistoryCommand());
+        commands.put("changes", () -> new ChangesCommand());
         commands.put("range", () -> new RangeCommands());
         commands.put("config", () -> new ConfigCommands());
         commands.put("backup", () -> new BackupCommands());

@@ -73,6 +73,26 @@ class CommandsTest {
     }
 
     @Test
+    void changesArePrintedUpToAResolvedTime() {
+        String from = cli.json("put", "feed/a", "0").get("ts").textValue();
+        String put = cli.json("put", "feed/a", "1").get("ts").textValue();
+        cli.json("put", "feed0", "other");
+        String deleted = cli.json("del", "feed/a").get("ts").textValue();
+
+        List<JsonNode> lines = cli.run("changes", "--from", from, "--prefix", "feed/")
+                .output()
+                .lines()
+                .map(Launcher::parse)
+                .toList();
+        assertThat(lines)
+                .filteredOn(line -> line.has("key"))
+                .map(line ->
+                        line.get("ts").textValue() + "=" + line.get("value").textValue())
+                .containsExactly(put + "=MQ==", deleted + "=null");
+        assertThat(lines.getLast().get("resolved").asLong()).isGreaterThanOrEqualTo(Long.parseLong(deleted));
+    }
+
+    @Test
     void rangesSplitMoveAndMerge() {
         cli.json("range", "split", "range/m");
         JsonNode moved = cli.json("range", "move-lease", "range/m", "--to", cluster.id(2));

@@ -2,10 +2,12 @@ package io.stillframe.client;
 
 import io.stillframe.net.ClientEnvironment;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.ReadChanges;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
@@ -22,7 +24,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -45,6 +49,7 @@ public final class AsyncClient implements AutoCloseable {
     final ClientOptions options;
     private final Attachments attachments;
     private final Anchors anchors = new Anchors();
+    private final Queue<Runnable> onClose = new ConcurrentLinkedQueue<>();
 
     /** A node never reuses the arrays of a write, and its budgets allow for no copy of them. */
     private final boolean inNode;
@@ -195,6 +200,33 @@ public final class AsyncClient implements AutoCloseable {
         return write(write, goneNanos, Response.Written.class::cast);
     }
 
+    /** See {@link StillframeClient#changes(Span, long, int, Duration)}. */
+    public CompletableFuture<ChangePage> changes(Span span, long from, int limit, Duration wait) {
+        return changesFor(Operation.PRESENT, new ReadChanges(span, from, null, limit, false), wait);
+    }
+
+    /** See {@link StillframeClient#changes(Span, String, int, Duration)}. */
+    public CompletableFuture<ChangePage> changes(Span span, String cursor, int limit, Duration wait) {
+        return changesFor(Operation.PRESENT, new ReadChanges(span, 0, cursor, limit, false), wait);
+    }
+
+    /** For a proxy, as {@link #writeFor} is. The wait ends once its caller may have been gone for a timeout. */
+    public CompletableFuture<ChangePage> changesFor(LongSupplier goneNanos, ReadChanges call, Duration wait) {
+        CompletableFuture<ChangePage> page = new CompletableFuture<>();
+        Runnable giveUp =
+                () -> page.completeExceptionally(new StillframeException(ErrorCode.UNAVAILABLE, Dispatcher.CLOSED));
+        onClose.add(giveUp);
+        page.whenComplete((unused, unusedFailure) -> onClose.remove(giveUp));
+        onLoop(attachment -> {
+                    attachment.checkIsOwn(call.from());
+                    LongSupplier gone = () -> page.isDone() ? Long.MAX_VALUE : goneNanos.getAsLong();
+                    return new ChangePoll(attachment.dispatcher(), call.span(), call.limit(), wait, gone)
+                            .read(call.from(), call.cursor());
+                })
+                .whenComplete(Futures.into(page));
+        return page;
+    }
+
     /** See {@link StillframeClient#now}. */
     public CompletableFuture<Long> now() {
         return now(Span.ALL);
@@ -237,7 +269,9 @@ public final class AsyncClient implements AutoCloseable {
 
     /** Closes the client. The future completes once nothing is outstanding. */
     CompletableFuture<Void> drain() {
-        return attachments.close();
+        CompletableFuture<Void> drained = attachments.close();
+        onClose.forEach(Runnable::run);
+        return drained;
     }
 
     private CompletableFuture<OptionalLong> writeIfVersion(Step step, long version) {

@@ -75,8 +75,12 @@ final class Nodes {
      * longer: a frozen node is left quickly, and a slow cluster still gets to answer.
      */
     <R> CompletableFuture<R> ask(Call<R> call) {
+        return ask(call, CALL_TIMEOUT_STEP.multipliedBy(Math.min(failuresInARow + 1, CALL_TIMEOUT_STEPS_MAX)));
+    }
+
+    /** The same for a call that may take long. It still ends once its node falls silent. */
+    <R> CompletableFuture<R> ask(Call<R> call, Duration timeout) {
         int asked = preferred;
-        Duration timeout = CALL_TIMEOUT_STEP.multipliedBy(Math.min(failuresInARow + 1, CALL_TIMEOUT_STEPS_MAX));
         return caller.askAny(candidates(), call, timeout).whenComplete((unused, failure) -> {
             if (failure == null) {
                 failuresInARow = 0;

@@ -5,6 +5,7 @@ import static io.stillframe.runtime.Futures.await;
 import io.stillframe.net.Threads;
 import io.stillframe.net.Tls;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
@@ -192,6 +193,20 @@ public final class StillframeClient implements AutoCloseable {
             }
         };
         return Transaction.run(async, blocking, ThreadLocalRandom.current(), code);
+    }
+
+    /**
+     * Starts a change feed: the first page of the span's versions above {@code from}, deletes included. It has at most
+     * {@code limit} of them. While there are none, this waits for up to {@code wait}. Fails with TOOOLD if {@code from} is
+     * older than the retained history.
+     */
+    public ChangePage changes(Span span, long from, int limit, Duration wait) {
+        return await(async.changes(span, from, limit, wait));
+    }
+
+    /** The page of a change feed that follows the one with this cursor. The span must be the same. */
+    public ChangePage changes(Span span, String cursor, int limit, Duration wait) {
+        return await(async.changes(span, cursor, limit, wait));
     }
 
     /** A timestamp at or after every write that the cluster has acknowledged so far. */

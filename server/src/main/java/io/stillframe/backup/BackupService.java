@@ -13,6 +13,7 @@ import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.export.Exporter;
 import io.stillframe.backup.export.SecondOpinions;
 import io.stillframe.backup.export.SecondReadings;
+import io.stillframe.backup.feed.ChangeFeed;
 import io.stillframe.backup.imports.Batches;
 import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.Succession;
@@ -155,6 +156,11 @@ public final class BackupService implements AutoCloseable {
                 service.admission.running(), service.exporter.queued(), service.admission.scannedBytes()));
         acceptCalls(cluster);
         return service;
+    }
+
+    /** Call this on the control loop. Feeds read through the same queue as exports. */
+    public void serveFeeds(Environment environment, Cluster cluster, Ranges ranges, ChangeFeed.Clock clock) {
+        ChangeFeed.serve(cluster, ranges, admission, environment.memory().budget(Share.FEEDS), clock);
     }
 
     /** Prepares the messages and rows of jobs, so that the first job does not hold up its loop. It takes a while. */

@@ -20,7 +20,7 @@ public final class NodeMemory {
     /** What a node spends its memory on, in hundredths of its heap. */
     public enum Share {
         /** The store's caches and memtables on the heap. The store sizes them to fit. */
-        STORE(32),
+        STORE(31),
         /** The log's recent entries. The log sizes its cache to fit. */
         LOG(4),
         /** Requests to this node's ranges, until they are answered. */
@@ -43,6 +43,8 @@ public final class NodeMemory {
         RESTORES(6),
         /** Rows of restores that are being undone. They are apart, since a hung download never gives its memory back. */
         UNDOING(1),
+        /** Pages of change feeds, while they are put together. */
+        FEEDS(1),
         /** Copies of replicas, sent or received. */
         COPIES(3),
         /** Restored rows that other nodes have sent, until they are stored. Senders' buffers cannot crowd them out. */

@@ -1,12 +1,15 @@
 package io.stillframe.gateway;
 
 import io.stillframe.client.ScanPage;
+import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.ReadChanges;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -21,6 +24,8 @@ interface Backend {
 
     /** Writes that name a common key take effect in the order of their calls, above every timestamp returned so far. */
     CompletableFuture<Response.Written> write(Write write);
+
+    CompletableFuture<ChangePage> changes(ReadChanges call, Duration wait);
 
     CompletableFuture<Long> now();
 

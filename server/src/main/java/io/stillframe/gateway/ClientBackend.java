@@ -6,8 +6,10 @@ import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.client.ScanPage;
 import io.stillframe.environment.Environment;
+import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.ReadChanges;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
@@ -16,6 +18,7 @@ import io.stillframe.protocol.Write;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -90,6 +93,11 @@ record ClientBackend(
     @Override
     public CompletableFuture<Response.Written> write(Write write) {
         return client.writeFor(goneNanos, write);
+    }
+
+    @Override
+    public CompletableFuture<ChangePage> changes(ReadChanges call, Duration wait) {
+        return client.changesFor(goneNanos, call, wait);
     }
 
     @Override

@@ -23,6 +23,7 @@ enum Command {
 
     SF_GET(-2, Access.READ, KeyPlaces.FIRST, InMulti.REFUSED),
     SF_SCAN(-3, Access.READ, KeyPlaces.NONE, InMulti.REFUSED),
+    SF_CHANGES(-5, Access.READ, KeyPlaces.NONE, InMulti.REFUSED),
     SF_NOW(1, Access.READ, KeyPlaces.NONE, InMulti.REFUSED),
     SF_PUT(-3, Access.WRITE, KeyPlaces.FIRST, InMulti.REFUSED),
     SF_DEL(-2, Access.WRITE, KeyPlaces.FIRST, InMulti.REFUSED),

@@ -146,6 +146,7 @@ final class RedisSession {
             case DECRBY -> StringCommands.decrby(arguments);
             case SF_GET -> VersionCommands.get(arguments);
             case SF_SCAN -> VersionCommands.scan(arguments);
+            case SF_CHANGES -> ChangesCommand.parse(arguments);
             case SF_NOW -> VersionCommands.now();
             case SF_PUT -> VersionCommands.put(arguments);
             case SF_DEL -> VersionCommands.del(arguments);

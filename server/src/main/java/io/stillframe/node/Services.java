@@ -2,6 +2,7 @@ package io.stillframe.node;
 
 import io.stillframe.audit.ReplicaAudit;
 import io.stillframe.backup.BackupService;
+import io.stillframe.backup.feed.ChangeFeed;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.environment.Environment;
@@ -106,6 +107,7 @@ final class Services implements AgentConfig.Host {
                 client::send,
                 config.destinations(),
                 () -> diskUse().full());
+        backups.serveFeeds(environment, jobs, ranges, new ChangeFeed.Clock(replicas.store()::gcThreshold, client::now));
         audit = new ReplicaAudit(
                 environment,
                 jobs,

@@ -6,6 +6,7 @@ import io.stillframe.mvcc.PageLimits;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,12 @@ public interface SealedData {
      * may have happened to what was just read of the span at this timestamp.
      */
     boolean mayBeDiscarded(Span span, long asOf);
+
+    /** What this node's replica of the key's range knows of restores. Fails with NOT_HERE if there is none. */
+    Closures closuresAt(Key key);
+
+    /** A replica's span, and every period in which a restore closed some of it, at least up to {@code sealedAt}. */
+    record Closures(Span span, long sealedAt, List<ClosedPeriod> periods) {}
 
     /** A key that divides this node's bytes in the span about evenly, or null. Waits for the disk. */
     @Nullable

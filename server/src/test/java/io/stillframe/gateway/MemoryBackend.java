@@ -1,10 +1,12 @@
 package io.stillframe.gateway;
 
 import io.stillframe.client.ScanPage;
+import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.ReadChanges;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
@@ -16,6 +18,7 @@ import io.stillframe.protocol.Validation;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -33,6 +36,17 @@ class MemoryBackend implements Backend {
     public synchronized CompletableFuture<List<Version>> get(List<Key> keys, long asOf) {
         return CompletableFuture.completedFuture(
                 keys.stream().map(key -> read(key, asOf)).toList());
+    }
+
+    /** Its cursor is a timestamp, and it ignores the limit. */
+    @Override
+    public synchronized CompletableFuture<ChangePage> changes(ReadChanges call, Duration wait) {
+        long from = call.cursor() == null ? call.from() : Long.parseLong(call.cursor());
+        List<Version> versions = history.values().stream()
+                .flatMap(ofKey -> ofKey.tailMap(from, false).values().stream())
+                .filter(version -> call.span().contains(version.key()))
+                .toList();
+        return CompletableFuture.completedFuture(new ChangePage(Long.toString(clock), clock, versions, false));
     }
 
     @Override

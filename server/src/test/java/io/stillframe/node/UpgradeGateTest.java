@@ -14,6 +14,7 @@ import io.stillframe.node.NodeDisk.Item;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.ReadChanges;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StillframeException;
@@ -70,6 +71,14 @@ class UpgradeGateTest {
         assertThatThrownBy(() -> cluster.call(new ImportCalls.StartImport(
                         1, Span.ofPrefix(Key.of("a")), new ImportedFile(1, 1, 1, 1, List.of()))))
                 .hasMessageContaining("Finish the upgrade first");
+    }
+
+    @Test
+    void noFeedAsksAnEarlierReleaseForChanges() {
+        found(Release.PREVIOUS);
+
+        assertThatThrownBy(() -> cluster.call(new ReadChanges(Span.ALL, 1, null, 1, false)))
+                .hasMessageContaining("finish the upgrade first");
     }
 
     /** Version 0.6.0 reads formats 1 and 2. */

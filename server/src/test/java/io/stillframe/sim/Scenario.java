@@ -36,6 +36,8 @@ public enum Scenario {
     UPGRADE,
     /** A cluster whose every seed has a bank. */
     BANK,
+    /** A cluster with consumers of change feeds. */
+    FEED,
     /** Whole nodes as a standby, which is promoted and then has a prefix rolled back. */
     RECOVERY,
     /** Whole nodes and clients under continuous backup, with replacements, changes of key and deletions beside it. */
@@ -90,6 +92,7 @@ public enum Scenario {
             case LARGE -> new ClusterScenario(simulator, false, Extra.LARGE_VALUES).run();
             case UPGRADE -> new ClusterScenario(simulator, false, Extra.UPGRADE).run();
             case BANK -> new ClusterScenario(simulator, false, Extra.BANK).run();
+            case FEED -> new ClusterScenario(simulator, false, Extra.FEEDS).run();
             case ZONES -> new ClusterScenario(simulator, true).run();
         }
     }

@@ -32,9 +32,24 @@ public final class Permit {
     public Page read(Cursor cursor, Key end, Selection selection) {
         Invariants.check(!spent, "a permit reads one page");
         spent = true;
-        Page page = data.read(cursor, end, selection, new PageLimits(budgetBytes, PAGE_VERSIONS_MAX));
-        scannedBytes = page.scannedBytes();
-        savedBytes = page.packs().stream().mapToLong(Pack::logicalBytes).sum();
+        return read(cursor, end, selection, new PageLimits(budgetBytes, PAGE_VERSIONS_MAX));
+    }
+
+    /** Reads one of several small parts that make up a page together. Each has a snapshot of its own. */
+    public Page readPart(Cursor cursor, Key end, Selection selection, PageLimits limits) {
+        Invariants.check(hasBytesLeft(), "a permit reads one page");
+        int bytes = (int) Math.min(limits.scannedBytes(), budgetBytes - scannedBytes);
+        return read(cursor, end, selection, new PageLimits(bytes, limits.versions()));
+    }
+
+    public boolean hasBytesLeft() {
+        return !spent && scannedBytes < budgetBytes;
+    }
+
+    private Page read(Cursor cursor, Key end, Selection selection, PageLimits limits) {
+        Page page = data.read(cursor, end, selection, limits);
+        scannedBytes += page.scannedBytes();
+        savedBytes += page.packs().stream().mapToLong(Pack::logicalBytes).sum();
         return page;
     }
 

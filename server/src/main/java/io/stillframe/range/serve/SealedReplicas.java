@@ -101,6 +101,17 @@ public final class SealedReplicas implements SealedData {
     }
 
     @Override
+    public Closures closuresAt(Key key) {
+        Replica replica = replicas.floor(key);
+        ReplicaView view = replica == null ? null : replica.view();
+        if (view == null || !view.shape().span().contains(key)) {
+            throw notHere(key);
+        }
+        return new Closures(
+                view.shape().span(), view.sealedAt(), view.shape().fences().periods());
+    }
+
+    @Override
     public @Nullable Key middleKey(Span span) {
         return damage.<@Nullable Key>read(() -> store.middleKey(span));
     }

@@ -5,6 +5,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
+import io.stillframe.range.ClosedPeriod;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,13 @@ public final class Fences {
                 .anyMatch(fence -> FenceToken.undoes(fence.job())
                         && fence.hides(asOf, Request.NO_JOB)
                         && fence.span().overlaps(span));
+    }
+
+    public List<ClosedPeriod> periods() {
+        return fences.stream()
+                .map(fence ->
+                        new ClosedPeriod(fence.span(), fence.since(), fence.until(), FenceToken.undoes(fence.job())))
+                .toList();
     }
 
     boolean admitLoad(long job, Key key) {

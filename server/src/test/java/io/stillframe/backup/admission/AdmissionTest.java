@@ -54,6 +54,11 @@ class AdmissionTest {
             return false;
         }
 
+        @Override
+        public Closures closuresAt(Key key) {
+            return new Closures(Span.ALL, Long.MAX_VALUE, List.of());
+        }
+
         int savedPercent = 100;
         long scannedBytes;
         int lastLimit;

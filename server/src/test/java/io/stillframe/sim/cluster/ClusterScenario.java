@@ -65,6 +65,7 @@ public final class ClusterScenario {
         });
         Reshaper reshaper = new Reshaper(world, terminal, nemesis);
         Misreader misreader = new Misreader(world, terminal, nemesis.unsound());
+        List<FeedConsumer> consumers = FeedConsumer.startAll(world, hosts);
         Prober prober = new Prober(world, hosts);
         Operator operator = new Operator(world, terminal, nemesis);
         WholeCheck wholeCheck = new WholeCheck(world, terminal, hosts);
@@ -92,6 +93,7 @@ public final class ClusterScenario {
         outages.ifPresent(Outages::requireRightTime);
         schedules.ifPresent(Schedules::finish);
         operator.finish();
+        consumers.forEach(consumer -> consumer.finish(terminal));
         misreader.requireEqualHashes(hosts);
         Bank.requireNothingUnfinished(world, hosts);
         restartEveryNode();

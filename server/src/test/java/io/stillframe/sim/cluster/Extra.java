@@ -14,7 +14,9 @@ public enum Extra {
     /** The nodes begin on the previous release. */
     UPGRADE(0.2),
     /** Tellers move money between accounts, and all users write keys of several ranges at once. */
-    BANK(0.4);
+    BANK(0.4),
+    /** Consumers follow change feeds. Only their own scenario has them. */
+    FEEDS(0);
 
     private final double share;
 
@@ -25,7 +27,7 @@ public enum Extra {
     static Set<Extra> choose(Simulator simulator, List<Extra> certain) {
         Set<Extra> chosen = EnumSet.noneOf(Extra.class);
         for (Extra extra : values()) {
-            if (simulator.chance(extra.share) || certain.contains(extra)) {
+            if ((extra.share > 0 && simulator.chance(extra.share)) || certain.contains(extra)) {
                 chosen.add(extra);
             }
         }

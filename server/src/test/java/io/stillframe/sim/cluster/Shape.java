@@ -39,6 +39,10 @@ record Shape(
         settings.put("range.max-size", simulator.pick(List.of("64KiB", "512MiB")));
         settings.put("range.merge-after", simulator.pick(List.of("2s", "5m")));
         settings.put("replication.check-rate", simulator.pick(List.of("1MiB", "16MiB")));
+        if (extras.contains(Extra.FEEDS)) {
+            settings.put("history.retention", simulator.pick(List.of("2s", "6s", "4h", "4h", "4h")));
+            settings.put("export.rate", simulator.pick(List.of("32KiB", "unlimited")));
+        }
         if (extras.contains(Extra.LARGE_VALUES)) {
             settings.put("export.rate", simulator.pick(List.of("16MiB", "unlimited")));
             settings.put("restore.rate", "unlimited");

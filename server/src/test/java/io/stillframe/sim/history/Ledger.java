@@ -26,6 +26,9 @@ public final class Ledger {
     /** A replica that replays its log applies them again. */
     private final Set<Version> discarded = new HashSet<>();
 
+    /** The versions of restores that were given up, and deleted their rows. */
+    private final Set<Version> undone = new HashSet<>();
+
     public void add(Version version) {
         if (discarded.contains(version)) {
             return;
@@ -77,6 +80,7 @@ public final class Ledger {
      * been the second, and no replica or backup may have any of its versions.
      */
     public void forgetIfDiscarded(Span span, long after) {
+        undone.addAll(select(span, Selection.changes(after, Long.MAX_VALUE)));
         if (!select(span, Selection.stateAt(Long.MAX_VALUE)).isEmpty()) {
             for (Version version : select(span, Selection.changes(after, Long.MAX_VALUE))) {
                 discarded.add(version);
@@ -89,6 +93,10 @@ public final class Ledger {
     Version at(Key key, long timestamp) {
         Map.Entry<Long, Version> entry = versionsOf(key).floorEntry(timestamp);
         return entry == null ? Version.absent(key) : entry.getValue();
+    }
+
+    boolean isUndone(Version version) {
+        return undone.contains(version);
     }
 
     boolean has(Version version) {
@@ -152,7 +160,7 @@ public final class Ledger {
         return version.key() + "@" + version.timestamp() + "=" + text;
     }
 
-    private static List<String> firstNotIn(List<Version> versions, List<Version> others) {
+    static List<String> firstNotIn(List<Version> versions, List<Version> others) {
         return versions.stream()
                 .filter(version -> !others.contains(version))
                 .limit(3)

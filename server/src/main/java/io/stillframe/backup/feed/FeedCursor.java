@@ -1,0 +1,168 @@
+package io.stillframe.backup.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stillframe.mvcc.Cursor;
+import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.ByteWriter;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
+import java.util.Base64;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a consumer is. A feed goes through its span in passes, in key order, and each pass takes the {@link Frontier} up
+ * to one time. Keys that a restore has closed are left behind for a later pass.
+ */
+final class FeedCursor {
+    private static final int FORMAT = 1;
+    private static final int FIRST_REACH = 64;
+
+    /** Bounds the cursor's size. With so many spans closed at once, the feed waits at the next. */
+    private static final int STRETCHES_MAX = 64;
+
+    final Frontier frontier;
+
+    /** The time of the present pass, or between passes of the last. */
+    private long to;
+
+    /** Where the pass goes on. Null between passes. */
+    private @Nullable Key position;
+
+    /** How many ranges are likely to fill a page. Only speed depends on it. */
+    int reach = FIRST_REACH;
+
+    FeedCursor(Span span, long from) {
+        this(new Frontier(span, from), from);
+    }
+
+    private FeedCursor(Frontier frontier, long to) {
+        this.frontier = frontier;
+        this.to = to;
+    }
+
+    static FeedCursor parse(String text, String clusterId, Span span) {
+        ByteReader in = new ByteReader(checkedContents(text));
+        if (in.readVarint() != FORMAT) {
+            throw refusal("the cursor is from a later release of Stillframe");
+        }
+        if (in.readVarint() != checksum(clusterId.getBytes(UTF_8))) {
+            throw refusal("the cursor is from another cluster; scan the keys, and start a feed from the scan's time");
+        }
+        if (in.readVarint() != checksum(span)) {
+            throw refusal("the cursor is for other keys; give the start and end with which its feed began");
+        }
+        long to = in.readLong();
+        long reach = in.readVarint();
+        Key position = in.readBoolean() ? Key.of(in.readBytes()) : null;
+        FeedCursor cursor = new FeedCursor(Frontier.read(in, span), to);
+        if ((position != null && !span.contains(position)) || cursor.frontier.highest() > to) {
+            throw damaged();
+        }
+        cursor.position = position;
+        cursor.reach = Math.clamp(reach, 1, PageDraft.REACH_MAX);
+        return cursor;
+    }
+
+    String toText(String clusterId) {
+        ByteWriter out = new ByteWriter(64)
+                .writeVarint(FORMAT)
+                .writeVarint(checksum(clusterId.getBytes(UTF_8)))
+                .writeVarint(checksum(frontier.span()))
+                .writeLong(to)
+                .writeVarint(reach)
+                .writeBoolean(position != null);
+        if (position != null) {
+            out.writeBytes(position.bytes());
+        }
+        frontier.write(out);
+        byte[] contents = out.toBytes();
+        byte[] checked = new ByteWriter(contents.length + 16)
+                .writeBytes(contents)
+                .writeVarint(checksum(contents))
+                .toBytes();
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(checked);
+    }
+
+    long to() {
+        return to;
+    }
+
+    @Nullable
+    Key position() {
+        return position;
+    }
+
+    /** Does nothing unless time has moved on since the last pass. */
+    void beginPass(long now) {
+        if (now > to) {
+            to = now;
+            position = frontier.span().start();
+        }
+    }
+
+    /** Moves past keys whose versions have been given: all of them, or those before {@code resume}. */
+    void advance(Span keys, @Nullable Cursor resume) {
+        if (resume == null || !keys.endsAfter(resume.key())) {
+            frontier.raise(keys, to);
+            movePast(keys);
+            return;
+        }
+        Key key = resume.key();
+        frontier.raise(keys.withEnd(key), to);
+        frontier.raise(new Span(key, key.next()), Math.min(resume.afterTimestamp(), to));
+        position = key;
+    }
+
+    /** Moves past keys that are closed, unless too many have been left behind already. */
+    boolean tryLeaveBehind(Span keys) {
+        boolean hasRoom = frontier.stretches() < STRETCHES_MAX;
+        if (hasRoom) {
+            movePast(keys);
+        } else {
+            position = null;
+        }
+        return hasRoom;
+    }
+
+    private void movePast(Span keys) {
+        position = keys.endsBefore(frontier.span()) ? keys.end() : null;
+    }
+
+    private static byte[] checkedContents(String text) {
+        try {
+            ByteReader in = new ByteReader(Base64.getUrlDecoder().decode(text.strip()));
+            byte[] contents = in.readBytes();
+            if (in.readVarint() == checksum(contents) && !in.hasMore()) {
+                return contents;
+            }
+        } catch (IllegalArgumentException | StillframeException _) {
+            throw damaged();
+        }
+        throw damaged();
+    }
+
+    private static long checksum(Span span) {
+        return checksum(new ByteWriter(64)
+                .writeBytes(span.start().bytes())
+                .writeBytes(span.end().bytes())
+                .toBytes());
+    }
+
+    private static long checksum(byte[] bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return crc.getValue();
+    }
+
+    private static StillframeException damaged() {
+        return refusal("that is not a cursor of a change feed; pass one exactly as a page gave it");
+    }
+
+    private static StillframeException refusal(String reason) {
+        return new StillframeException(ErrorCode.ERR, reason);
+    }
+}

@@ -1,0 +1,225 @@
+package io.stillframe.backup;
+
+import static io.stillframe.backup.TestCluster.key;
+import static io.stillframe.backup.api.JobCalls.NEWEST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.client.AsyncClient;
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.ChangePage;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.ReadChanges;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
+import io.stillframe.sim.history.FeedRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ChangeFeedTest extends ClusterFixture {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 7, 1000})
+    void everyVersionAndDeleteComesOnceOnAnyNodeWhileRangesSplitAndMerge(int limit) {
+        cluster.load(10, 5);
+        Consumer consumer = new Consumer(Span.ALL, limit);
+        cluster.load(40, 5);
+        cluster.write(Collections.nCopies(20, key(3)), 5);
+        cluster.write(keys(0, 10), -1);
+        assertThat(consumer.next().versions()).hasSize(Math.min(limit, 70));
+        cluster.splitEvery(40, 4);
+        consumer.next();
+        cluster.call(new Admin.MergeRanges(key(8)));
+        cluster.load(5, 0);
+        consumer.catchUp();
+
+        assertThat(consumer.given).hasSize(75).filteredOn(Version::isLive).hasSize(65);
+    }
+
+    @Test
+    void aFeedHasOnlyItsSpanAndTakesValuesLargerThanAPage() {
+        cluster.splitEvery(6, 2);
+        Consumer consumer = new Consumer(new Span(key(1), key(4)), 1000);
+        keys(0, 5).forEach(key -> cluster.write(List.of(key), Limits.VALUE_BYTES_MAX));
+        consumer.catchUp();
+
+        assertThat(consumer.given).map(Version::key).isEqualTo(keys(1, 4));
+    }
+
+    @Test
+    void aWaitEndsWithTheFirstChangeOrWithALaterResolvedTime() {
+        long start = cluster.await(cluster.client::now);
+        ChangePage idle = cluster.await(() -> cluster.client.changes(Span.ALL, start, 10, Duration.ofSeconds(3)));
+        assertThat(idle.versions()).isEmpty();
+        assertThat(Duration.ofNanos(idle.resolved() - start).toMillis()).isBetween(2900L, 3200L);
+
+        CompletableFuture<ChangePage> waiting = cluster.client.changes(Span.ALL, idle.cursor(), 10, Duration.ofDays(1));
+        pass(30);
+        assertThat(waiting).isNotDone();
+        assertThat(cluster.status().nodes()).allMatch(node -> node.exports().scannedBytes() == 0);
+        cluster.load(1, 5);
+        pass(1);
+        assertThat(waiting.resultNow().versions()).map(Version::key).containsExactly(key(0));
+    }
+
+    @Test
+    void closingAClientEndsItsWait() {
+        AsyncClient client = cluster.newClient(options -> options);
+        long start = cluster.await(client::now);
+        CompletableFuture<ChangePage> waiting = client.changes(Span.ALL, start, 10, Duration.ofDays(1));
+        pass(1);
+        client.close();
+
+        assertThat(waiting).isCompletedExceptionally();
+    }
+
+    @Test
+    void aCursorOrStartOlderThanTheHistoryIsRefused() {
+        cluster.set("history.retention", "2s");
+        Consumer consumer = new Consumer(Span.ALL, 1);
+        Consumer unstarted = new Consumer(Span.ALL, 1);
+        cluster.write(Collections.nCopies(3, key(0)), 5);
+        consumer.next();
+        pass(10);
+
+        assertRefused(ErrorCode.TOOOLD, "starts at", consumer::next);
+        assertRefused(ErrorCode.TOOOLD, "starts at", unstarted::next);
+    }
+
+    @Test
+    void aStartInTheFutureAndACursorThatIsDamagedOrAnothersAreRefused() {
+        ChangePage page = new Consumer(Span.ALL, 1).next();
+        String cursor = page.cursor();
+        TestCluster other = anotherCluster("b", 3);
+
+        for (String damaged : List.of("", "?", cursor.substring(1), cursor.replaceFirst("(.{20}).{4}", "$1----"))) {
+            assertRefused(ErrorCode.ERR, "not a cursor", () -> cluster.call(at(Span.ALL, damaged)));
+        }
+        assertRefused(ErrorCode.ERR, "other keys", () -> cluster.call(at(Span.ofPrefix(key(1)), cursor)));
+        assertRefused(ErrorCode.ERR, "another cluster", () -> other.call(at(Span.ALL, cursor)));
+        long tomorrow = page.resolved() + Duration.ofDays(1).toNanos();
+        assertRefused(
+                ErrorCode.FUTURE, "future", () -> cluster.call(new ReadChanges(Span.ALL, tomorrow, null, 1, false)));
+    }
+
+    @Test
+    void restoredKeysComeOnceTheirJobHasEndedAndOtherKeysMeanwhile() {
+        backUpAndDeleteAPrefix();
+        Consumer consumer = new Consumer(Span.ALL, 30);
+        JobInfo restore = untilLoading(cluster.startRestore(NEWEST, "key/001"));
+        long resolvedBefore = consumer.record.resolved();
+        cluster.write(List.of(key(99), key(200)), 10);
+        ChangePage meanwhile = consumer.catchUp();
+
+        assertThat(consumer.given).map(Version::key).containsExactly(key(99), key(200));
+        assertThat(meanwhile.awaitsRestore()).isTrue();
+        assertThat(meanwhile.resolved()).isEqualTo(resolvedBefore);
+
+        cluster.hurry(restore);
+        assertThat(consumer.catchUp().awaitsRestore()).isFalse();
+        assertThat(consumer.given.stream().skip(2).map(Version::key)).isEqualTo(keys(100, 200));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCancelledRestoreShowsNothing(boolean replaces) {
+        backUpAndDeleteAPrefix();
+        Consumer consumer = new Consumer(Span.ALL, 30);
+        JobInfo restore = untilLoading(
+                replaces ? cluster.startReplace(NEWEST, "key/001") : cluster.startRestore(NEWEST, "key/001"));
+        consumer.catchUp();
+        cluster.call(new JobCalls.CancelJob(restore.job()));
+        cluster.ended(restore);
+        cluster.write(List.of(key(100)), 10);
+
+        assertThat(consumer.catchUp().awaitsRestore()).isFalse();
+        assertThat(consumer.given).map(Version::key).containsExactly(key(100));
+    }
+
+    @Test
+    void aFeedKeepsUpBesideABackupThatIsHeldBack() {
+        cluster.load(2000, 1000);
+        cluster.splitEvery(2000, 20);
+        cluster.set("export.rate", "32KiB");
+        JobInfo full = cluster.until(cluster.startFull(), shown -> shown.doneBytes() > 0);
+        Consumer consumer = new Consumer(Span.ALL, 1000);
+        cluster.write(IntStream.range(0, 100).mapToObj(n -> key(20 * n)).toList(), 10);
+        long startNanos = simulator.nowNanos();
+        consumer.catchUp();
+
+        assertThat(Duration.ofNanos(simulator.nowNanos() - startNanos)).isLessThan(Duration.ofSeconds(2));
+        assertThat(consumer.given).hasSize(100);
+        assertExact(cluster.hurry(full));
+    }
+
+    private void backUpAndDeleteAPrefix() {
+        cluster.load(300, 400);
+        cluster.completed(cluster.startFull());
+        cluster.write(keys(100, 200), -1);
+        cluster.set("restore.rate", "1KiB");
+    }
+
+    private JobInfo untilLoading(JobInfo restore) {
+        return cluster.until(restore, shown -> shown.doneBytes() > 0);
+    }
+
+    private static ReadChanges at(Span span, String cursor) {
+        return new ReadChanges(span, 0, cursor, 1, false);
+    }
+
+    private static List<Key> keys(int from, int to) {
+        return IntStream.range(from, to).mapToObj(TestCluster::key).toList();
+    }
+
+    private static void assertRefused(ErrorCode code, String reason, Runnable call) {
+        assertThatExceptionOfType(StillframeException.class)
+                .isThrownBy(call::run)
+                .withMessageContaining(reason)
+                .matches(refusal -> refusal.code() == code);
+    }
+
+    /** Asks each node in turn. Its record refuses a version that is repeated, out of order or already resolved. */
+    private final class Consumer {
+        final List<Version> given = new ArrayList<>();
+        final FeedRecord record;
+
+        private ReadChanges call;
+        private int pages;
+
+        Consumer(Span span, int limit) {
+            call = new ReadChanges(span, cluster.await(cluster.client::now), null, limit, false);
+            record = new FeedRecord(span, call.from());
+        }
+
+        ChangePage next() {
+            String address = cluster.nodes.get(pages++ % cluster.nodes.size()).address();
+            ChangePage page = cluster.await(() -> cluster.client.call(address, call, Duration.ofSeconds(10)));
+            assertThat(page.versions()).hasSizeLessThanOrEqualTo(call.limit());
+            assertThat(pages).isLessThan(1000);
+            record.add(page);
+            given.addAll(page.versions());
+            call = new ReadChanges(call.span(), 0, page.cursor(), call.limit(), false);
+            return page;
+        }
+
+        ChangePage catchUp() {
+            long now = cluster.await(cluster.client::now);
+            ChangePage page = next();
+            while (page.resolved() < now && !page.awaitsRestore()) {
+                page = next();
+            }
+            return page;
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package io.stillframe.sim.cluster;
+
+import io.stillframe.client.AsyncClient;
+import io.stillframe.client.ClientOptions;
+import io.stillframe.protocol.ChangePage;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.ReadChanges;
+import io.stillframe.protocol.Span;
+import io.stillframe.runtime.Futures;
+import io.stillframe.sim.SimProcess;
+import io.stillframe.sim.Simulator;
+import io.stillframe.sim.history.FeedRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Follows a change feed through any of the nodes, and starts another whenever its own has become too old. */
+final class FeedConsumer {
+    private static final Duration PAUSE_MAX = Duration.ofMillis(150);
+
+    private final World world;
+    private final Simulator simulator;
+    private final List<Host> hosts;
+    private final AsyncClient client;
+    private final Span span;
+    private final int limit;
+    private final List<FeedRecord> feeds = new ArrayList<>();
+    private @Nullable String cursor;
+    private boolean hurrying;
+    private boolean stopped;
+
+    private FeedConsumer(World world, List<Host> hosts, String name, Span span) {
+        this.world = world;
+        this.simulator = world.simulator();
+        this.hosts = hosts;
+        this.span = span;
+        limit = simulator.pick(List.of(2, 20, 1000));
+        SimProcess process = simulator.newMachine(name).start();
+        client = new AsyncClient(
+                process,
+                process.newLoop("client"),
+                ClientOptions.of(world.shape().addresses()));
+        begin();
+    }
+
+    static List<FeedConsumer> startAll(World world, List<Host> hosts) {
+        if (!world.shape().has(Extra.FEEDS)) {
+            return List.of();
+        }
+        Span some = world.keys().randomSpan(world.simulator().random());
+        return List.of(
+                new FeedConsumer(world, hosts, "consumer1", Span.ALL),
+                new FeedConsumer(world, hosts, "consumer2", some));
+    }
+
+    /** On the healed cluster the feed must catch up. */
+    void finish(Terminal terminal) {
+        hurrying = true;
+        long now = terminal.await("the time", AsyncClient::now);
+        simulator.await(
+                "a feed to catch up",
+                Terminal.PATIENCE,
+                () -> !feeds.isEmpty() && feeds.getLast().resolved() > now);
+        stopped = true;
+        feeds.forEach(feed -> feed.check(world.ledger()));
+    }
+
+    private void begin() {
+        if (world.shape().has(Extra.UPGRADE) && !hosts.stream().allMatch(Host::isGateOpen)) {
+            later(this::begin);
+            return;
+        }
+        client.now().whenComplete((now, failure) -> {
+            if (failure == null) {
+                cursor = null;
+                feeds.add(new FeedRecord(span, now - simulator.between(Duration.ofMillis(5), Duration.ofSeconds(1))));
+            }
+            later(failure == null ? this::read : this::begin);
+        });
+    }
+
+    private void read() {
+        FeedRecord feed = feeds.getLast();
+        int wanted = hurrying ? 1000 : limit;
+        ask(new ReadChanges(span, cursor == null ? feed.resolved() : 0, cursor, wanted, false))
+                .whenComplete((page, failure) -> later(() -> {
+                    if (failure == null) {
+                        onPage(feed, page, wanted);
+                    } else {
+                        onFailure(feed, failure);
+                    }
+                }));
+    }
+
+    /** Half of the calls go to a random node, and are given up early. */
+    private CompletableFuture<ChangePage> ask(ReadChanges call) {
+        return simulator.chance(0.5)
+                ? client.changesFor(() -> 0, call, Duration.ofMillis(simulator.pick(List.of(0, 300))))
+                : client.call(simulator.pick(world.shape().addresses()), call, Duration.ofSeconds(1));
+    }
+
+    private void onPage(FeedRecord feed, ChangePage page, int wanted) {
+        if (page.versions().size() > wanted) {
+            throw new AssertionError("A feed's page has more than " + wanted + " versions");
+        }
+        // A consumer that dies before it has saved a page's cursor asks with the one before.
+        if (simulator.chance(0.9)) {
+            feed.add(page);
+            cursor = page.cursor();
+            simulator.log(() -> "FEED of %s at %d: %d versions"
+                    .formatted(span, page.resolved(), page.versions().size()));
+            simulator.count(page.awaitsRestore() ? "feed pages: awaiting a restore" : "feed pages: given");
+            page.versions().forEach(_ -> simulator.count("feed versions: given"));
+        }
+        read();
+    }
+
+    private void onFailure(FeedRecord feed, Throwable failure) {
+        ErrorCode code = Futures.codeOf(failure);
+        simulator.count("feed pages: " + code);
+        simulator.log(() -> "FEED of %s at %d: %s".formatted(span, feed.resolved(), Futures.messageOf(failure)));
+        if (code == ErrorCode.TOOOLD) {
+            client.now().thenAccept(now -> later(() -> requireTooOld(feed, now)));
+            begin();
+        } else if (Futures.isTransient(failure)) {
+            read();
+        } else {
+            throw new AssertionError("A feed failed with " + code + ": " + Futures.messageOf(failure), failure);
+        }
+    }
+
+    private void requireTooOld(FeedRecord feed, long now) {
+        if (now - feed.resolved() < world.shape().retention().toNanos()) {
+            throw new AssertionError("A feed at %d was called too old by %d".formatted(feed.resolved(), now));
+        }
+    }
+
+    /** Also takes the step out of its future, which would swallow a failed check. */
+    private void later(Runnable step) {
+        simulator.after(simulator.between(Duration.ofMillis(5), PAUSE_MAX), () -> {
+            if (!stopped) {
+                step.run();
+            }
+        });
+    }
+}
